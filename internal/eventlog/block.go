@@ -1,0 +1,132 @@
+package eventlog
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// TargetBlockSize is the size of the records at which a block is sealed.
+	TargetBlockSize = 256 << 10
+	// MaxPlainSize bounds the decompressed size of a block or a frame.
+	MaxPlainSize = 16 << 20
+)
+
+// ErrCorrupt marks data that does not match its size or hash.
+var ErrCorrupt = errors.New("corrupt data")
+
+// The constructors fail only for invalid options.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxPlainSize))
+		return decoder
+	})
+)
+
+// Compress returns plain as one zstd frame.
+func Compress(plain []byte) []byte { return getEncoder().EncodeAll(plain, nil) }
+
+// Decompress decodes one zstd frame that holds plainSize bytes.
+func Decompress(data []byte, plainSize int) ([]byte, error) {
+	if plainSize > MaxPlainSize {
+		return nil, fmt.Errorf("plain size is %d bytes, maximum %d: %w", plainSize, MaxPlainSize, ErrTooLarge)
+	}
+	// The spare capacity lets the decoder use its wide copy loop.
+	plain, err := getDecoder().DecodeAll(data, make([]byte, 0, plainSize+16))
+	if err != nil {
+		return nil, fmt.Errorf("decompress %d bytes (%w): %w", len(data), err, ErrCorrupt)
+	}
+	if len(plain) != plainSize {
+		return nil, fmt.Errorf("decompressed %d bytes, expected %d: %w", len(plain), plainSize, ErrCorrupt)
+	}
+	return plain, nil
+}
+
+// Block holds the records of the events Start.Seq+1 to End.Seq.
+type Block struct {
+	Start, End Cursor
+	// Data is the concatenated records, as one zstd frame if IsCompressed.
+	Data         []byte
+	IsCompressed bool
+	PlainSize    int
+}
+
+// NewBlock returns an uncompressed block of eventCount records that follow start.
+func NewBlock(start Cursor, records []byte, eventCount int) Block {
+	return Block{Start: start, End: start.Advance(records, eventCount), Data: records, PlainSize: len(records)}
+}
+
+// EventCount returns the number of events in b.
+func (b Block) EventCount() int { return int(b.End.Seq - b.Start.Seq) }
+
+// Compress returns b in compressed form.
+func (b Block) Compress() Block {
+	if !b.IsCompressed {
+		b.Data, b.IsCompressed = Compress(b.Data), true
+	}
+	return b
+}
+
+// Decompress returns b in uncompressed form, verified against its end hash.
+func (b Block) Decompress() (Block, error) {
+	if b.IsCompressed {
+		records, err := Decompress(b.Data, b.PlainSize)
+		if err != nil {
+			return Block{}, fmt.Errorf("block after seq %d: %w", b.Start.Seq, err)
+		}
+		b.Data, b.IsCompressed = records, false
+	}
+	if end := b.Start.Advance(b.Data, b.EventCount()); end != b.End {
+		return Block{}, fmt.Errorf("block after seq %d has hash %016x, expected %016x: %w", b.Start.Seq, end.Hash, b.End.Hash, ErrCorrupt)
+	}
+	return b, nil
+}
+
+// SliceAfter returns the uncompressed part of b that follows event seq. Its
+// Start is the cursor of seq, which must lie between b.Start and b.End.
+func (b Block) SliceAfter(seq uint64) (Block, error) {
+	if seq < b.Start.Seq || seq > b.End.Seq {
+		return Block{}, fmt.Errorf("seq %d is outside the block from %d to %d: %w", seq, b.Start.Seq, b.End.Seq, ErrInvalid)
+	}
+	b, err := b.Decompress()
+	if err != nil {
+		return Block{}, err
+	}
+	reader, skipCount := NewReader(b.Data), int(seq-b.Start.Seq)
+	for index := range skipCount {
+		if !reader.Next() {
+			return Block{}, fmt.Errorf("block after seq %d has %d records, expected %d: %w", b.Start.Seq, index, b.EventCount(), ErrCorrupt)
+		}
+	}
+	b.Start = b.Start.Advance(b.Data[:len(b.Data)-len(reader.Rest())], skipCount)
+	b.Data, b.PlainSize = reader.Rest(), len(reader.Rest())
+	return b, nil
+}
+
+// AppendRecords appends the records of b that follow event afterSeq to records,
+// with their sequence numbers.
+func (b Block) AppendRecords(records []Record, afterSeq uint64) ([]Record, error) {
+	b, err := b.Decompress()
+	if err != nil {
+		return records, err
+	}
+	reader, seq := NewReader(b.Data), b.Start.Seq
+	for reader.Next() {
+		if seq++; seq > afterSeq {
+			reader.Record.Seq = seq
+			records = append(records, reader.Record)
+		}
+	}
+	if reader.Err() != nil || seq != b.End.Seq {
+		return records, fmt.Errorf("block after seq %d has valid records up to seq %d, expected %d: %w", b.Start.Seq, seq, b.End.Seq, ErrCorrupt)
+	}
+	return records, nil
+}

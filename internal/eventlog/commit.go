@@ -1,0 +1,19 @@
+package eventlog
+
+// Commit is one atomic change to a store: the unit that is replicated and applied.
+type Commit struct {
+	// Block holds the new events, possibly none. Block.Start is the head that the
+	// store must have. A compressed block comes from an import and is stored as it is.
+	Block Block
+	// Tombstones lists the dropped events.
+	Tombstones []EventKey
+}
+
+// Outcome is the final, committed result for an event ID.
+type Outcome struct {
+	// Seq is the event's sequence number, or 0 if it was dropped.
+	Seq uint64
+}
+
+// IsDropped reports whether the event ID has a tombstone.
+func (o Outcome) IsDropped() bool { return o.Seq == 0 }

@@ -1,0 +1,119 @@
+// Package tentative maintains a subscriber's copy of a store's rebase queue from
+// the leader's updates. It does no I/O and is not safe for concurrent use.
+package tentative
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+// Entry is one immutable version of a queued event, or a tombstone.
+type Entry struct {
+	Ref uint64
+	eventlog.Record
+}
+
+// Queue is the copy. The zero value needs an update with ResetTerm first.
+type Queue struct {
+	// Term is 0 until the first reset.
+	Term     uint64
+	Revision uint64
+	// Head is the confirmed position that Entries follow.
+	Head    eventlog.Cursor
+	Entries []*Entry
+}
+
+// Apply applies update and appends the events that it confirms to confirmed. A
+// reset confirms none and moves Head to its own. After an error, the queue needs a reset.
+func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]eventlog.Record, error) {
+	if term := update.GetResetTerm(); term != 0 {
+		*q = Queue{Term: term, Head: update.Head()}
+	}
+	if q.Term == 0 {
+		return confirmed, fmt.Errorf("update precedes the first reset: %w", eventlog.ErrInvalid)
+	}
+	previousCount := len(confirmed)
+	var err error
+	for _, change := range update.GetChanges() {
+		if confirmed, err = q.applyChange(change, confirmed); err != nil {
+			*q = Queue{}
+			return confirmed[:previousCount], fmt.Errorf("apply %v of ref %d: %w", change.GetKind(), change.GetRef(), err)
+		}
+	}
+	if head := q.Head; head != update.Head() {
+		*q = Queue{}
+		return confirmed[:previousCount], fmt.Errorf("update leads to seq %d and hash %016x, expected %d and %016x: %w",
+			head.Seq, head.Hash, update.GetHeadSeq(), update.GetHeadHash(), eventlog.ErrCorrupt)
+	}
+	q.Revision = update.GetRevision()
+	return confirmed, nil
+}
+
+func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([]eventlog.Record, error) {
+	reader := eventlog.NewReader(change.GetRecords())
+	switch kind := change.GetKind(); kind {
+	case wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS:
+		seq := q.Head.Seq
+		for reader.Next() {
+			seq++
+			reader.Record.Seq = seq
+			confirmed = append(confirmed, reader.Record)
+		}
+		q.Head = q.Head.Advance(change.GetRecords(), int(seq-q.Head.Seq))
+	case wire.ChangeKind_CHANGE_KIND_ENQUEUE:
+		for ref := change.GetRef(); reader.Next(); ref++ {
+			q.Entries = append(q.Entries, &Entry{ref, reader.Record})
+		}
+	case wire.ChangeKind_CHANGE_KIND_REPLACE:
+		index := q.findIndex(change.GetReplacedRef())
+		if index < 0 || !reader.Next() {
+			return confirmed, fmt.Errorf("replaced_ref %d or the record is missing: %w", change.GetReplacedRef(), eventlog.ErrInvalid)
+		}
+		q.Entries[index] = &Entry{change.GetRef(), reader.Record}
+	case wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED, wire.ChangeKind_CHANGE_KIND_REMOVE:
+		for offset := range uint64(change.GetCount()) {
+			entry := q.removeEntry(change.GetRef() + offset)
+			if entry == nil {
+				return confirmed, fmt.Errorf("ref %d is not queued: %w", change.GetRef()+offset, eventlog.ErrInvalid)
+			}
+			if kind == wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED && !entry.IsTombstone() {
+				q.Head = q.Head.Advance(entry.Bytes, 1)
+				entry.Seq = q.Head.Seq
+				confirmed = append(confirmed, entry.Record)
+			}
+		}
+	default:
+		return confirmed, fmt.Errorf("unknown change kind: %w", eventlog.ErrInvalid)
+	}
+	return confirmed, reader.Err()
+}
+
+func (q *Queue) findIndex(ref uint64) int {
+	return slices.IndexFunc(q.Entries, func(entry *Entry) bool { return entry.Ref == ref })
+}
+
+// removeEntry returns nil if ref is not queued.
+func (q *Queue) removeEntry(ref uint64) *Entry {
+	index := q.findIndex(ref)
+	if index < 0 {
+		return nil
+	}
+	// Entries leave near the front, so shifting the front is the shorter copy.
+	entry := q.Entries[index]
+	copy(q.Entries[1:], q.Entries[:index])
+	q.Entries[0] = nil
+	q.Entries = q.Entries[1:]
+	return entry
+}
+
+// Snapshot returns the reset that gives a new subscriber this state.
+func (q *Queue) Snapshot() *wire.Update {
+	var changes ChangeList
+	for _, entry := range q.Entries {
+		changes.AddEnqueue(entry.Ref, entry.Bytes)
+	}
+	return &wire.Update{ResetTerm: q.Term, Changes: changes.Take(), HeadSeq: q.Head.Seq, HeadHash: q.Head.Hash, Revision: q.Revision}
+}
