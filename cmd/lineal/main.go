@@ -1,0 +1,39 @@
+// Command lineal runs Lineal nodes and gives users and operators access to a cluster.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine has one field, and one file, for each subcommand. A subcommand has
+// the method Run(ctx context.Context) error; ctx ends on SIGINT or SIGTERM.
+type commandLine struct {
+}
+
+func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
+	return kong.Must(&commandLine{}, append(options,
+		kong.Name("lineal"),
+		kong.Description("Lineal gives every device of an app one shared, totally ordered event history."),
+		kong.DefaultEnvars("LINEAL"),
+		kong.ShortUsageOnError(),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)...)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// After the first signal, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	parser := newParser(ctx)
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(command.Run())
+}
