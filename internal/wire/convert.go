@@ -34,6 +34,7 @@ const (
 	CodeDuplicate       = "duplicate"
 	CodeSuperseded      = "superseded"
 	CodeChainBroken     = "chain_broken"
+	CodeRedirect        = "redirect"
 )
 
 // EncodeBlock converts block without copying its data.

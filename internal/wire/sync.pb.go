@@ -611,11 +611,14 @@ type Hello struct {
 	StoreId  string                 `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ClientId string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// The device's confirmed position. Delivery starts after it.
-	CursorSeq     uint64 `protobuf:"varint,3,opt,name=cursor_seq,json=cursorSeq,proto3" json:"cursor_seq,omitempty"`
-	CursorHash    uint64 `protobuf:"fixed64,4,opt,name=cursor_hash,json=cursorHash,proto3" json:"cursor_hash,omitempty"`
-	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CursorSeq  uint64 `protobuf:"varint,3,opt,name=cursor_seq,json=cursorSeq,proto3" json:"cursor_seq,omitempty"`
+	CursorHash uint64 `protobuf:"fixed64,4,opt,name=cursor_hash,json=cursorHash,proto3" json:"cursor_hash,omitempty"`
+	Token      string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	// Lets the node answer with the error "redirect". A device clears it when it
+	// follows a redirect, and after a redirect_url was unreachable.
+	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -681,6 +684,13 @@ func (x *Hello) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Hello) GetAcceptsRedirect() bool {
+	if x != nil {
+		return x.AcceptsRedirect
+	}
+	return false
 }
 
 // Accepts a Hello: the cursor belongs to this store's history.
@@ -840,9 +850,11 @@ type Heartbeat struct {
 	// False while the node has no recent contact with a majority of the replicas.
 	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// If not 0, the device answers with a Pong at once.
-	PingId        uint64 `protobuf:"varint,3,opt,name=ping_id,json=pingId,proto3" json:"ping_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PingId uint64 `protobuf:"varint,3,opt,name=ping_id,json=pingId,proto3" json:"ping_id,omitempty"`
+	// Replaces Welcome.heartbeat_interval_ms: short while the store is busy.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -892,6 +904,13 @@ func (x *Heartbeat) GetIsCurrent() bool {
 func (x *Heartbeat) GetPingId() uint64 {
 	if x != nil {
 		return x.PingId
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
 	}
 	return 0
 }
@@ -2006,7 +2025,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12%\n" +
 	"\x04turn\x18\n" +
 	" \x01(\v2\x0f.lineal.v1.TurnH\x00R\x04turnB\x06\n" +
-	"\x04body\"\x95\x01\n" +
+	"\x04body\"\xc0\x01\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2014,7 +2033,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"cursor_seq\x18\x03 \x01(\x04R\tcursorSeq\x12\x1f\n" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"\x84\x01\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12)\n" +
+	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\"\x84\x01\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
@@ -2022,12 +2042,13 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\";\n" +
 	"\rTokenAccepted\x12*\n" +
-	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"^\n" +
+	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\x92\x01\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x12\x17\n" +
-	"\aping_id\x18\x03 \x01(\x04R\x06pingId\"\x1f\n" +
+	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x122\n" +
+	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +
 	"\bProgress\x12\x10\n" +
