@@ -1,0 +1,119 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+type (
+	// Event is one entry of a store's log:
+	//
+	//	Seq          uint64   // sequence number; 0 until the event is confirmed
+	//	ClientID, ID string   // set by Commit
+	//	Type         string
+	//	Data         []byte   // JSON, delivered byte for byte
+	//	ConflictKeys []string // nil: the whole store; empty: no conflicts
+	//
+	// Events from the SDK share memory with its buffers and must not be modified.
+	Event = eventlog.Event
+	// Record is an Event together with its canonical encoding.
+	Record = eventlog.Record
+	// Cursor is a position in the confirmed log: a sequence number (Seq) and a hash
+	// of the events up to it. String returns its token.
+	Cursor = eventlog.Cursor
+
+	// View reads the key-value state, with Get(key) and Scan(prefix). It is valid
+	// only until the function that received it returns.
+	View = syncstate.View
+	// Transaction is a View with Set(key, value) and Delete(key).
+	Transaction = syncstate.Transaction
+	// Reducer applies one event to the view. It must be deterministic and have no
+	// other effects, because its runs on unconfirmed events are rolled back.
+	Reducer = syncstate.Reducer
+	// RebaseFunc decides what becomes of a pending event on top of a view. It runs
+	// whenever earlier events change, and only its last result counts.
+	RebaseFunc = syncstate.RebaseFunc
+	// Decision is the result of a RebaseFunc: see Keep, Replace and Drop.
+	Decision = syncstate.Decision
+
+	// Outcome is the final result of a commit: its Kind, the Event (the version in
+	// the log, if it was confirmed), whether it IsReplaced, and the Reason for a drop.
+	Outcome = syncstate.Outcome
+	// OutcomeKind is Confirmed, Dropped or Refused.
+	OutcomeKind = syncstate.OutcomeKind
+
+	// Message is one element of a stream or a page: its Kind, an Event or EventIDs,
+	// a Reason, and the Cursor that resumes after it. It can be encoded as JSON.
+	Message = eventstream.Message
+	// MessageKind classifies a Message.
+	MessageKind = eventstream.Kind
+
+	// ServerError is an error from a node, with its Code and Message.
+	ServerError = syncstate.ServerError
+	// ReducerError names the confirmed event (Seq) on which the Reducer failed.
+	ReducerError = syncstate.ReducerError
+)
+
+// The final outcomes of a commit.
+const (
+	// Confirmed means that the event is in the log and durable on a majority.
+	Confirmed = syncstate.Confirmed
+	// Dropped means that the RebaseFunc withdrew the event.
+	Dropped = syncstate.Dropped
+	// Refused means that the RebaseFunc replaced the event with an invalid one.
+	Refused = syncstate.Refused
+)
+
+// The kinds of messages in streams and pages.
+const (
+	// MessageConfirmed appends Event to the confirmed log. If the consumer holds
+	// pending events, Event is the first of them, unchanged.
+	MessageConfirmed = eventstream.Confirmed
+	// MessagePending appends Event to the pending events.
+	MessagePending = eventstream.Pending
+	// MessageRollback retracts EventIDs, the last of the pending events.
+	MessageRollback = eventstream.Rollback
+	// MessageDropped reports that a retracted event will never be confirmed.
+	MessageDropped = eventstream.Dropped
+	// MessageRefused is MessageDropped for the outcome Refused.
+	MessageRefused = eventstream.Refused
+	// MessageProgress only advances the cursor, past events that the filter skipped.
+	MessageProgress = eventstream.Progress
+	// MessageCaughtUp reports that the stream has reached the server's head.
+	MessageCaughtUp = eventstream.CaughtUp
+	// MessageStale reports that newer events may exist that the stream cannot read
+	// at the moment. MessageCaughtUp follows when it has recovered.
+	MessageStale = eventstream.Stale
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrInvalid marks a malformed event, option or cursor.
+	ErrInvalid = eventlog.ErrInvalid
+	// ErrTooLarge marks an event that exceeds a limit.
+	ErrTooLarge = eventlog.ErrTooLarge
+	// ErrHistoryMismatch marks a cursor that is not in the server's history.
+	ErrHistoryMismatch = eventlog.ErrHistoryMismatch
+	// ErrClosed marks a call on a closed Store.
+	ErrClosed = errors.New("store is closed")
+	// ErrOffline marks a read that needs the server while the Store is offline.
+	ErrOffline = errors.New("store is offline")
+	// ErrStorage marks a failure of the local storage. Close the Store and open it again.
+	ErrStorage = errors.New("local storage failed")
+	// ErrLocked marks a storage file that another Store has open.
+	ErrLocked = errors.New("storage is in use")
+	// ErrTooManyPending marks a commit that would exceed Options.MaxPendingSize.
+	ErrTooManyPending = errors.New("too many pending events")
+)
+
+// Keep leaves a pending event as it was committed.
+func Keep() Decision { return Decision{} }
+
+// Replace gives a pending event the Type, Data and ConflictKeys of replacement.
+func Replace(replacement Event) Decision { return Decision{Replacement: &replacement} }
+
+// Drop withdraws a pending event. Its Outcome carries reason.
+func Drop(reason string) Decision { return Decision{IsDropped: true, Reason: reason} }
