@@ -49,7 +49,7 @@ type Backend interface {
 	Subscribe(storeID string, listener Listener) (cancel func())
 	// NewConnectionID returns an ID that this node has not used before.
 	NewConnectionID() uint64
-	// Send forwards a Push, Replay or TurnRequest that passed wire.ValidateMessage
+	// Send forwards a Push or Replay that passed wire.ValidateMessage
 	// to the leader of a subscribed store. It does not block. Messages keep their
 	// order; a loss is followed by an update with ResetTerm.
 	Send(storeID string, connection Connection, message *wire.ClientMessage)

@@ -242,7 +242,6 @@ type ClientMessage struct {
 	//	*ClientMessage_Replay
 	//	*ClientMessage_Pong
 	//	*ClientMessage_RefreshToken
-	//	*ClientMessage_TurnRequest
 	//	*ClientMessage_Progress
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -331,15 +330,6 @@ func (x *ClientMessage) GetRefreshToken() *RefreshToken {
 	return nil
 }
 
-func (x *ClientMessage) GetTurnRequest() *TurnRequest {
-	if x != nil {
-		if x, ok := x.Body.(*ClientMessage_TurnRequest); ok {
-			return x.TurnRequest
-		}
-	}
-	return nil
-}
-
 func (x *ClientMessage) GetProgress() *Progress {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_Progress); ok {
@@ -373,12 +363,8 @@ type ClientMessage_RefreshToken struct {
 	RefreshToken *RefreshToken `protobuf:"bytes,5,opt,name=refresh_token,json=refreshToken,proto3,oneof"`
 }
 
-type ClientMessage_TurnRequest struct {
-	TurnRequest *TurnRequest `protobuf:"bytes,6,opt,name=turn_request,json=turnRequest,proto3,oneof"`
-}
-
 type ClientMessage_Progress struct {
-	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3,oneof"`
+	Progress *Progress `protobuf:"bytes,6,opt,name=progress,proto3,oneof"`
 }
 
 func (*ClientMessage_Hello) isClientMessage_Body() {}
@@ -390,8 +376,6 @@ func (*ClientMessage_Replay) isClientMessage_Body() {}
 func (*ClientMessage_Pong) isClientMessage_Body() {}
 
 func (*ClientMessage_RefreshToken) isClientMessage_Body() {}
-
-func (*ClientMessage_TurnRequest) isClientMessage_Body() {}
 
 func (*ClientMessage_Progress) isClientMessage_Body() {}
 
@@ -408,7 +392,6 @@ type ServerMessage struct {
 	//	*ServerMessage_Heartbeat
 	//	*ServerMessage_Error
 	//	*ServerMessage_TokenAccepted
-	//	*ServerMessage_Turn
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -532,15 +515,6 @@ func (x *ServerMessage) GetTokenAccepted() *TokenAccepted {
 	return nil
 }
 
-func (x *ServerMessage) GetTurn() *Turn {
-	if x != nil {
-		if x, ok := x.Body.(*ServerMessage_Turn); ok {
-			return x.Turn
-		}
-	}
-	return nil
-}
-
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -581,10 +555,6 @@ type ServerMessage_TokenAccepted struct {
 	TokenAccepted *TokenAccepted `protobuf:"bytes,9,opt,name=token_accepted,json=tokenAccepted,proto3,oneof"`
 }
 
-type ServerMessage_Turn struct {
-	Turn *Turn `protobuf:"bytes,10,opt,name=turn,proto3,oneof"`
-}
-
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Frame) isServerMessage_Body() {}
@@ -602,8 +572,6 @@ func (*ServerMessage_Heartbeat) isServerMessage_Body() {}
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_TokenAccepted) isServerMessage_Body() {}
-
-func (*ServerMessage_Turn) isServerMessage_Body() {}
 
 // The first message of a connection.
 type Hello struct {
@@ -1512,10 +1480,6 @@ type Push struct {
 	Versions []*Version `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Whether a replay also saw a queued event of another chain in its scope.
 	IsSpeculative bool `protobuf:"varint,4,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
-	// The token of a Turn, if the device holds one.
-	Turn string `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
-	// Refuse with a Restart instead of queueing: the device cannot answer offers.
-	IsPlain       bool `protobuf:"varint,6,opt,name=is_plain,json=isPlain,proto3" json:"is_plain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,20 +1538,6 @@ func (x *Push) GetVersions() []*Version {
 func (x *Push) GetIsSpeculative() bool {
 	if x != nil {
 		return x.IsSpeculative
-	}
-	return false
-}
-
-func (x *Push) GetTurn() string {
-	if x != nil {
-		return x.Turn
-	}
-	return ""
-}
-
-func (x *Push) GetIsPlain() bool {
-	if x != nil {
-		return x.IsPlain
 	}
 	return false
 }
@@ -1770,11 +1720,13 @@ func (x *Replay) GetVersions() []*Version {
 type Restart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 names whichever chain is open.
-	Chain         uint64 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	MinSeq        uint64 `protobuf:"varint,2,opt,name=min_seq,json=minSeq,proto3" json:"min_seq,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Code          string `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Chain        uint64 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	MinSeq       uint64 `protobuf:"varint,2,opt,name=min_seq,json=minSeq,proto3" json:"min_seq,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Code         string `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
+	Message      string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	// The pushed events that the log already has.
+	Duplicates    []*Duplicate `protobuf:"bytes,6,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1796,65 @@ func (x *Restart) GetMessage() string {
 	return ""
 }
 
+func (x *Restart) GetDuplicates() []*Duplicate {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
+type Duplicate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EventId       string                 `protobuf:"bytes,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Duplicate) Reset() {
+	*x = Duplicate{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Duplicate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Duplicate) ProtoMessage() {}
+
+func (x *Duplicate) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
+func (*Duplicate) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Duplicate) GetEventId() string {
+	if x != nil {
+		return x.EventId
+	}
+	return ""
+}
+
+func (x *Duplicate) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Reports committed tombstones. They precede event seq + 1.
 type Dropped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1855,7 +1866,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1878,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1891,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -1897,104 +1908,6 @@ func (x *Dropped) GetSeq() uint64 {
 	return 0
 }
 
-// Asks for an exclusive turn at the front of the rebase queue.
-type TurnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TurnRequest) Reset() {
-	*x = TurnRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TurnRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TurnRequest) ProtoMessage() {}
-
-func (x *TurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TurnRequest.ProtoReflect.Descriptor instead.
-func (*TurnRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
-}
-
-// Grants the turn: the head stays at head_seq until the push or the timeout.
-type Turn struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	HeadSeq       uint64                 `protobuf:"varint,2,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
-	TimeoutMs     uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Turn) Reset() {
-	*x = Turn{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Turn) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Turn) ProtoMessage() {}
-
-func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
-func (*Turn) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Turn) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
-}
-
-func (x *Turn) GetHeadSeq() uint64 {
-	if x != nil {
-		return x.HeadSeq
-	}
-	return 0
-}
-
-func (x *Turn) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
-}
-
 var File_lineal_v1_sync_proto protoreflect.FileDescriptor
 
 const file_lineal_v1_sync_proto_rawDesc = "" +
@@ -2003,16 +1916,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xec\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xaf\x02\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
 	"\x06replay\x18\x03 \x01(\v2\x11.lineal.v1.ReplayH\x00R\x06replay\x12%\n" +
 	"\x04pong\x18\x04 \x01(\v2\x0f.lineal.v1.PongH\x00R\x04pong\x12>\n" +
-	"\rrefresh_token\x18\x05 \x01(\v2\x17.lineal.v1.RefreshTokenH\x00R\frefreshToken\x12;\n" +
-	"\fturn_request\x18\x06 \x01(\v2\x16.lineal.v1.TurnRequestH\x00R\vturnRequest\x121\n" +
-	"\bprogress\x18\a \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogressB\x06\n" +
-	"\x04body\"\xef\x03\n" +
+	"\rrefresh_token\x18\x05 \x01(\v2\x17.lineal.v1.RefreshTokenH\x00R\frefreshToken\x121\n" +
+	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogressB\x06\n" +
+	"\x04body\"\xc8\x03\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -2022,9 +1934,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\adropped\x18\x06 \x01(\v2\x12.lineal.v1.DroppedH\x00R\adropped\x124\n" +
 	"\theartbeat\x18\a \x01(\v2\x14.lineal.v1.HeartbeatH\x00R\theartbeat\x12(\n" +
 	"\x05error\x18\b \x01(\v2\x10.lineal.v1.ErrorH\x00R\x05error\x12A\n" +
-	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12%\n" +
-	"\x04turn\x18\n" +
-	" \x01(\v2\x0f.lineal.v1.TurnH\x00R\x04turnB\x06\n" +
+	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAcceptedB\x06\n" +
 	"\x04body\"\xc0\x01\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
@@ -2092,14 +2002,12 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
-	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\"\xbd\x01\n" +
+	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\"\x8e\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
 	"\bversions\x18\x03 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12%\n" +
-	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\x12\x12\n" +
-	"\x04turn\x18\x05 \x01(\tR\x04turn\x12\x19\n" +
-	"\bis_plain\x18\x06 \x01(\bR\aisPlain\"\xa6\x01\n" +
+	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\"\xa6\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2114,22 +2022,22 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\foffer_number\x18\x03 \x01(\x04R\vofferNumber\x12\x19\n" +
 	"\bbase_seq\x18\x04 \x01(\x04R\abaseSeq\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12.\n" +
-	"\bversions\x18\x06 \x03(\v2\x12.lineal.v1.VersionR\bversions\"\x8c\x01\n" +
+	"\bversions\x18\x06 \x03(\v2\x12.lineal.v1.VersionR\bversions\"\xc2\x01\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x17\n" +
 	"\amin_seq\x18\x02 \x01(\x04R\x06minSeq\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
 	"\x04code\x18\x04 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\"8\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\x124\n" +
+	"\n" +
+	"duplicates\x18\x06 \x03(\v2\x14.lineal.v1.DuplicateR\n" +
+	"duplicates\"8\n" +
+	"\tDuplicate\x12\x19\n" +
+	"\bevent_id\x18\x01 \x01(\tR\aeventId\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"8\n" +
 	"\aDropped\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\tR\beventIds\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\r\n" +
-	"\vTurnRequest\"V\n" +
-	"\x04Turn\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
-	"\bhead_seq\x18\x02 \x01(\x04R\aheadSeq\x12\x1d\n" +
-	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs*v\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq*v\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_ZSTD\x10\x01\x12\x1e\n" +
@@ -2157,7 +2065,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),          // 0: lineal.v1.Encoding
 	(ChangeKind)(0),        // 1: lineal.v1.ChangeKind
@@ -2183,9 +2091,8 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*Offer)(nil),          // 21: lineal.v1.Offer
 	(*Replay)(nil),         // 22: lineal.v1.Replay
 	(*Restart)(nil),        // 23: lineal.v1.Restart
-	(*Dropped)(nil),        // 24: lineal.v1.Dropped
-	(*TurnRequest)(nil),    // 25: lineal.v1.TurnRequest
-	(*Turn)(nil),           // 26: lineal.v1.Turn
+	(*Duplicate)(nil),      // 24: lineal.v1.Duplicate
+	(*Dropped)(nil),        // 25: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
@@ -2195,30 +2102,29 @@ var file_lineal_v1_sync_proto_depIdxs = []int32{
 	22, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
 	11, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
 	8,  // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	25, // 7: lineal.v1.ClientMessage.turn_request:type_name -> lineal.v1.TurnRequest
-	12, // 8: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
-	7,  // 9: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	15, // 10: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	14, // 11: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	21, // 12: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	23, // 13: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	24, // 14: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	10, // 15: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	13, // 16: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	9,  // 17: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	26, // 18: lineal.v1.ServerMessage.turn:type_name -> lineal.v1.Turn
-	0,  // 19: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 20: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	17, // 21: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 22: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	18, // 23: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	19, // 24: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	19, // 25: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	7,  // 8: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	15, // 9: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	14, // 10: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	21, // 11: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	23, // 12: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	25, // 13: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	10, // 14: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	13, // 15: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	9,  // 16: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	0,  // 17: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 18: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	17, // 19: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 20: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	18, // 21: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	19, // 22: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	19, // 23: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	24, // 24: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2232,7 +2138,6 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Replay)(nil),
 		(*ClientMessage_Pong)(nil),
 		(*ClientMessage_RefreshToken)(nil),
-		(*ClientMessage_TurnRequest)(nil),
 		(*ClientMessage_Progress)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
@@ -2245,7 +2150,6 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Heartbeat)(nil),
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_TokenAccepted)(nil),
-		(*ServerMessage_Turn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2253,7 +2157,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,81 @@
+package sequencer
+
+import "time"
+
+// Policy selects what happens to a push that the server is ahead of.
+type Policy string
+
+// PolicyQueue is the only policy that keeps P7 under contention. The others gain
+// nothing in production; they reproduce the comparison in journal/contention.md.
+const (
+	PolicyQueue   Policy = "queue"   // concurrent replay on offers
+	PolicyTurns   Policy = "turns"   // one queue entry at a time
+	PolicyRetry   Policy = "retry"   // plain rejection
+	PolicyBackoff Policy = "backoff" // plain rejection with a growing, random delay
+)
+
+// Config holds the tuning of the rebase queue. journal/contention.md has the
+// measurements behind the defaults.
+type Config struct {
+	Policy Policy
+	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
+	// offers. Beyond it, the pushes of a device merge into one entry.
+	WindowEntryCount, WindowSize int
+	// ChainWindowSize bounds one device's share of the window, in bytes.
+	ChainWindowSize int
+	// MaxSize bounds the unconfirmed events of a store, in bytes.
+	MaxSize int
+	// MaxLagEventCount is the distance from the head beyond which a conflicting
+	// push gets a plain rejection.
+	MaxLagEventCount uint64
+	// MaxOfferCount bounds the outstanding offers of a device.
+	MaxOfferCount int
+	// OfferInterval is the least time between two offers to a device.
+	OfferInterval time.Duration
+	// An offer's timeout is TimeoutFactor round trips plus TimeoutMargin. It doubles
+	// with each consecutive miss, up to MaxTimeout.
+	TimeoutFactor             float64
+	TimeoutMargin, MaxTimeout time.Duration
+	// A link is slow if its round trip exceeds both SlowRoundTrip and SlowFactor
+	// times the store's median. Slow links enter as a group every SlowInterval.
+	SlowFactor                  float64
+	SlowRoundTrip, SlowInterval time.Duration
+	// A device that has missed its offers for StarvationTimeout gets an exclusive
+	// turn. No turn lasts longer than MaxTurnTimeout.
+	StarvationTimeout, MaxTurnTimeout time.Duration
+	// Counters must be the same for all sequencers of a node.
+	Counters *Counters
+}
+
+// DefaultConfig returns the production settings, with new Counters.
+func DefaultConfig() Config {
+	return Config{
+		Policy:           PolicyQueue,
+		WindowEntryCount: 300, WindowSize: 2 << 20, ChainWindowSize: 128 << 10,
+		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
+		MaxOfferCount: 1, OfferInterval: 10 * time.Millisecond,
+		TimeoutFactor: 1.5, TimeoutMargin: 40 * time.Millisecond, MaxTimeout: time.Second,
+		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 3 * time.Second,
+		StarvationTimeout: 20 * time.Second, MaxTurnTimeout: 8 * time.Second,
+		Counters: &Counters{},
+	}
+}
+
+// Counters accumulates over the sequencers of a node. It is not safe for concurrent use.
+type Counters struct {
+	ConfirmedEventCount uint64
+	DroppedEventCount   uint64
+	DuplicateEventCount uint64
+	// RejectionCount counts plain rejections and entries that joined a queue.
+	RejectionCount   uint64
+	RefusalCount     uint64 // pushes refused for overload
+	OfferCount       uint64
+	ReplacementCount uint64
+	EvictionCount    uint64
+	TurnCount        uint64
+	SupersededCount  uint64
+
+	// highestRevision lets a store's next Sequencer in the same term continue above
+	// the revisions that a lagging device may still hold.
+	highestRevision uint64
+}
