@@ -1,0 +1,205 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// maxQueueSize is the number of queued bytes from which further messages are dropped.
+	maxQueueSize = 32 << 20
+	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
+	maxRetainedSize = 1 << 20
+
+	idleTimeout    = time.Minute
+	pingInterval   = time.Second
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+)
+
+// pingTimeouts bound how long a connection that lost its packets stays in use.
+// Without them, TCP's retransmission backoff would prolong every partition.
+var pingTimeouts = [...]time.Duration{LaneLive: 3 * time.Second, LaneBulk: 10 * time.Second}
+
+// sender owns the connection of one lane to one peer. Its goroutine runs from the
+// first message until the lane is idle.
+type sender struct {
+	senderKey
+	transport *Transport
+	queued    chan struct{}
+	contacted chan struct{}
+
+	mutex     sync.Mutex
+	queue     []byte // encoded frames
+	isRunning bool
+
+	// isFailing limits the log to changes. Only the goroutine uses it.
+	isFailing bool
+}
+
+func newSender(transport *Transport, key senderKey) *sender {
+	return &sender{senderKey: key, transport: transport, queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1)}
+}
+
+func (s *sender) enqueue(message proto.Message) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := len(s.queue)
+	if start >= maxQueueSize {
+		return false
+	}
+	queue, err := proto.MarshalOptions{}.MarshalAppend(append(s.queue, pingFrame[:]...), message)
+	if size := len(queue) - start - frameHeaderSize; err != nil || size > MaxMessageSize {
+		s.transport.config.Logger.Error("cannot encode a peer message", "peer", s.nodeID, "size", size, "error", err)
+		return false
+	}
+	sealFrame(queue[start:])
+	s.queue = queue
+	if !s.isRunning {
+		s.isRunning = true
+		s.transport.goroutines.Go(s.run)
+	}
+	signal(s.queued)
+	return true
+}
+
+// swapQueue returns the queued frames and continues with the memory of spare.
+func (s *sender) swapQueue(spare []byte) []byte {
+	if cap(spare) > maxRetainedSize {
+		spare = nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := s.queue
+	s.queue = spare[:0]
+	return frames
+}
+
+// stopIfIdle reports whether the goroutine must return.
+func (s *sender) stopIfIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == 0 {
+		s.queue, s.isRunning = nil, false
+	}
+	return !s.isRunning
+}
+
+func (s *sender) run() {
+	transport := s.transport
+	for delay := minRedialDelay; !s.stopIfIdle(); delay = min(2*delay, maxRedialDelay) {
+		connection, err := s.connect()
+		if err == nil {
+			delay = minRedialDelay
+			if err = s.writeFrames(connection); err == nil {
+				continue
+			}
+		}
+		if transport.ctx.Err() != nil {
+			return
+		}
+		s.reportFailure(err)
+		select {
+		case <-transport.ctx.Done():
+			return
+		case <-s.contacted:
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+	}
+}
+
+func (s *sender) connect() (net.Conn, error) {
+	transport, config := s.transport, &s.transport.config
+	address := transport.resolveAddress(s.nodeID)
+	if address == "" {
+		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
+	}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Lane: s.lane, Address: config.AdvertisedAddress}
+	connection, _, err := dial(transport.ctx, address, config.TLS, hello, handshakeTimeout)
+	if err == nil && s.isFailing {
+		s.isFailing = false
+		config.Logger.Info("peer is reachable", "peer", s.nodeID, "lane", s.lane)
+	}
+	return connection, err
+}
+
+func (s *sender) reportFailure(err error) {
+	// Messages that waited for a failed connection are obsolete before the next one opens.
+	s.swapQueue(nil)
+	if !s.isFailing {
+		s.isFailing = true
+		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.lane, "error", err)
+	}
+	if s.lane == LaneLive {
+		s.transport.config.Handler.OnUnreachable(s.nodeID)
+	}
+}
+
+// writeFrames sends the queue until connection fails or, with a nil result, is idle.
+func (s *sender) writeFrames(connection net.Conn) error {
+	counters := &s.transport.Counters
+	counters.OpenConnections.Add(1)
+	defer counters.OpenConnections.Add(-1)
+
+	ctx, cancel := context.WithCancelCause(s.transport.ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { connection.Close() })
+	var isPingOutstanding atomic.Bool
+	s.transport.goroutines.Go(func() { cancel(readPongs(connection, &isPingOutstanding)) })
+
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
+	var frames []byte
+	var pingTime time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-idleTicker.C:
+			if time.Since(pingTime) > idleTimeout {
+				return nil
+			}
+			continue
+		case <-s.queued:
+		}
+		if frames = s.swapQueue(frames); len(frames) == 0 {
+			continue
+		}
+		if now := time.Now(); now.Sub(pingTime) >= pingInterval && isPingOutstanding.CompareAndSwap(false, true) {
+			pingTime, frames = now, append(frames, pingFrame[:]...)
+			// Every write starts within pingInterval of this ping, or while the ping is
+			// outstanding, so both deadlines also cover the writes until the next one.
+			deadline := now.Add(pingTimeouts[s.lane])
+			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
+				cancel(err)
+			}
+		}
+		if _, err := connection.Write(frames); err != nil {
+			cancel(err)
+			return context.Cause(ctx)
+		}
+		counters.SentBytes.Add(uint64(len(frames)))
+	}
+}
+
+// readPongs returns when the peer closes connection or misses a ping's deadline.
+func readPongs(connection net.Conn, isPingOutstanding *atomic.Bool) error {
+	var pong [1]byte
+	for {
+		if _, err := connection.Read(pong[:]); err != nil {
+			return fmt.Errorf("wait for the answer to a ping: %w", err)
+		}
+		if err := connection.SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+		isPingOutstanding.Store(false)
+	}
+}

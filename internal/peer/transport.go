@@ -1,0 +1,159 @@
+// Package peer carries messages between the nodes of a cluster over TCP.
+//
+// A node sends only over connections that it dialed, one for each peer and lane,
+// and opens them on first use. Messages of one lane arrive in order and at most
+// once. They are lost when a connection fails or a queue is full, so the protocols
+// above detect gaps themselves. A Transport is safe for concurrent use.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Lane selects one of the connections to a peer.
+type Lane uint8
+
+const (
+	// LaneLive carries Raft messages, pushes and live updates.
+	LaneLive Lane = iota
+	// LaneBulk carries snapshots and history, which must not delay LaneLive.
+	LaneBulk
+	// laneJoin carries one request from a node that is not a member yet.
+	laneJoin
+)
+
+// Handler receives a Transport's input. Its methods are called concurrently.
+type Handler interface {
+	// OnMessage must not retain data. It may block, which slows the sender down.
+	// An error closes the connection.
+	OnMessage(from uint64, lane Lane, data []byte) error
+	// OnUnreachable reports that the live connection to a node failed or could not
+	// be opened.
+	OnUnreachable(nodeID uint64)
+	// OnJoin answers a request from RequestJoin.
+	OnJoin(ctx context.Context, request []byte) ([]byte, error)
+}
+
+// Config holds the settings of a Transport.
+type Config struct {
+	ClusterID uint64
+	NodeID    uint64
+	// AdvertisedAddress lets a peer answer before it has learned of this node.
+	AdvertisedAddress string
+	// ResolveAddress returns the address to dial for a node, or "" if it is unknown.
+	ResolveAddress func(nodeID uint64) string
+	// TLS serves both directions. If it is nil, connections are plain TCP.
+	TLS     *tls.Config
+	Handler Handler
+	Logger  *slog.Logger
+}
+
+// Counters are the totals of a Transport.
+type Counters struct {
+	SentBytes, ReceivedBytes, DroppedMessages, RefusedConnections atomic.Uint64
+	// OpenConnections counts both directions.
+	OpenConnections atomic.Int64
+}
+
+type senderKey struct {
+	nodeID uint64
+	lane   Lane
+}
+
+// Transport is a node's endpoint.
+type Transport struct {
+	Counters Counters
+
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex               sync.RWMutex
+	senders             map[senderKey]*sender
+	advertisedAddresses map[uint64]string
+}
+
+// NewTransport returns a Transport that sends at once and receives after Serve.
+func NewTransport(config Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config: config, ctx: ctx, cancel: cancel,
+		senders: map[senderKey]*sender{}, advertisedAddresses: map[uint64]string{},
+	}
+}
+
+// Serve accepts connections in the background and closes listener on Close.
+func (t *Transport) Serve(listener net.Listener) {
+	t.goroutines.Go(func() {
+		<-t.ctx.Done()
+		listener.Close()
+	})
+	t.goroutines.Go(func() { t.acceptConnections(listener) })
+}
+
+// Send encodes message and queues it without blocking. It returns false if it
+// dropped the message because the queue is full.
+func (t *Transport) Send(nodeID uint64, lane Lane, message proto.Message) bool {
+	isQueued := t.getSender(senderKey{nodeID, lane}).enqueue(message)
+	if !isQueued {
+		t.Counters.DroppedMessages.Add(1)
+	}
+	return isQueued
+}
+
+// Close closes all connections and waits until no call to the Handler is running.
+// Send must not be called concurrently with Close or after it.
+func (t *Transport) Close() {
+	t.cancel()
+	t.goroutines.Wait()
+}
+
+func (t *Transport) getSender(key senderKey) *sender {
+	t.mutex.RLock()
+	existing := t.senders[key]
+	t.mutex.RUnlock()
+	if existing != nil {
+		return existing
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.senders[key] == nil {
+		t.senders[key] = newSender(t, key)
+	}
+	return t.senders[key]
+}
+
+func (t *Transport) resolveAddress(nodeID uint64) string {
+	if address := t.config.ResolveAddress(nodeID); address != "" {
+		return address
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.advertisedAddresses[nodeID]
+}
+
+// recordContact ends the dial backoff for a node that has just connected.
+func (t *Transport) recordContact(hello handshake) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advertisedAddresses[hello.From] = hello.Address
+	if sender := t.senders[senderKey{hello.From, hello.Lane}]; sender != nil {
+		signal(sender.contacted)
+	}
+}
+
+// signal sets a flag that is represented by a channel with capacity 1.
+func signal(flag chan<- struct{}) {
+	select {
+	case flag <- struct{}{}:
+	default:
+	}
+}
