@@ -1,0 +1,160 @@
+// Package admission decides which work a node takes on, and when: reads of
+// history, connection attempts and pushes. Its types are safe for concurrent use.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	tickInterval = 4 * time.Millisecond
+	// laneIdleTimeout ends the ticks of a lane without reads.
+	laneIdleTimeout = time.Second
+	// estimatedReadSize is charged on admission and corrected when the read finishes.
+	estimatedReadSize = 64 << 10
+	// minReadSize is the least charge, for the fixed costs of a read.
+	minReadSize = 4 << 10
+	// The limit per store keeps an unavailable store from occupying the lane.
+	maxActiveCount      = 128
+	maxStoreActiveCount = 8
+)
+
+type laneStore struct {
+	waiters     list.List // of chan struct{}, oldest first
+	activeCount int
+	turn        *list.Element // in Lane.turns, or nil
+}
+
+// Lane meters reads of history so that they use only the capacity that live
+// traffic leaves. Stores take turns, one block each, and so do the readers of a
+// store: a short backlog finishes early and a long one keeps its share.
+type Lane struct {
+	mutex       sync.Mutex
+	stores      map[string]*laneStore
+	turns       list.List // of *laneStore that have waiters and are below their limit
+	activeCount int
+	waiterCount int
+
+	controller rateController
+	credit     float64 // bytes
+	isTicking  bool
+	usedAt     time.Time
+}
+
+// NewLane returns an idle lane, which has no goroutine.
+func NewLane() *Lane {
+	return &Lane{stores: map[string]*laneStore{}, controller: newRateController()}
+}
+
+// Admit waits for the turn of one read. Unless it fails, Finish must follow.
+func (l *Lane) Admit(ctx context.Context, storeID string) error {
+	admitted := make(chan struct{})
+	l.mutex.Lock()
+	l.usedAt = time.Now()
+	if !l.isTicking {
+		l.isTicking, l.controller = true, newRateController()
+		l.credit = l.controller.bytesPerS * tickInterval.Seconds()
+		go l.runTicks()
+	}
+	store := l.stores[storeID]
+	if store == nil {
+		store = &laneStore{}
+		l.stores[storeID] = store
+	}
+	waiter := store.waiters.PushBack(admitted)
+	l.waiterCount++
+	l.updateTurn(store)
+	l.dispatch()
+	l.mutex.Unlock()
+
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	default:
+		store.waiters.Remove(waiter)
+		l.waiterCount--
+		l.releaseStore(storeID, store)
+		return ctx.Err()
+	}
+}
+
+// Finish reports that an admitted read has returned size bytes.
+func (l *Lane) Finish(storeID string, size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	store := l.stores[storeID]
+	store.activeCount--
+	l.activeCount--
+	l.credit += float64(estimatedReadSize - max(size, minReadSize))
+	l.releaseStore(storeID, store)
+	l.dispatch()
+}
+
+// GetState returns the current rate limit and the number of waiting reads.
+func (l *Lane) GetState() (bytesPerS float64, waiterCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.controller.bytesPerS, l.waiterCount
+}
+
+func (l *Lane) releaseStore(storeID string, store *laneStore) {
+	l.updateTurn(store)
+	if store.activeCount == 0 && store.waiters.Len() == 0 {
+		delete(l.stores, storeID)
+	}
+}
+
+func (l *Lane) updateTurn(store *laneStore) {
+	isEligible := store.waiters.Len() > 0 && store.activeCount < maxStoreActiveCount
+	if isEligible && store.turn == nil {
+		store.turn = l.turns.PushBack(store)
+	} else if !isEligible && store.turn != nil {
+		l.turns.Remove(store.turn)
+		store.turn = nil
+	}
+}
+
+func (l *Lane) dispatch() {
+	for l.credit > 0 && l.activeCount < maxActiveCount && l.turns.Len() > 0 {
+		store := l.turns.Front().Value.(*laneStore)
+		l.turns.MoveToBack(store.turn)
+		close(store.waiters.Remove(store.waiters.Front()).(chan struct{}))
+		l.waiterCount--
+		l.activeCount++
+		store.activeCount++
+		l.credit -= estimatedReadSize
+		l.updateTurn(store)
+	}
+}
+
+// runTicks adds credit. How late it wakes up is the delay that live work
+// currently has in the run queues of the kernel and of the Go scheduler.
+func (l *Lane) runTicks() {
+	for isTicking := true; isTicking; {
+		start := time.Now()
+		time.Sleep(tickInterval)
+		runtime.Gosched() // an expired timer bypasses the run queue; this does not
+		now := time.Now()
+		elapsed := now.Sub(start)
+
+		l.mutex.Lock()
+		l.controller.update(elapsed-tickInterval, l.credit <= 0)
+		refill := l.controller.bytesPerS * min(elapsed, 4*tickInterval).Seconds()
+		l.credit = min(l.credit, 0) + refill
+		l.dispatch()
+		isTicking = l.waiterCount > 0 || now.Sub(l.usedAt) < laneIdleTimeout
+		l.isTicking = isTicking
+		l.mutex.Unlock()
+	}
+}

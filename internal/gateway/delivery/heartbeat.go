@@ -1,0 +1,75 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/wire"
+)
+
+const (
+	minHeartbeatInterval = time.Second
+	// MaxHeartbeatInterval is the interval of an idle store.
+	MaxHeartbeatInterval = 20 * time.Second
+	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
+	flushesPerHeartbeat = 10
+	// minPingInterval limits the pongs, each of which costs the node a read.
+	minPingInterval = 2 * time.Second
+)
+
+// heartbeatSchedule shortens the interval while a store is busy, where a half-open
+// connection misses many events and a heartbeat shares the write of a frame.
+type heartbeatSchedule struct {
+	sentAt, pingedAt time.Time
+	interval         time.Duration
+	flushCount       int
+}
+
+func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
+	return heartbeatSchedule{sentAt: now, pingedAt: now, interval: MaxHeartbeatInterval}
+}
+
+func (h *heartbeatSchedule) getDeadline() time.Time { return h.sentAt.Add(h.interval) }
+
+// advance records a flush and reports whether it must carry a heartbeat.
+func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
+	if hasUpdates {
+		h.flushCount++
+	}
+	elapsed := now.Sub(h.sentAt)
+	switch {
+	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval:
+		h.interval = min(elapsed.Round(minHeartbeatInterval), MaxHeartbeatInterval)
+	case elapsed >= h.interval:
+		h.interval = min(3*h.interval, MaxHeartbeatInterval)
+	default:
+		return false
+	}
+	h.sentAt, h.flushCount = now, 0
+	return true
+}
+
+func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heartbeat {
+	return &wire.Heartbeat{HeadSeq: headSeq, IsCurrent: isCurrent, HeartbeatIntervalMs: uint32(h.interval.Milliseconds())}
+}
+
+// takePingID returns 0 if no ping is due.
+func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
+	if now.Sub(h.pingedAt) < minPingInterval {
+		return 0
+	}
+	h.pingedAt = now
+	return encodePingID(now)
+}
+
+// encodePingID uses the send time, so that a ping needs no state per connection.
+func encodePingID(now time.Time) uint64 { return uint64(now.UnixMicro()) }
+
+// MeasureRoundTrip returns the round trip of the ping that a Pong at time now
+// answers. It returns false if pingID is implausible, as after a step of the clock.
+func MeasureRoundTrip(now time.Time, pingID uint64) (roundTrip time.Duration, isValid bool) {
+	elapsed := encodePingID(now) - pingID
+	if elapsed > uint64(time.Minute.Microseconds()) {
+		return 0, false
+	}
+	return time.Duration(elapsed+1) * time.Microsecond, true
+}

@@ -1,0 +1,77 @@
+package logread
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// entryOverhead approximates the memory of an entry apart from its data, in bytes.
+const entryOverhead = 256
+
+type cacheEntry struct {
+	storeID string
+	block   eventlog.Block
+	element *list.Element
+}
+
+// cache holds sealed blocks, finds them by any of their events, and evicts the
+// least recently used. It is safe for concurrent use.
+type cache struct {
+	maxSize int
+
+	mutex   sync.Mutex
+	size    int
+	stores  map[string][]*cacheEntry // ordered by End.Seq
+	recency list.List                // of *cacheEntry, most recent first
+}
+
+// searchEntries returns the index of the first entry that ends at or after seq.
+func searchEntries(entries []*cacheEntry, seq uint64) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].block.End.Seq >= seq })
+}
+
+// find returns a block that holds event seq.
+func (c *cache) find(storeID string, seq uint64) (block eventlog.Block, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := c.stores[storeID]
+	index := searchEntries(entries, seq)
+	if index == len(entries) || entries[index].block.Start.Seq >= seq {
+		return eventlog.Block{}, false
+	}
+	c.recency.MoveToFront(entries[index].element)
+	return entries[index].block, true
+}
+
+func (c *cache) add(storeID string, block eventlog.Block) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := c.stores[storeID]
+	index := searchEntries(entries, block.End.Seq)
+	if index < len(entries) && entries[index].block.End.Seq == block.End.Seq {
+		return
+	}
+	entry := &cacheEntry{storeID: storeID, block: block}
+	entry.element = c.recency.PushFront(entry)
+	c.stores[storeID] = slices.Insert(entries, index, entry)
+	c.size += cap(block.Data) + entryOverhead
+	for c.size > c.maxSize {
+		c.remove(c.recency.Back().Value.(*cacheEntry))
+	}
+}
+
+func (c *cache) remove(entry *cacheEntry) {
+	c.recency.Remove(entry.element)
+	c.size -= cap(entry.block.Data) + entryOverhead
+	entries := c.stores[entry.storeID]
+	if len(entries) == 1 {
+		delete(c.stores, entry.storeID)
+		return
+	}
+	index := searchEntries(entries, entry.block.End.Seq)
+	c.stores[entry.storeID] = slices.Delete(entries, index, index+1)
+}
