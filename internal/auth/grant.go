@@ -1,0 +1,118 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+var (
+	// ErrUnauthenticated marks a token that is missing, expired or not verifiable.
+	ErrUnauthenticated = errors.New("unauthenticated")
+	// ErrForbidden marks an operation that a valid token does not permit.
+	ErrForbidden = errors.New("forbidden")
+)
+
+// Right is a level of access to a store. Each level includes the lower ones.
+type Right string
+
+const (
+	// Read permits reading the log and the rebase queue.
+	Read Right = "read"
+	// Write permits pushing as the token's client IDs.
+	Write Right = "write"
+	// Admin permits pushing as any client, importing and deleting.
+	Admin Right = "admin"
+)
+
+// getLevel returns -1 for an unknown right.
+func (r Right) getLevel() int { return slices.Index([]Right{Read, Write, Admin}, r) }
+
+// Rule gives a right on one store or on all stores with a prefix. A prefix has its
+// own field, so that no character of a store ID has a special meaning.
+type Rule struct {
+	Right Right  `json:"right"`
+	Store string `json:"store,omitempty"`
+	// StorePrefix, if it points to the empty string, matches every store.
+	StorePrefix *string `json:"store_prefix,omitempty"`
+}
+
+func (r Rule) matchesStore(storeID string) bool {
+	if r.StorePrefix != nil {
+		return strings.HasPrefix(storeID, *r.StorePrefix)
+	}
+	return storeID == r.Store
+}
+
+// Permissions is the "lineal" claim of a token.
+type Permissions struct {
+	Rules []Rule `json:"rules"`
+	// ClientIDs and ClientIDPrefixes list the clients that the bearer may write as.
+	ClientIDs        []string `json:"client_ids,omitempty"`
+	ClientIDPrefixes []string `json:"client_id_prefixes,omitempty"`
+}
+
+// AllPermissions returns the permissions of a cluster administrator.
+func AllPermissions() Permissions {
+	return Permissions{Rules: []Rule{{Right: Admin, StorePrefix: new("")}}}
+}
+
+func (p *Permissions) validate() error {
+	if len(p.Rules) == 0 {
+		return errors.New(`claim "lineal" has no rules`)
+	}
+	for index, rule := range p.Rules {
+		if rule.Right.getLevel() < 0 {
+			return fmt.Errorf("rule %d has right %.32q, expected read, write or admin", index, rule.Right)
+		}
+		if (rule.Store == "") == (rule.StorePrefix == nil) {
+			return fmt.Errorf("rule %d must have exactly one of store and store_prefix", index)
+		}
+	}
+	return nil
+}
+
+// Grant is the immutable content of a verified token.
+type Grant struct {
+	Permissions
+	Subject string
+	// ExpiresAt is zero if authentication is disabled.
+	ExpiresAt time.Time
+}
+
+// CheckStore returns an ErrForbidden unless g includes right on storeID.
+func (g *Grant) CheckStore(right Right, storeID string) error {
+	if !g.hasRight(right, storeID) {
+		return fmt.Errorf("token has no %s right on store %q: %w", right, storeID, ErrForbidden)
+	}
+	return nil
+}
+
+// CheckWrite returns an ErrForbidden unless g may push to storeID as clientID.
+func (g *Grant) CheckWrite(storeID, clientID string) error {
+	if err := g.CheckStore(Write, storeID); err != nil {
+		return err
+	}
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(clientID, prefix) }
+	if slices.Contains(g.ClientIDs, clientID) || slices.ContainsFunc(g.ClientIDPrefixes, isPrefix) || g.hasRight(Admin, storeID) {
+		return nil
+	}
+	return fmt.Errorf("token is not bound to client_id %q: %w", clientID, ErrForbidden)
+}
+
+// CheckClusterAdmin returns an ErrForbidden unless g has the admin right on every store.
+func (g *Grant) CheckClusterAdmin() error {
+	// Only the empty prefix matches the empty store ID.
+	if !g.hasRight(Admin, "") {
+		return fmt.Errorf("token has no admin right on all stores: %w", ErrForbidden)
+	}
+	return nil
+}
+
+func (g *Grant) hasRight(right Right, storeID string) bool {
+	return slices.ContainsFunc(g.Rules, func(rule Rule) bool {
+		return rule.Right.getLevel() >= right.getLevel() && rule.matchesStore(storeID)
+	})
+}

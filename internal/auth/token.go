@@ -1,0 +1,173 @@
+// Package auth verifies tokens and decides which browser requests reach a node.
+//
+// A token is a JWT with an expiry, signed with a shared secret or with a key of a
+// JWKS. Its "lineal" claim gives rights on stores and binds client IDs. No error
+// contains a token. All types are safe for concurrent use.
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// MinSecretSize is the size in bytes that RFC 7518 requires of an HS256 key.
+	MinSecretSize = 32
+	// MaxTokenSize bounds a token, in bytes.
+	MaxTokenSize = 16 << 10
+	// MaxURLTokenLifetime bounds the remaining lifetime of a token in a URL, because
+	// proxies and browsers record URLs.
+	MaxURLTokenLifetime = 5 * time.Minute
+	// notBeforeLeeway admits a token from an issuer whose clock is ahead.
+	notBeforeLeeway = time.Minute
+)
+
+// Config selects the keys that verify tokens. Without Secret and JWKSURL,
+// authentication is disabled.
+type Config struct {
+	// Secret verifies HS256, HS384 and HS512 tokens.
+	Secret []byte
+	// JWKSURL serves the public keys for RSA, ECDSA and EdDSA tokens.
+	JWKSURL string
+	// Issuer and Audience, if set, must match the claims "iss" and "aud".
+	Issuer, Audience string
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+type claims struct {
+	jwt.RegisteredClaims
+	Permissions Permissions `json:"lineal"`
+}
+
+// Authenticator verifies tokens. A nil Authenticator grants everything.
+type Authenticator struct {
+	parser        *jwt.Parser
+	secret        []byte
+	findPublicKey jwt.Keyfunc
+}
+
+var unrestrictedGrant = &Grant{Permissions: AllPermissions()}
+
+// New returns an Authenticator, which is nil if config disables authentication.
+// It refreshes the JWKS until ctx ends.
+func New(ctx context.Context, config Config) (*Authenticator, error) {
+	authenticator := &Authenticator{secret: config.Secret}
+	var algorithms []string
+	if len(config.Secret) > 0 {
+		if err := validateSecret(config.Secret); err != nil {
+			return nil, err
+		}
+		algorithms = append(algorithms, "HS256", "HS384", "HS512")
+	}
+	if config.JWKSURL != "" {
+		var err error
+		if authenticator.findPublicKey, err = followKeySet(ctx, config.JWKSURL, config.Logger); err != nil {
+			return nil, err
+		}
+		algorithms = append(algorithms, "RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA")
+	}
+	if len(algorithms) == 0 {
+		if config.Issuer != "" || config.Audience != "" {
+			return nil, errors.New("a token issuer or audience requires a JWT secret or a JWKS URL")
+		}
+		return nil, nil
+	}
+	options := []jwt.ParserOption{jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway)}
+	if config.Issuer != "" {
+		options = append(options, jwt.WithIssuer(config.Issuer))
+	}
+	if config.Audience != "" {
+		options = append(options, jwt.WithAudience(config.Audience))
+	}
+	authenticator.parser = jwt.NewParser(options...)
+	return authenticator, nil
+}
+
+func validateSecret(secret []byte) error {
+	if len(secret) < MinSecretSize {
+		return fmt.Errorf("JWT secret has %d bytes, minimum %d", len(secret), MinSecretSize)
+	}
+	return nil
+}
+
+// IsEnabled reports whether requests need a token.
+func (a *Authenticator) IsEnabled() bool { return a != nil }
+
+// Authenticate verifies token. Errors wrap ErrUnauthenticated. An unknown key ID
+// can block the call while the JWKS is fetched.
+func (a *Authenticator) Authenticate(token string) (*Grant, error) {
+	switch {
+	case !a.IsEnabled():
+		return unrestrictedGrant, nil
+	case token == "":
+		return nil, fmt.Errorf("token is missing: %w", ErrUnauthenticated)
+	case len(token) > MaxTokenSize:
+		return nil, fmt.Errorf("token has %d bytes, maximum %d: %w", len(token), MaxTokenSize, ErrUnauthenticated)
+	}
+	var content claims
+	_, err := a.parser.ParseWithClaims(token, &content, a.findKey)
+	if err == nil && !time.Now().Before(content.ExpiresAt.Time) {
+		// The parser applies its leeway to the expiry too.
+		err = jwt.ErrTokenExpired
+	}
+	if err == nil {
+		err = content.Permissions.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", err, ErrUnauthenticated)
+	}
+	return &Grant{Permissions: content.Permissions, Subject: content.Subject, ExpiresAt: content.ExpiresAt.Time}, nil
+}
+
+// findKey is called only for an algorithm that New enabled.
+func (a *Authenticator) findKey(token *jwt.Token) (any, error) {
+	if _, isHMAC := token.Method.(*jwt.SigningMethodHMAC); isHMAC {
+		return a.secret, nil
+	}
+	return a.findPublicKey(token)
+}
+
+// AuthenticateRequest verifies the bearer token of request. For EventSource, which
+// cannot set headers, a GET may carry a short-lived token as access_token instead.
+func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
+	header := request.Header.Get("Authorization")
+	if header != "" || request.Method != http.MethodGet || !a.IsEnabled() {
+		scheme, token, _ := strings.Cut(header, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			token = ""
+		}
+		return a.Authenticate(strings.TrimSpace(token))
+	}
+	grant, err := a.Authenticate(request.URL.Query().Get("access_token"))
+	if err != nil {
+		return nil, err
+	}
+	if lifetime := time.Until(grant.ExpiresAt); lifetime > MaxURLTokenLifetime {
+		return nil, fmt.Errorf("access_token expires in %s, maximum %s in a URL; use the Authorization header: %w",
+			lifetime.Round(time.Second), MaxURLTokenLifetime, ErrUnauthenticated)
+	}
+	return grant, nil
+}
+
+// Mint signs grant with config.Secret, for config.Issuer and config.Audience.
+func Mint(config Config, grant Grant) (string, error) {
+	if err := errors.Join(validateSecret(config.Secret), grant.validate()); err != nil {
+		return "", err
+	}
+	content := claims{
+		RegisteredClaims: jwt.RegisteredClaims{Issuer: config.Issuer, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt)},
+		Permissions:      grant.Permissions,
+	}
+	if config.Audience != "" {
+		content.Audience = jwt.ClaimStrings{config.Audience}
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, content).SignedString(config.Secret)
+}
