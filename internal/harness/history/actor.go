@@ -1,0 +1,133 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// maxRunLength bounds a run of live events, so that a violation has a precise
+// position and time.
+const maxRunLength = 4096
+
+// ActorRecorder records one device or reader.
+type ActorRecorder struct {
+	witness Witness
+	mutex   sync.Mutex
+	actor   Actor
+	// openReplays holds the replays of the events that have no outcome yet.
+	openReplays map[string][]Replay
+}
+
+// RecordCommit records an event, with its ClientID and ID, as the app committed
+// it. Calls must be in commit order. onConflict is empty for an unconditional event.
+func (a *ActorRecorder) RecordCommit(now time.Duration, event *eventlog.Event, onConflict string) {
+	commit := Commit{Time: now, Version: describeVersion(event), OnConflict: onConflict}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.actor.Commits = append(a.actor.Commits, commit)
+}
+
+// RecordReplay must be called by the rebase function for every result. result is
+// original if the event is kept and nil if it is dropped. Of a replacement, only
+// Type, Data and ConflictKeys are read.
+func (a *ActorRecorder) RecordReplay(view View, original, result *eventlog.Event) {
+	replay, keys := Replay{ID: original.ID}, original.ConflictKeys
+	if result != nil {
+		keys = result.ConflictKeys
+		replay.Hash = HashEvent(&eventlog.Event{ClientID: original.ClientID, ID: original.ID, Type: result.Type, Data: result.Data, ConflictKeys: keys})
+	}
+	replay.Position, replay.Seen = a.witness.observe(view, keys)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	replays := a.openReplays[replay.ID]
+	if count := len(replays); count > 0 && replays[count-1].Hash == replay.Hash && replays[count-1].Seen == replay.Seen {
+		return
+	}
+	if a.openReplays == nil {
+		a.openReplays = map[string][]Replay{}
+	}
+	a.openReplays[replay.ID] = append(replays, replay)
+}
+
+// RecordOutcome records the final outcome of a commit, in the order in which the
+// client reports them. If kind is Confirmed, event is the log's version, with its Seq.
+func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eventlog.Event) {
+	outcome := Outcome{Time: now, ID: strings.Clone(event.ID), Kind: kind}
+	if kind == Confirmed {
+		outcome.Seq, outcome.Hash = event.Seq, HashEvent(event)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.actor.Outcomes = append(a.actor.Outcomes, outcome)
+	// Replays that cannot justify the outcome are discarded to bound the history.
+	// Less evidence can only make the checker stricter.
+	for _, replay := range a.openReplays[event.ID] {
+		isAtOtherPosition := kind == Confirmed && event.ConflictKeys == nil && replay.Position+1 != event.Seq
+		if replay.Hash == outcome.Hash && !isAtOtherPosition {
+			a.actor.Replays = append(a.actor.Replays, replay)
+		}
+	}
+	delete(a.openReplays, event.ID)
+}
+
+// RecordDelivery records one confirmed event that a device or a stream received.
+func (a *ActorRecorder) RecordDelivery(now time.Duration, event *eventlog.Event) {
+	digest := DigestEvent(event.Seq, event)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if count := len(a.actor.Steps); count > 0 {
+		run := &a.actor.Steps[count-1]
+		isFull := event.Seq > a.witness.PreloadCount && event.Seq-run.FirstSeq >= maxRunLength
+		if run.Kind == StepConfirmed && run.LastSeq+1 == event.Seq && !isFull {
+			run.LastSeq++
+			run.Digest += digest
+			return
+		}
+	}
+	a.actor.Steps = append(a.actor.Steps, Step{Time: now, Kind: StepConfirmed, FirstSeq: event.Seq, LastSeq: event.Seq, Digest: digest})
+}
+
+// RecordPending records a stream's pending message.
+func (a *ActorRecorder) RecordPending(now time.Duration, event *eventlog.Event) {
+	a.addStep(Step{Time: now, Kind: StepPending, IDs: []string{event.ID}, Digest: HashEvent(event)})
+}
+
+// RecordRollback records a stream's rollback message. The order of eventIDs is ignored.
+func (a *ActorRecorder) RecordRollback(now time.Duration, eventIDs []string) {
+	a.addStep(Step{Time: now, Kind: StepRollback, IDs: slices.Clone(eventIDs)})
+}
+
+// RecordRestart records that a device reopened its storage with its cursor at seq.
+func (a *ActorRecorder) RecordRestart(now time.Duration, seq uint64) {
+	a.addStep(Step{Time: now, Kind: StepRestart, LastSeq: seq})
+}
+
+func (a *ActorRecorder) addStep(step Step) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.actor.Steps = append(a.actor.Steps, step)
+}
+
+// RecordEnd records that the actor ran until the end of the drain, so that it
+// must be at the head. A reader that stops earlier does not call it.
+func (a *ActorRecorder) RecordEnd(now time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.actor.MustReachHead, a.actor.EndTime = true, now
+}
+
+func (a *ActorRecorder) snapshot() Actor {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	actor := a.actor
+	actor.Steps, actor.Replays = slices.Clone(actor.Steps), slices.Clip(actor.Replays)
+	for _, id := range slices.Sorted(maps.Keys(a.openReplays)) {
+		actor.Replays = append(actor.Replays, a.openReplays[id]...)
+	}
+	return actor
+}

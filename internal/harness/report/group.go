@@ -1,0 +1,109 @@
+package report
+
+import "time"
+
+// Counts are numbers of events, by their scheduled time.
+type Counts struct {
+	ScheduledCount int64 `json:"scheduled_count"`
+	// ConfirmedCount includes the rewritten events.
+	ConfirmedCount int64 `json:"confirmed_count"`
+	DroppedCount   int64 `json:"dropped_count"`
+	RewrittenCount int64 `json:"rewritten_count"`
+}
+
+// Merge adds other to c.
+func (c *Counts) Merge(other Counts) {
+	c.ScheduledCount += other.ScheduledCount
+	c.ConfirmedCount += other.ConfirmedCount
+	c.DroppedCount += other.DroppedCount
+	c.RewrittenCount += other.RewrittenCount
+}
+
+// Latencies holds commit-to-visible latencies and their excess over the network floor.
+type Latencies struct {
+	LatencyMs Distribution `json:"latency_ms"`
+	ExcessMs  Distribution `json:"excess_ms"`
+}
+
+// Merge adds the samples of other to l.
+func (l *Latencies) Merge(other *Latencies) {
+	l.LatencyMs.Merge(&other.LatencyMs)
+	l.ExcessMs.Merge(&other.ExcessMs)
+}
+
+// Window holds the statistics of the events scheduled in one WindowDuration.
+type Window struct {
+	StartS float64 `json:"start_s"`
+	Counts
+	Latencies
+	// AcknowledgedCount counts the outcomes that arrived in the window, whenever
+	// their events were scheduled.
+	AcknowledgedCount int64 `json:"acknowledged_count"`
+}
+
+// Group holds the statistics of one group of stores. Except for Windows, they
+// exclude the warm-up. Report.Finish computes the first four fields.
+type Group struct {
+	ScheduledPerS float64 `json:"scheduled_per_s"`
+	ConfirmedPerS float64 `json:"confirmed_per_s"`
+	// ResolvedPerS counts confirmed and dropped events.
+	ResolvedPerS     float64 `json:"resolved_per_s"`
+	BytesPerDelivery float64 `json:"bytes_per_delivery"`
+
+	StarvedWriterCount int     `json:"starved_writer_count"`
+	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
+	Counts
+	// LinkBytes counts both directions of the devices' links.
+	LinkBytes     int64 `json:"link_bytes"`
+	DeliveryCount int64 `json:"delivery_count"`
+	// Latencies and those of Windows cover only pairs on Run.ReportNetworks.
+	Latencies
+	CatchUpS Distribution `json:"catch_up_s"`
+	// Networks covers all pairs, by "<writer network>><receiver network>".
+	Networks map[string]*Latencies `json:"networks,omitempty"`
+	Windows  []*Window             `json:"windows,omitempty"`
+}
+
+// GetWindow returns the window that contains the time at, which is not negative.
+func (g *Group) GetWindow(at time.Duration) *Window {
+	for time.Duration(len(g.Windows))*WindowDuration <= at {
+		g.Windows = append(g.Windows, &Window{StartS: float64(len(g.Windows)) * WindowDuration.Seconds()})
+	}
+	return g.Windows[at/WindowDuration]
+}
+
+// GetNetworkPair returns the latencies from writers on one network to receivers on another.
+func (g *Group) GetNetworkPair(writerNetwork, receiverNetwork string) *Latencies {
+	return getOrCreate(&g.Networks, writerNetwork+">"+receiverNetwork)
+}
+
+// Merge adds the statistics of other stores of the group.
+func (g *Group) Merge(other *Group) {
+	g.StarvedWriterCount += other.StarvedWriterCount
+	g.LongestAckGapMs = max(g.LongestAckGapMs, other.LongestAckGapMs)
+	g.Counts.Merge(other.Counts)
+	g.LinkBytes += other.LinkBytes
+	g.DeliveryCount += other.DeliveryCount
+	g.Latencies.Merge(&other.Latencies)
+	g.CatchUpS.Merge(&other.CatchUpS)
+	for pair, latencies := range other.Networks {
+		getOrCreate(&g.Networks, pair).Merge(latencies)
+	}
+	for index, window := range other.Windows {
+		total := g.GetWindow(time.Duration(index) * WindowDuration)
+		total.Counts.Merge(window.Counts)
+		total.Latencies.Merge(&window.Latencies)
+		total.AcknowledgedCount += window.AcknowledgedCount
+	}
+}
+
+func (g *Group) computeRates(measuredSeconds float64) {
+	if measuredSeconds > 0 {
+		g.ScheduledPerS = float64(g.ScheduledCount) / measuredSeconds
+		g.ConfirmedPerS = float64(g.ConfirmedCount) / measuredSeconds
+		g.ResolvedPerS = float64(g.ConfirmedCount+g.DroppedCount) / measuredSeconds
+	}
+	if g.DeliveryCount > 0 {
+		g.BytesPerDelivery = float64(g.LinkBytes) / float64(g.DeliveryCount)
+	}
+}

@@ -1,0 +1,161 @@
+// Package report defines the result of a harness run and writes it as JSON and HTML.
+//
+// Each generator process fills in a Report for its own stores, and Merge combines
+// them without loss. Nothing in the package is safe for concurrent use.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/harness/checker"
+)
+
+const (
+	// FormatVersion is the version of the JSON form.
+	FormatVersion = 1
+	// WindowDuration is the length of a Window.
+	WindowDuration = 5 * time.Second
+)
+
+// Report is the result of one run.
+type Report struct {
+	FormatVersion int `json:"format_version"`
+	// OK is set by Finish.
+	OK bool `json:"ok"`
+	checker.Result
+	Run       Run               `json:"run"`
+	Generator Generator         `json:"generator"`
+	Server    Server            `json:"server"`
+	Groups    map[string]*Group `json:"groups"`
+	Faults    []Fault           `json:"faults,omitempty"`
+	// Notes lists what the run skipped or substituted.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// Run holds the parameters of a run and the totals after scaling.
+type Run struct {
+	Workload       string   `json:"workload"`
+	Scale          float64  `json:"scale"`
+	ConflictScope  string   `json:"conflict_scope"`
+	ReportNetworks []string `json:"report_networks,omitempty"`
+	DurationS      float64  `json:"duration_s"`
+	WarmupS        float64  `json:"warmup_s"`
+	// DrainS is the time from the end of the load until nothing was pending.
+	DrainS      float64 `json:"drain_s"`
+	ServerCount int     `json:"server_count"`
+	StoreCount  int     `json:"store_count"`
+	DeviceCount int     `json:"device_count"`
+}
+
+// Generator describes the load generator itself.
+type Generator struct {
+	LagMs    Distribution `json:"lag_ms"`
+	CPUCores float64      `json:"cpu_cores"`
+}
+
+// Server holds sums over the nodes, for the measured interval.
+type Server struct {
+	CPUCores     float64 `json:"cpu_cores"`
+	CPUSeconds   float64 `json:"cpu_s"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+	DiskBytes    int64   `json:"disk_bytes"`
+	// MaxNodeRSSBytes is the highest peak of a single node.
+	MaxNodeRSSBytes int64 `json:"max_node_rss_bytes"`
+}
+
+// Fault is one fault as it was carried out.
+type Fault struct {
+	AtS    float64 `json:"at_s"`
+	ForS   float64 `json:"for_s"`
+	Action string  `json:"action"`
+	// Targets lists the roles, and Nodes the indexes that they resolved to.
+	Targets []string `json:"targets"`
+	Nodes   []int    `json:"nodes"`
+	// LongestAckGapMs is the longest interval without an acknowledgement that
+	// overlaps the fault, in the store for which the targets were resolved.
+	LongestAckGapMs float64 `json:"longest_ack_gap_ms"`
+}
+
+// GetGroup returns the statistics of a group, and creates them if necessary.
+func (r *Report) GetGroup(name string) *Group { return getOrCreate(&r.Groups, name) }
+
+// Merge adds the report of another process of the same run. Server figures and
+// totals are summed, so only one process may report each node, store and fault.
+func (r *Report) Merge(other *Report) {
+	r.Result.Merge(&other.Result)
+	run := other.Run
+	run.DrainS, run.ServerCount = max(run.DrainS, r.Run.DrainS), max(run.ServerCount, r.Run.ServerCount)
+	run.StoreCount += r.Run.StoreCount
+	run.DeviceCount += r.Run.DeviceCount
+	r.Run = run
+	r.Generator.LagMs.Merge(&other.Generator.LagMs)
+	r.Generator.CPUCores += other.Generator.CPUCores
+	r.Server.CPUCores += other.Server.CPUCores
+	r.Server.CPUSeconds += other.Server.CPUSeconds
+	r.Server.PeakRSSBytes += other.Server.PeakRSSBytes
+	r.Server.DiskBytes += other.Server.DiskBytes
+	r.Server.MaxNodeRSSBytes = max(r.Server.MaxNodeRSSBytes, other.Server.MaxNodeRSSBytes)
+	for name, group := range other.Groups {
+		r.GetGroup(name).Merge(group)
+	}
+	r.Faults = append(r.Faults, other.Faults...)
+	for _, note := range other.Notes {
+		if !slices.Contains(r.Notes, note) {
+			r.Notes = append(r.Notes, note)
+		}
+	}
+}
+
+// Finish computes OK and the rates from the counts. It may be called repeatedly.
+func (r *Report) Finish() {
+	r.FormatVersion, r.OK = FormatVersion, r.IsOK()
+	if r.Violations == nil {
+		r.Violations = []checker.Violation{}
+	}
+	for _, group := range r.Groups {
+		group.computeRates(r.Run.DurationS - r.Run.WarmupS)
+	}
+}
+
+// WriteFile calls Finish and writes the JSON form to path.
+func (r *Report) WriteFile(path string) error {
+	r.Finish()
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err == nil {
+		err = os.WriteFile(path, append(data, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("write report: %w", err)
+	}
+	return nil
+}
+
+// ReadFile reads the result of WriteFile.
+func ReadFile(path string) (*Report, error) {
+	report := new(Report)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, report)
+	}
+	if err == nil && report.FormatVersion != FormatVersion {
+		err = fmt.Errorf("format_version is %d, expected %d", report.FormatVersion, FormatVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read report %s: %w", path, err)
+	}
+	return report, nil
+}
+
+func getOrCreate[T any](values *map[string]*T, name string) *T {
+	if *values == nil {
+		*values = map[string]*T{}
+	}
+	if (*values)[name] == nil {
+		(*values)[name] = new(T)
+	}
+	return (*values)[name]
+}
