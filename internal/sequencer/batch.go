@@ -79,6 +79,9 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 	}
 	if len(c.items) == 0 {
 		c.isEvicted = false
+		if c.isAppend {
+			delete(s.chains, c.origin)
+		}
 	}
 	s.proposeItem(first, c.id)
 	if first.record.IsTombstone() {

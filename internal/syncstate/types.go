@@ -53,7 +53,8 @@ const (
 	Confirmed OutcomeKind = "confirmed"
 	// Dropped means that the RebaseFunc withdrew the event.
 	Dropped OutcomeKind = "dropped"
-	// Refused means that the RebaseFunc replaced the event with an invalid one.
+	// Refused means that the RebaseFunc replaced the event with an invalid one, or
+	// that the RebaseFunc or the Reducer failed on it.
 	Refused OutcomeKind = "refused"
 )
 
@@ -106,6 +107,8 @@ type Effects struct {
 	Confirmed []eventlog.Record
 	// Checkpoint is nil if the stored state is unchanged.
 	Checkpoint *Checkpoint
+	// Err, if not nil, means that the caller must close the connection and reconnect.
+	Err error
 }
 
 // Config configures a Machine.

@@ -1,0 +1,151 @@
+package syncstate
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/tentative"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+// version is the result of replaying a pending event: itself, a replacement or a tombstone.
+type version struct {
+	record     eventlog.Record
+	dropKind   OutcomeKind
+	dropReason string
+}
+
+func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) *version {
+	tombstone := eventlog.Event{ClientID: original.ClientID, ID: original.ID, ConflictKeys: original.ConflictKeys}
+	return &version{record: eventlog.NewRecord(&tombstone), dropKind: kind, dropReason: reason}
+}
+
+// replayEvent rebases original on target and applies the result to it.
+func (m *Machine) replayEvent(target *layer, original *eventlog.Record) *version {
+	decision, err := m.callRebase(target, original.Event)
+	if decision.IsDropped {
+		return newTombstone(original, Dropped, decision.Reason)
+	}
+	result := &version{record: *original}
+	if replacement := decision.Replacement; replacement != nil {
+		result.record = eventlog.NewRecord(&eventlog.Event{
+			ClientID: original.ClientID, ID: original.ID, Type: replacement.Type, Data: replacement.Data, ConflictKeys: replacement.ConflictKeys,
+		})
+		err = result.record.Validate()
+	}
+	if err == nil {
+		// An event that its author cannot reduce would stop every device.
+		err = target.reduce(m.config.Reduce, &result.record.Event)
+	}
+	if err != nil {
+		return newTombstone(original, Refused, err.Error())
+	}
+	return result
+}
+
+// callRebase takes event by value, so that the app may edit and return its copy.
+func (m *Machine) callRebase(view View, event eventlog.Event) (decision Decision, err error) {
+	if m.config.Rebase == nil {
+		return Decision{}, nil
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("rebase function panicked: %v", cause)
+		}
+	}()
+	return m.config.Rebase(view, &event), nil
+}
+
+// replayLocally brings the app's view up to date. It runs only when the app
+// reads, so a long backlog costs at most one replay per batch.
+func (m *Machine) replayLocally() {
+	if m.isLocalStale {
+		m.local.clear()
+		m.localRecords, m.localCount, m.isLocalStale = nil, 0, false
+	}
+	for _, pending := range m.pending.events[m.localCount:] {
+		if pending.outcome != nil {
+			continue
+		}
+		if result := m.replayEvent(&m.local, &pending.original); !result.record.IsTombstone() {
+			m.localRecords = append(m.localRecords, result.record)
+		}
+	}
+	m.localCount = len(m.pending.events)
+}
+
+// chainReplay walks the queue and the chain together, on m.scratch.
+type chainReplay struct {
+	machine *Machine
+	// remaining are the pending events that have not been applied.
+	remaining []*pendingEvent
+	// The sent events from firstIndex on are replayed; earlier ones keep their version.
+	firstIndex uint64
+	changed    []*wire.Version
+}
+
+// replayChain applies the sent events, each at its position in queue or else at
+// the end, and returns the versions that changed. If isComplete, m.scratch ends up
+// with all of queue, as new events need it. The result is false if the reducer
+// fails on a queued event, and the chain must then end.
+func (m *Machine) replayChain(queue []*tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, isReplayed bool) {
+	m.scratch.clear()
+	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
+	for _, entry := range queue {
+		if len(r.remaining) == 0 && !isComplete {
+			break
+		}
+		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil {
+			// An attempt from another chain is superseded or makes this chain restart.
+			if own.sent != nil {
+				r.applyThrough(own.position)
+			}
+		} else if err := m.reduceForeign(&m.scratch, &entry.Event); err != nil {
+			m.pushError = fmt.Errorf("reduce queued event %q of client %q: %w", entry.ID, entry.ClientID, err)
+			return nil, false
+		}
+	}
+	r.applyThrough(m.pending.nextPosition)
+	return r.changed, true
+}
+
+func (r *chainReplay) applyThrough(position int) {
+	m := r.machine
+	for ; len(r.remaining) > 0 && r.remaining[0].position <= position; r.remaining = r.remaining[1:] {
+		switch pending := r.remaining[0]; {
+		case pending.outcome != nil:
+		case pending.chainIndex < r.firstIndex:
+			// A failure here means that the version is outdated and will be offered again.
+			_ = m.scratch.reduce(m.config.Reduce, &pending.sent.record.Event)
+		default:
+			result := m.replayEvent(&m.scratch, &pending.original)
+			isChanged := !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes)
+			m.connection.chain.size += len(result.record.Bytes) - len(pending.sent.record.Bytes)
+			if pending.sent = result; isChanged {
+				r.changed = append(r.changed, encodeVersion(pending))
+			}
+		}
+	}
+}
+
+func encodeVersion(pending *pendingEvent) *wire.Version {
+	message := &wire.Version{Index: pending.chainIndex, Record: pending.sent.record.Bytes}
+	if original := pending.original.ConflictKeys; !original.Equal(pending.sent.record.ConflictKeys) {
+		message.OriginalScope = wire.EncodeScope(original)
+	}
+	return message
+}
+
+// dependsOnQueue reports whether scope depends on a queued event of another author.
+func (m *Machine) dependsOnQueue(scope eventlog.Scope) bool {
+	if scope.IsEmpty() {
+		return false
+	}
+	for _, entry := range m.connection.queue.Entries {
+		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && m.findUnresolved(entry.ClientID, entry.ID) == nil {
+			return true
+		}
+	}
+	return false
+}
