@@ -44,7 +44,8 @@ func (p *PushLimiter) Admit(now time.Time, storeID, clientID string, eventCount,
 	clientKey, storeKey := senderKey{storeID, clientID}, senderKey{storeID: storeID}
 	clientDebt, storeDebt := p.getDebt(now, clientKey), p.getDebt(now, storeKey)
 	if excess := max(clientDebt, storeDebt) - burstDuration; excess > 0 {
-		return max(excess, minRetryAfter)
+		// The sender returns with half a burst, enough for several pipelined pushes.
+		return excess + burstDuration/2
 	}
 	cost := float64(max(1, eventCount, size/BytesPerEvent)) * float64(time.Second)
 	p.paidUntil.Add(clientKey, now.Add(clientDebt+time.Duration(cost/p.clientRate)))

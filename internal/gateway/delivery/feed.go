@@ -95,8 +95,17 @@ func (f *Feed) LiveCount() int { return f.liveCount }
 // Deadline returns the time at which Flush is due even without input.
 func (f *Feed) Deadline() time.Time { return f.heartbeat.getDeadline() }
 
-// Close returns the feed's compression stream to its pool.
-func (f *Feed) Close() { f.encoder.releaseStream() }
+// Close releases the feed's compression stream and removes all sessions. It returns their sinks.
+func (f *Feed) Close() []Sink {
+	f.encoder.releaseStream()
+	sinks := make([]Sink, len(f.sessions))
+	for index, removed := range f.sessions {
+		sinks[index] = removed.sink
+	}
+	f.sessions, f.liveCount = nil, 0
+	clear(f.sessionsByID)
+	return sinks
+}
 
 // Add sends Welcome to a connection whose cursor has been verified, and makes it
 // a lagging session. The feed must be ready.

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Defaults of Config.
+const (
+	DefaultMemoryBudget    = 2 << 30
+	DefaultClientEventRate = 10_000
+	DefaultStoreEventRate  = 200_000
+)
+
+// Permission is what a token allows on one connection.
+type Permission struct {
+	CanWrite bool
+	// ExpiresAt is zero if the token does not expire.
+	ExpiresAt time.Time
+}
+
+// Config configures a Gateway. The zero value of each field selects its default.
+type Config struct {
+	// Authenticator checks the tokens of devices. By default none is needed.
+	Authenticator func(ctx context.Context, token, storeID, clientID string) (Permission, error)
+	// CheckOrigin decides whether a browser page may connect. By default only a page
+	// of the node's own host may.
+	CheckOrigin func(request *http.Request) bool
+	// FindRedirectURL returns the node that should serve a store's devices, or ""
+	// for this one. It must not block. By default no device is redirected.
+	FindRedirectURL func(storeID string) string
+	Registerer      prometheus.Registerer
+	Logger          *slog.Logger
+
+	// MemoryBudget is the whole node's, in bytes. The gateway's caches, buffers and
+	// connections are limited to shares of it.
+	MemoryBudget int64
+	// MaxConnectionCount limits the connected devices. By default it follows from
+	// MemoryBudget and the limit on file descriptors.
+	MaxConnectionCount int
+	// ClientEventRate and StoreEventRate limit the events per second that this node
+	// accepts from one client and for one store.
+	ClientEventRate, StoreEventRate float64
+
+	Tuning Tuning
+}
+
+// Tuning holds switches for experiments. Each turns off a mechanism to measure
+// its gain, which journal/catch-up.md and journal/fan-out.md report. Leave them
+// off in production.
+type Tuning struct {
+	// DisableLane serves history as fast as it is requested. Catch-up ends sooner
+	// on a saturated node, at the cost of live latency.
+	DisableLane bool
+	// DisableWindow sends blocks until the socket is full, so heartbeats and offers
+	// wait behind them. It gains only on links faster than the window can grow.
+	DisableWindow bool
+	// DisableShedding accepts connection attempts at any rate, which saves their retries.
+	DisableShedding bool
+	// DisableBlockCache reads every block from storage, which saves its memory.
+	DisableBlockCache bool
+	// DisableStreams compresses every frame by itself, which saves the memory of
+	// encoders and decoders but sends more bytes.
+	DisableStreams bool
+	// FlushInterval replaces the adaptive flush policy.
+	FlushInterval time.Duration
+}
+
+// The shares of Config.MemoryBudget, as divisors. They leave room for storage,
+// replication and the garbage collector.
+const (
+	blockCacheDivisor  = 16
+	inboundDivisor     = 16
+	outboundDivisor    = 16
+	streamDivisor      = 16
+	connectionsDivisor = 2
+
+	// The memory of an idle connection and of a delivery.Stream, in bytes.
+	connectionSize = 16 << 10
+	streamSize     = 2 << 20
+)
+
+func (c Config) applyDefaults() Config {
+	if c.CheckOrigin == nil {
+		c.CheckOrigin = isSameOrigin
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
+	c.ClientEventRate = cmp.Or(c.ClientEventRate, DefaultClientEventRate)
+	c.StoreEventRate = cmp.Or(c.StoreEventRate, DefaultStoreEventRate)
+	// The remaining sockets are for HTTP requests, health checks and refusals.
+	maxSocketCount := getMaxSocketCount()
+	limit := maxSocketCount - min(maxSocketCount/8, 1024)
+	c.MaxConnectionCount = min(cmp.Or(c.MaxConnectionCount, int(c.MemoryBudget/connectionsDivisor/connectionSize)), limit)
+	return c
+}
+
+func isSameOrigin(request *http.Request) bool {
+	origin := request.Header.Get("Origin")
+	if origin == "" {
+		return true
+	}
+	parsed, err := url.Parse(origin)
+	return err == nil && strings.EqualFold(parsed.Host, request.Host)
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+const (
+	// helloTimeout is how long a device may take to send Hello.
+	helloTimeout = 15 * time.Second
+	// verifyTimeout bounds the checks of a token or a cursor. It covers an election.
+	verifyTimeout = 8 * time.Second
+)
+
+// runHandshake hands over to a new goroutine, whose stack has not grown.
+func (c *connection) runHandshake() {
+	var err error
+	for isFirst := true; err == nil && isFirst; {
+		err = c.readEnvelope(smallEnvelopeSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
+			if !isFirst {
+				return c.handleMessage(message, size)
+			}
+			isFirst = false
+			return c.handleHello(message.GetHello())
+		})
+	}
+	if err != nil {
+		c.finish(err)
+		return
+	}
+	go c.runReader()
+}
+
+// handleHello does its checks in the order of their cost.
+func (c *connection) handleHello(hello *wire.Hello) error {
+	if hello == nil {
+		return fmt.Errorf("the first message is not a hello: %w", eventlog.ErrInvalid)
+	}
+	g, storeID := c.gateway, hello.GetStoreId()
+	if err := errors.Join(eventlog.ValidateName("store_id", storeID), eventlog.ValidateName("client_id", hello.GetClientId())); err != nil {
+		return err
+	}
+	if !g.config.Tuning.DisableShedding {
+		if retryAfter := g.gate.Admit(time.Now()); retryAfter > 0 {
+			return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	c.cancelHandshake.Store(&cancel)
+	defer c.cancelHandshake.Store(nil)
+	c.clientID = hello.GetClientId()
+	tokenLifetime, err := c.acceptToken(ctx, hello.GetToken(), storeID)
+	if err != nil {
+		return err
+	}
+	if hello.GetAcceptsRedirect() && g.config.FindRedirectURL != nil {
+		if url := g.config.FindRedirectURL(storeID); url != "" {
+			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
+		}
+	}
+
+	c.id, c.feed = g.backend.NewConnectionID(), g.acquireFeed(storeID)
+	head, err := c.feed.waitForHead(ctx)
+	if err != nil {
+		return err
+	}
+	cursor := eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}
+	if cursor == (eventlog.Cursor{}) {
+		cursor = eventlog.StartCursor(storeID)
+	}
+	if err := g.log.Verify(ctx, storeID, cursor, head); err != nil {
+		return err
+	}
+	return c.joinFeed(cursor, tokenLifetime)
+}
+
+func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duration) error {
+	f := c.feed
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err != nil {
+		return f.err
+	}
+	f.state.Add(time.Now(), c.id, c, cursor, tokenLifetime)
+	if cursor == f.state.Head() {
+		f.state.Resume(c.id, cursor)
+	} else {
+		c.startCatchUp(cursor)
+	}
+	return nil
+}
+
+func (c *connection) refreshToken(token string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	lifetime, err := c.acceptToken(ctx, token, c.feed.storeID)
+	if err != nil {
+		return err
+	}
+	accepted := &wire.TokenAccepted{TokenLifetimeMs: uint64(lifetime.Milliseconds())}
+	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_TokenAccepted{TokenAccepted: accepted}})
+	return nil
+}
+
+// acceptToken replaces the connection's rights. lifetime is 0 if they do not expire.
+func (c *connection) acceptToken(ctx context.Context, token, storeID string) (lifetime time.Duration, err error) {
+	permission := Permission{CanWrite: true}
+	if authenticate := c.gateway.config.Authenticator; authenticate != nil {
+		if permission, err = authenticate(ctx, token, storeID, c.clientID); err != nil {
+			return 0, err
+		}
+	}
+	c.canWrite = permission.CanWrite
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
+	if permission.ExpiresAt.IsZero() {
+		return 0, nil
+	}
+	lifetime = max(time.Until(permission.ExpiresAt), time.Millisecond)
+	c.expiryTimer = time.AfterFunc(lifetime, func() { c.fail(&refusal{code: wire.CodeUnauthenticated, reason: "the token has expired"}) })
+	return lifetime, nil
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"math"
+	"net"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// getMaxSocketCount returns how many file descriptors clients may hold. The rest
+// stay available for storage and peers.
+func getMaxSocketCount() int {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // on failure, assume the traditional limit
+	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	return descriptorCount - min(descriptorCount/2, 2048)
+}
+
+// LimitListener returns a listener that closes new TCP connections at once while
+// clients hold their whole share of the process's file descriptors. Devices get a
+// proper refusal well before that, at Config.MaxConnectionCount.
+func (g *Gateway) LimitListener(listener net.Listener) net.Listener {
+	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics}
+}
+
+type limitedListener struct {
+	net.Listener
+	maxCount  int64
+	openCount atomic.Int64
+	metrics   *metrics
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		tcpConn, isTCP := accepted.(*net.TCPConn)
+		if err != nil || !isTCP {
+			return accepted, err
+		}
+		if l.openCount.Add(1) <= l.maxCount {
+			return &countedConn{TCPConn: tcpConn, listener: l}, nil
+		}
+		l.openCount.Add(-1)
+		l.metrics.refusals.WithLabelValues("descriptor_limit").Inc()
+		tcpConn.Close()
+	}
+}
+
+// countedConn embeds the concrete type to keep its access to the descriptor.
+type countedConn struct {
+	*net.TCPConn
+	listener *limitedListener
+	isClosed atomic.Bool
+}
+
+func (c *countedConn) Close() error {
+	if !c.isClosed.Swap(true) {
+		c.listener.openCount.Add(-1)
+	}
+	return c.TCPConn.Close()
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	refusals         *prometheus.CounterVec
+	flushDuration    prometheus.Histogram
+	sentBytes        prometheus.Counter
+	sentEnvelopes    prometheus.Counter
+	lags             prometheus.Counter
+	catchUps         prometheus.Gauge
+	catchUpBytes     prometheus.Counter
+	catchUpDuration  prometheus.Histogram
+	roundTripSeconds prometheus.Histogram
+}
+
+func newMetrics(g *Gateway) *metrics {
+	const prefix = "lineal_gateway_"
+	factory := promauto.With(g.config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	newHistogram := func(name, help string, firstBucket float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, 2, 14)})
+	}
+	addGauge := func(name, help string, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read)
+	}
+
+	addGauge("connections", "Connected devices.", func() float64 { return float64(g.ConnectionCount()) })
+	addGauge("max_connections", "The limit on connected devices.", func() float64 { return float64(g.config.MaxConnectionCount) })
+	addGauge("feeds", "Stores that this node follows for its clients.", func() float64 { return float64(g.countFeeds()) })
+	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
+	addGauge("catch_up_limit_bytes_per_second", "The current rate limit of reads of history.", func() float64 {
+		bytesPerS, _ := g.lane.GetState()
+		return bytesPerS
+	})
+	addGauge("catch_up_waiting_reads", "Reads of history that wait for their turn.", func() float64 {
+		_, waiterCount := g.lane.GetState()
+		return float64(waiterCount)
+	})
+	return &metrics{
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "refusals_total", Help: "Connections and pushes that the gateway refused or ended, by reason.",
+		}, []string{"reason"}),
+		flushDuration:    newHistogram("flush_seconds", "Time to send one store's updates to its connections.", 10e-6),
+		sentBytes:        newCounter("sent_bytes_total", "Data sent to devices."),
+		sentEnvelopes:    newCounter("sent_envelopes_total", "WebSocket messages sent to devices."),
+		lags:             newCounter("lags_total", "Times that a live connection fell back to its cursor."),
+		catchUps:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
+		catchUpBytes:     newCounter("catch_up_bytes_total", "Blocks sent to devices."),
+		catchUpDuration:  newHistogram("catch_up_seconds", "Time from the start of a catch-up to live delivery.", 0.05),
+		roundTripSeconds: newHistogram("round_trip_seconds", "Round trips to devices, by heartbeat.", 0.001),
+	}
+}
