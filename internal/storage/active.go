@@ -1,0 +1,226 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// Estimated memory use in bytes, for Options.MaxActiveSize.
+const (
+	activeStoreSize  = 512
+	sourceSize       = 192
+	pendingEntrySize = 24
+)
+
+type storeKey struct {
+	group   uint64
+	storeID string
+}
+
+// activeStore is the memory of a store that was used recently. All of it can be
+// rebuilt from the engine, so it may be discarded whenever no batch is in progress.
+type activeStore struct {
+	id    string
+	space space
+
+	// mutex guards the following fields. Changes after loading also require DB.stateMutex.
+	mutex    sync.Mutex
+	isLoaded bool
+	head     headRecord
+	index    memoryIndex
+
+	// DB.stateMutex guards isInBatch.
+	isInBatch bool
+
+	// activeStores.mutex guards the following fields.
+	activationTime time.Time
+	isSealQueued   bool
+	accountedSize  int64
+
+	isRemoved atomic.Bool
+}
+
+// activeStores holds the active stores and the queues of their maintenance.
+// The queues may contain removed stores.
+type activeStores struct {
+	mutex  sync.Mutex
+	stores map[storeKey]*activeStore
+	// byAge is ordered by activationTime.
+	byAge     []*activeStore
+	sealQueue []*activeStore
+	size      int64
+	// now is the time of the latest DB.Maintain.
+	now time.Time
+}
+
+// activate returns the store's state, which may not be loaded yet. It requires
+// DB.stateMutex or DB.generationMutex, so that space is current.
+func (a *activeStores) activate(space space, storeID string) *activeStore {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	store := a.stores[storeKey{space.group, storeID}]
+	if store == nil {
+		store = &activeStore{id: strings.Clone(storeID), space: space, activationTime: a.now, accountedSize: activeStoreSize}
+		a.stores[storeKey{space.group, store.id}] = store
+		a.byAge = append(a.byAge, store)
+		a.size += store.accountedSize
+	}
+	return store
+}
+
+// update accounts for a change to store, whose mutex must be held.
+func (a *activeStores) update(store *activeStore, blockSize int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if store.isRemoved.Load() {
+		return
+	}
+	size := activeStoreSize + store.index.estimateSize()
+	a.size, store.accountedSize = a.size+size-store.accountedSize, size
+	if store.head.tailSize >= uint64(blockSize) && !store.isSealQueued {
+		store.isSealQueued = true
+		a.sealQueue = append(a.sealQueue, store)
+	}
+}
+
+// remove requires DB.stateMutex.
+func (a *activeStores) remove(store *activeStore) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.removeLocked(store)
+}
+
+func (a *activeStores) removeLocked(store *activeStore) {
+	if !store.isRemoved.Swap(true) {
+		delete(a.stores, storeKey{store.space.group, store.id})
+		a.size -= store.accountedSize
+	}
+}
+
+// removeGroup requires DB.stateMutex.
+func (a *activeStores) removeGroup(group uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for key, store := range a.stores {
+		if key.group == group {
+			a.removeLocked(store)
+		}
+	}
+	a.byAge = slices.DeleteFunc(a.byAge, func(store *activeStore) bool { return store.isRemoved.Load() })
+}
+
+// setTime also dates the stores that were activated before the first call.
+func (a *activeStores) setTime(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.now.IsZero() {
+		for _, store := range a.byAge {
+			store.activationTime = now
+		}
+	}
+	a.now = now
+}
+
+// popSealable returns a store whose tail fills a block, or nil.
+func (a *activeStores) popSealable() *activeStore {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.sealQueue) == 0 {
+		return nil
+	}
+	store := popFront(&a.sealQueue)
+	store.isSealQueued = false
+	return store
+}
+
+// popExpired returns the oldest store if it is due for release, or nil. The caller
+// must remove it or pass it to renew.
+func (a *activeStores) popExpired(options *Options) *activeStore {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.byAge) == 0 || a.size <= options.MaxActiveSize && a.now.Sub(a.byAge[0].activationTime) < options.ActivePeriod {
+		return nil
+	}
+	return popFront(&a.byAge)
+}
+
+func (a *activeStores) renew(store *activeStore) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	store.activationTime = a.now
+	a.byAge = append(a.byAge, store)
+}
+
+func popFront(queue *[]*activeStore) (store *activeStore) {
+	store, (*queue)[0] = (*queue)[0], nil
+	*queue = (*queue)[1:]
+	return store
+}
+
+// scheduleDirtyStores activates the stores whose maintenance is unfinished, without loading them.
+func (db *DB) scheduleDirtyStores(space space) error {
+	prefix := space.buildKey(tableDirty)
+	return scanValues(db.engine, prefix, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		names, err := parseNames(key, 1)
+		if err == nil {
+			db.active.activate(space, names[0])
+		}
+		return true, err
+	})
+}
+
+// load reads the head and replays the events that the index on disk lacks. It requires s.mutex.
+func (s *activeStore) load(db *DB) error {
+	if s.isLoaded {
+		return nil
+	}
+	reader := stateReader{db.engine, s.space}
+	head, err := reader.readHead(s.id)
+	if err != nil {
+		return err
+	}
+	s.head, s.index = head, memoryIndex{reader: reader, storeID: s.id, isDiskEmpty: head.indexedSeq == 0 && head.TombstoneCount == 0}
+	for seq := head.indexedSeq; seq < head.Seq; {
+		blocks, err := reader.readBlocks(s.id, seq, eventlog.TargetBlockSize)
+		if err != nil {
+			return err
+		}
+		if len(blocks) == 0 {
+			return newMissingEventsError(s.id, seq, head.Seq)
+		}
+		for _, block := range blocks {
+			events, err := appendIndexedEvents(nil, block)
+			if err != nil {
+				return err
+			}
+			for _, event := range events {
+				// Apply has stored the events whose IDs have no counter.
+				if event.hasCounter && event.seq > head.indexedSeq {
+					if err := s.index.addPending(&event); err != nil {
+						return err
+					}
+				}
+			}
+			seq = block.End.Seq
+		}
+	}
+	s.isLoaded = true
+	db.active.update(s, db.options.BlockSize)
+	return nil
+}
+
+// writeHead keeps the key in tableDirty equal to isDirty. It requires s.mutex.
+func (s *activeStore) writeHead(batch *batch, isDirty bool) {
+	if isDirty && !s.head.isDirty {
+		batch.set(s.space.buildKey(tableDirty, s.id), nil)
+	} else if !isDirty && s.head.isDirty {
+		batch.Delete(s.space.buildKey(tableDirty, s.id))
+	}
+	s.head.isDirty = isDirty
+	batch.set(s.space.buildKey(tableHead, s.id), s.head.encode())
+}

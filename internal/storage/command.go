@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+const (
+	// commandVersion changes with every new kind of operation: a replica that does
+	// not know one must stop, because skipping it would make the replicas diverge.
+	commandVersion = 1
+
+	operationCommit      = 1
+	operationDeleteStore = 2
+
+	maxCommitHeaderSize = 64
+)
+
+// StoreCommit is a commit to one store.
+type StoreCommit struct {
+	StoreID string
+	Commit  eventlog.Commit
+}
+
+// Command is the content of one Raft entry of a partition.
+type Command struct {
+	// Term is the proposer's term. The command has no effect in an entry of another term.
+	Term    uint64
+	Commits []StoreCommit
+	// DeletedStores lists the stores to delete for ever, after Commits.
+	DeletedStores []string
+}
+
+// EncodeCommand returns the data of a Raft entry.
+func EncodeCommand(command Command) []byte {
+	size := maxCommitHeaderSize
+	for index := range command.Commits {
+		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(command.Commits[index].Commit.Block.Data)
+	}
+	data := appendUints(make([]byte, 0, size), commandVersion, command.Term, uint64(len(command.Commits)+len(command.DeletedStores)))
+	for index := range command.Commits {
+		storeID, commit := command.Commits[index].StoreID, &command.Commits[index].Commit
+		data = appendBytes(appendUints(data, operationCommit), storeID)
+		data = appendBytes(appendBlockHeader(data, &commit.Block), commit.Block.Data)
+		data = appendUints(data, uint64(len(commit.Tombstones)))
+		for _, key := range commit.Tombstones {
+			data = appendBytes(appendBytes(data, key.ClientID), key.ID)
+		}
+	}
+	for _, storeID := range command.DeletedStores {
+		data = appendBytes(appendUints(data, operationDeleteStore), storeID)
+	}
+	return appendChecksum(data)
+}
+
+// DecodeCommand is the inverse of EncodeCommand. The blocks share memory with data.
+func DecodeCommand(data []byte) (Command, error) {
+	payload, isValid := cutChecksum(nil, data)
+	if !isValid {
+		return Command{}, fmt.Errorf("command of %d bytes has a wrong checksum: %w", len(data), eventlog.ErrCorrupt)
+	}
+	decoder := decoder{data: payload}
+	if version := decoder.readUint(); version != commandVersion {
+		return Command{}, fmt.Errorf("command has version %d, expected %d: %w", version, commandVersion, ErrUnsupportedVersion)
+	}
+	command := Command{Term: decoder.readUint()}
+	for remainingCount := decoder.readCount(2); remainingCount > 0 && !decoder.isMalformed; remainingCount-- {
+		switch kind, storeID := decoder.readUint(), string(decoder.readBytes()); kind {
+		case operationCommit:
+			commit := eventlog.Commit{Block: decoder.readBlockHeader()}
+			commit.Block.Data = decoder.readBytes()
+			for range decoder.readCount(2) {
+				commit.Tombstones = append(commit.Tombstones, eventlog.EventKey{ClientID: string(decoder.readBytes()), ID: string(decoder.readBytes())})
+			}
+			command.Commits = append(command.Commits, StoreCommit{storeID, commit})
+		case operationDeleteStore:
+			command.DeletedStores = append(command.DeletedStores, storeID)
+		default:
+			decoder.fail()
+		}
+	}
+	return command, decoder.finish("command")
+}
+
+func appendBlockHeader(data []byte, block *eventlog.Block) []byte {
+	return appendUints(appendCursor(appendCursor(data, block.Start), block.End), encodeFlags(block.IsCompressed), uint64(block.PlainSize))
+}
+
+func (d *decoder) readBlockHeader() eventlog.Block {
+	block := eventlog.Block{Start: d.readCursor(), End: d.readCursor()}
+	d.readFlags(&block.IsCompressed)
+	block.PlainSize = int(d.readUint())
+	return block
+}

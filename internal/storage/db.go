@@ -1,0 +1,224 @@
+// Package storage keeps a node's durable state in one ordered key-value engine:
+// the Raft logs of its groups and their state machines, which hold the stores.
+// docs/storage-format.md describes the keys and values.
+//
+// Only WriteRaft, Sync and the node values wait for the disk. Everything else is
+// derived from the Raft log and written without a sync, atomically with the
+// applied index. A crash keeps a prefix of all writes, so the log is never
+// truncated beyond the surviving state. Every value has a checksum that covers its
+// key; damage gives an error that wraps eventlog.ErrCorrupt.
+//
+// The package starts no goroutine and reads no clock, so the simulator runs it on
+// kv.Memory. A DB is safe for concurrent use. The caller must not apply entries
+// to a group while it installs a snapshot of that group or removes it.
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// FormatVersion is the version of the keys and values that this package writes.
+const FormatVersion = 1
+
+// ErrUnsupportedVersion marks data that another version of the program wrote.
+var ErrUnsupportedVersion = errors.New("unsupported format version")
+
+// GroupError is a failure that concerns one group. The operation wrote nothing
+// and may be repeated without that group.
+type GroupError struct {
+	Group uint64
+	Err   error
+}
+
+func (e *GroupError) Error() string { return fmt.Sprintf("group %d: %v", e.Group, e.Err) }
+
+// Unwrap returns the cause.
+func (e *GroupError) Unwrap() error { return e.Err }
+
+func wrapGroupError(group uint64, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &GroupError{Group: group, Err: err}
+}
+
+// Options configures a DB. The zero value selects the defaults; tests and the
+// simulator use small values to reach every path with little data.
+type Options struct {
+	// BlockSize is the size of the records at which a block is sealed. The default
+	// is eventlog.TargetBlockSize.
+	BlockSize int
+	// IndexFlushEventCount is the number of a store's events at which their index
+	// entries move from memory to disk. It bounds the replay after a restart. The
+	// default is 32,768.
+	IndexFlushEventCount int
+	// ActivePeriod is the time from a store's first use until Maintain compacts its
+	// tail and releases its memory. The default is 30 s.
+	ActivePeriod time.Duration
+	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
+	// which Maintain releases them early. The default is 64 MiB.
+	MaxActiveSize int64
+	// ChunkSize is the size at which a snapshot chunk ends. The default is 1 MiB.
+	ChunkSize int
+}
+
+// DB is the storage of one node.
+//
+// Lock order: raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
+type DB struct {
+	engine  kv.Engine
+	options Options
+
+	// raftMutex serializes changes to the Raft logs. It is not held during fsync.
+	raftMutex sync.Mutex
+	logBounds map[uint64]logBounds
+
+	// stateMutex serializes changes to the state machines.
+	stateMutex sync.Mutex
+	installers map[uint64]*Installer
+
+	// generationMutex is held for reading while a state machine is read, so that a
+	// snapshot installation does not delete it meanwhile. Writers also hold stateMutex.
+	generationMutex sync.RWMutex
+	generations     map[uint64]uint32
+
+	maintenanceMutex sync.Mutex
+	active           activeStores
+}
+
+// Open initializes an empty engine or checks the format of an existing one. Its
+// cost depends on the number of groups and recently written stores, not on the logs.
+func Open(engine kv.Engine, options Options) (*DB, error) {
+	db := &DB{
+		engine: engine,
+		options: Options{
+			BlockSize:            cmp.Or(options.BlockSize, eventlog.TargetBlockSize),
+			IndexFlushEventCount: cmp.Or(options.IndexFlushEventCount, 32768),
+			ActivePeriod:         cmp.Or(options.ActivePeriod, 30*time.Second),
+			MaxActiveSize:        cmp.Or(options.MaxActiveSize, 64<<20),
+			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
+		},
+		logBounds:   map[uint64]logBounds{},
+		installers:  map[uint64]*Installer{},
+		generations: map[uint64]uint32{},
+		active:      activeStores{stores: map[storeKey]*activeStore{}},
+	}
+	if err := db.checkFormat(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	if err := db.recoverGroups(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	return db, nil
+}
+
+// Close closes the engine. Snapshots must be closed first.
+func (db *DB) Close() error { return db.engine.Close() }
+
+// Sync makes every earlier write durable.
+func (db *DB) Sync() error { return db.engine.Write(&kv.Batch{}, true) }
+
+func (db *DB) checkFormat() error {
+	key := []byte{spaceFormat}
+	value, err := readValue(db.engine, key)
+	if err != nil {
+		return err
+	}
+	if value == nil {
+		return db.writeSynced(key, binary.AppendUvarint(nil, FormatVersion))
+	}
+	if version, _ := binary.Uvarint(value); version != FormatVersion {
+		return fmt.Errorf("data has format version %d, expected %d: %w", version, FormatVersion, ErrUnsupportedVersion)
+	}
+	return nil
+}
+
+// recoverGroups loads the generations, deletes unfinished installations and
+// schedules the maintenance that a restart interrupted.
+func (db *DB) recoverGroups() error {
+	groups, err := db.listGroups()
+	if err != nil {
+		return err
+	}
+	var batch batch
+	for _, group := range groups {
+		value, err := readValue(db.engine, groupKey(group, fieldGeneration))
+		if err != nil {
+			return wrapGroupError(group, err)
+		}
+		if value != nil {
+			decoder := decoder{data: value}
+			db.generations[group] = uint32(decoder.readUint())
+			if err := decoder.finish("generation"); err != nil {
+				return wrapGroupError(group, err)
+			}
+		}
+		space := db.getSpace(group)
+		marker, err := readValue(db.engine, groupKey(group, fieldInstalling))
+		if err != nil || marker != nil {
+			deleteStagedState(&batch, space)
+		}
+		// Damage here delays only maintenance, and reads of the group report it.
+		if err := db.scheduleDirtyStores(space); err != nil && !errors.Is(err, eventlog.ErrCorrupt) {
+			return wrapGroupError(group, err)
+		}
+	}
+	return db.engine.Write(&batch.Batch, false)
+}
+
+// getSpace requires stateMutex or generationMutex.
+func (db *DB) getSpace(group uint64) space { return space{group, db.generations[group]} }
+
+// readState calls read with the current state machine of group.
+func readState[T any](db *DB, group uint64, read func(stateReader) (T, error)) (T, error) {
+	db.generationMutex.RLock()
+	defer db.generationMutex.RUnlock()
+	result, err := read(stateReader{db.engine, db.getSpace(group)})
+	return result, wrapGroupError(group, err)
+}
+
+func (db *DB) writeSynced(key, value []byte) error {
+	var batch batch
+	batch.set(key, value)
+	return db.engine.Write(&batch.Batch, true)
+}
+
+// Identity binds a data directory to one node of one cluster.
+type Identity struct {
+	ClusterID string
+	NodeID    uint64
+}
+
+// ReadIdentity returns the identity, if one was written.
+func (db *DB) ReadIdentity() (identity Identity, isFound bool, err error) {
+	value, err := readValue(db.engine, []byte{spaceIdentity})
+	if value == nil {
+		return Identity{}, false, err
+	}
+	decoder := decoder{data: value}
+	identity = Identity{ClusterID: string(decoder.readBytes()), NodeID: decoder.readUint()}
+	return identity, true, decoder.finish("identity")
+}
+
+// WriteIdentity stores identity durably.
+func (db *DB) WriteIdentity(identity Identity) error {
+	return db.writeSynced([]byte{spaceIdentity}, appendUints(appendBytes(nil, identity.ClusterID), identity.NodeID))
+}
+
+// ReadNodeValue returns the value that WriteNodeValue stored under name, or nil.
+func (db *DB) ReadNodeValue(name string) ([]byte, error) {
+	return readValue(db.engine, append([]byte{spaceNode}, name...))
+}
+
+// WriteNodeValue durably stores an opaque value that belongs to no group.
+func (db *DB) WriteNodeValue(name string, value []byte) error {
+	return db.writeSynced(append([]byte{spaceNode}, name...), value)
+}

@@ -1,0 +1,297 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+const (
+	// A page holds the outcomes of up to 256 consecutive counters of one source.
+	pageShift = 8
+	// maxCounterLength keeps every counter, plus one, within 64 bits.
+	maxCounterLength = 19
+	// maxCachedSourceCount bounds the sources that a store keeps only to speed up lookups.
+	maxCachedSourceCount = 4096
+)
+
+// sourceKey identifies the events of one client whose IDs are <prefix>.<counter>.
+type sourceKey struct{ clientID, prefix string }
+
+// parseEventKey is injective: it accepts only decimal counters without leading zeros.
+func parseEventKey(key eventlog.EventKey) (_ sourceKey, counter uint64, hasCounter bool) {
+	separatorIndex := strings.LastIndexByte(key.ID, '.')
+	digits := key.ID[separatorIndex+1:]
+	if separatorIndex < 0 || digits == "" || len(digits) > maxCounterLength || len(digits) > 1 && digits[0] == '0' {
+		return sourceKey{}, 0, false
+	}
+	for _, digit := range []byte(digits) {
+		if digit < '0' || digit > '9' {
+			return sourceKey{}, 0, false
+		}
+		counter = counter*10 + uint64(digit-'0')
+	}
+	return sourceKey{key.ClientID, key.ID[:separatorIndex]}, counter, true
+}
+
+// indexedEvent is an outcome to be added to the index. Its strings may point into a block.
+type indexedEvent struct {
+	key        eventlog.EventKey
+	seq        uint64 // 0 for a tombstone
+	source     sourceKey
+	counter    uint64
+	hasCounter bool
+}
+
+func newIndexedEvent(key eventlog.EventKey, seq uint64) indexedEvent {
+	event := indexedEvent{key: key, seq: seq}
+	event.source, event.counter, event.hasCounter = parseEventKey(key)
+	return event
+}
+
+func appendIndexedEvents(events []indexedEvent, block eventlog.Block) ([]indexedEvent, error) {
+	err := visitRecords(block, func(key eventlog.EventKey, seq uint64) { events = append(events, newIndexedEvent(key, seq)) })
+	return events, err
+}
+
+type pendingEntry struct{ counter, seq uint64 }
+
+type source struct {
+	key sourceKey
+	// storedLimit is the watermark: every counter on disk, tombstones included, is below it.
+	storedLimit uint64
+	// pending holds the outcomes that are not on disk, ordered by counter.
+	pending []pendingEntry
+}
+
+func (s *source) findPending(counter uint64) (index int, isFound bool) {
+	if len(s.pending) == 0 || counter > s.pending[len(s.pending)-1].counter {
+		return len(s.pending), false
+	}
+	return slices.BinarySearchFunc(s.pending, counter, func(entry pendingEntry, counter uint64) int { return cmp.Compare(entry.counter, counter) })
+}
+
+// memoryIndex is the deduplication index of one store. It keeps the outcomes of
+// recent events with counters in memory, because the log can restore them, and
+// writes them to pages in bulk. Other outcomes get one key each at once.
+type memoryIndex struct {
+	reader  stateReader
+	storeID string
+	// isDiskEmpty says that the store has no watermark on disk.
+	isDiskEmpty bool
+	sources     map[sourceKey]*source
+	// pendingSources lists the sources with pending outcomes, in a deterministic order.
+	pendingSources []*source
+	pendingCount   int
+}
+
+func (m *memoryIndex) estimateSize() int64 {
+	return int64(len(m.sources))*sourceSize + int64(m.pendingCount)*pendingEntrySize
+}
+
+func (m *memoryIndex) buildSourceKey(table byte, key sourceKey) []byte {
+	return m.reader.space.buildKey(table, m.storeID, key.clientID, key.prefix)
+}
+
+func (m *memoryIndex) buildPageKey(key sourceKey, counter uint64) []byte {
+	return binary.BigEndian.AppendUint64(m.buildSourceKey(tablePage, key), counter>>pageShift)
+}
+
+func (m *memoryIndex) buildOutcomeKey(key eventlog.EventKey) []byte {
+	return m.reader.space.buildKey(tableOutcome, m.storeID, key.ClientID, key.ID)
+}
+
+// loadSource keeps the source in memory if isRequired or if there is room.
+func (m *memoryIndex) loadSource(key sourceKey, isRequired bool) (*source, error) {
+	if cached := m.sources[key]; cached != nil {
+		return cached, nil
+	}
+	loaded := &source{key: sourceKey{strings.Clone(key.clientID), strings.Clone(key.prefix)}}
+	if !m.isDiskEmpty {
+		var err error
+		if loaded.storedLimit, _, err = m.readNumber(m.buildSourceKey(tableWatermark, key)); err != nil {
+			return nil, err
+		}
+	}
+	if isRequired || len(m.sources) < maxCachedSourceCount {
+		if m.sources == nil {
+			m.sources = map[sourceKey]*source{}
+		}
+		m.sources[loaded.key] = loaded
+	}
+	return loaded, nil
+}
+
+func (m *memoryIndex) readNumber(key []byte) (number uint64, isFound bool, err error) {
+	value, err := readValue(m.reader, key)
+	if value == nil {
+		return 0, false, err
+	}
+	decoder := decoder{data: value}
+	number = decoder.readUint()
+	return number, true, decoder.finish("index value")
+}
+
+// find reads no key for a new event of a known source.
+func (m *memoryIndex) find(key eventlog.EventKey) (seq uint64, isFound bool, err error) {
+	if sourceKey, counter, hasCounter := parseEventKey(key); hasCounter {
+		source, err := m.loadSource(sourceKey, false)
+		if err != nil {
+			return 0, false, err
+		}
+		if index, isFound := source.findPending(counter); isFound {
+			return source.pending[index].seq, true, nil
+		}
+		if counter >= source.storedLimit {
+			return 0, false, nil
+		}
+		page, err := readValue(m.reader, m.buildPageKey(sourceKey, counter))
+		if err != nil {
+			return 0, false, err
+		}
+		if seq, _, err = scanPage(page, counter); seq > 0 || err != nil {
+			return seq, err == nil, err
+		}
+	}
+	return m.readNumber(m.buildOutcomeKey(key))
+}
+
+// scanPage returns the sequence number of counter, or 0 and the last one in page. A
+// page is a list of entries in any order: the counter's low byte, and the difference
+// from the previous entry's sequence number as a signed varint.
+func scanPage(page []byte, counter uint64) (seq, lastSeq uint64, err error) {
+	for len(page) > 0 {
+		difference, size := binary.Varint(page[1:])
+		if size <= 0 {
+			return 0, 0, fmt.Errorf("index page is malformed: %w", eventlog.ErrCorrupt)
+		}
+		if lastSeq += uint64(difference); page[0] == byte(counter) && seq == 0 {
+			seq = lastSeq
+		}
+		page = page[1+size:]
+	}
+	return seq, lastSeq, nil
+}
+
+func (m *memoryIndex) add(batch *batch, event *indexedEvent) error {
+	if event.hasCounter && event.seq > 0 {
+		return m.addPending(event)
+	}
+	batch.set(m.buildOutcomeKey(event.key), appendUints(nil, event.seq))
+	if !event.hasCounter {
+		return nil
+	}
+	source, err := m.loadSource(event.source, true)
+	if err == nil {
+		m.raiseWatermark(batch, source, event.counter)
+	}
+	return err
+}
+
+func (m *memoryIndex) addPending(event *indexedEvent) error {
+	source, err := m.loadSource(event.source, true)
+	if err != nil {
+		return err
+	}
+	if len(source.pending) == 0 {
+		m.pendingSources = append(m.pendingSources, source)
+	}
+	if index, isFound := source.findPending(event.counter); !isFound {
+		source.pending = slices.Insert(source.pending, index, pendingEntry{event.counter, event.seq})
+		m.pendingCount++
+	}
+	return nil
+}
+
+func (m *memoryIndex) raiseWatermark(batch *batch, source *source, counter uint64) {
+	if counter >= source.storedLimit {
+		source.storedLimit, m.isDiskEmpty = counter+1, false
+		batch.set(m.buildSourceKey(tableWatermark, source.key), appendUints(nil, source.storedLimit))
+	}
+}
+
+// writePending adds the pending outcomes to batch, at most once for each batch. They
+// stay in memory until clearPending, so that lookups find them in the meantime.
+func (m *memoryIndex) writePending(batch *batch) error {
+	for _, source := range m.pendingSources {
+		for rest := source.pending; len(rest) > 0; {
+			pageNumber, key := rest[0].counter>>pageShift, m.buildPageKey(source.key, rest[0].counter)
+			var page []byte
+			var lastSeq uint64
+			if pageNumber<<pageShift < source.storedLimit {
+				var err error
+				if page, err = readValue(m.reader, key); err != nil {
+					return err
+				}
+				if _, lastSeq, err = scanPage(page, 0); err != nil {
+					return err
+				}
+			}
+			for ; len(rest) > 0 && rest[0].counter>>pageShift == pageNumber; rest = rest[1:] {
+				page = binary.AppendVarint(append(page, byte(rest[0].counter)), int64(rest[0].seq-lastSeq))
+				lastSeq = rest[0].seq
+			}
+			batch.set(key, page)
+		}
+		m.raiseWatermark(batch, source, source.pending[len(source.pending)-1].counter)
+	}
+	return nil
+}
+
+// clearPending is called once the batch of writePending is written.
+func (m *memoryIndex) clearPending() {
+	for _, source := range m.pendingSources {
+		source.pending = nil
+	}
+	m.pendingSources, m.pendingCount = nil, 0
+	if len(m.sources) >= maxCachedSourceCount {
+		m.sources = nil
+	}
+}
+
+// FindOutcome returns the outcome of an event, if an applied commit gave it one.
+// It may also report the commits of an Apply that is in progress.
+func (db *DB) FindOutcome(group uint64, storeID string, key eventlog.EventKey) (outcome eventlog.Outcome, isFound bool, err error) {
+	db.generationMutex.RLock()
+	defer db.generationMutex.RUnlock()
+	store := db.lockStore(db.getSpace(group), storeID)
+	defer store.mutex.Unlock()
+	if err = store.load(db); err == nil && !store.head.IsDeleted {
+		outcome.Seq, isFound, err = store.index.find(key)
+	}
+	if err != nil {
+		return eventlog.Outcome{}, false, wrapGroupError(group, fmt.Errorf("find event %q of client %q in store %q: %w", key.ID, key.ClientID, storeID, err))
+	}
+	return outcome, isFound, nil
+}
+
+// lockStore activates a store and locks its mutex.
+func (db *DB) lockStore(space space, storeID string) *activeStore {
+	for {
+		store := db.active.activate(space, storeID)
+		store.mutex.Lock()
+		if !store.isRemoved.Load() {
+			return store
+		}
+		store.mutex.Unlock()
+	}
+}
+
+// Index is the deduplication index of one store. It implements sequencer.Index.
+type Index struct {
+	db      *DB
+	group   uint64
+	storeID string
+}
+
+// Index returns the index of a store. It stays valid for the lifetime of db.
+func (db *DB) Index(group uint64, storeID string) Index { return Index{db, group, storeID} }
+
+// FindOutcome calls DB.FindOutcome.
+func (i Index) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	return i.db.FindOutcome(i.group, i.storeID, key)
+}

@@ -1,0 +1,140 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// commitErrorPrefix starts the only message after which Fatalf may return:
+// Pebble's Apply then returns to Pebble.commit without further work.
+const commitErrorPrefix = "pebble: fatal commit error"
+
+// errorLogInterval limits the log output of a compaction that Pebble retries.
+const errorLogInterval = 10 * time.Second
+
+// failureMonitor converts Pebble's fatal errors and panics into a signal.
+type failureMonitor struct {
+	logger *slog.Logger
+	once   sync.Once
+	failed chan struct{}
+	err    error
+
+	logMutex    sync.Mutex
+	lastLogTime time.Time
+}
+
+func newFailureMonitor(logger *slog.Logger) *failureMonitor {
+	return &failureMonitor{logger: logger, failed: make(chan struct{})}
+}
+
+// Failed returns a channel that is closed once the engine has failed. Running
+// operations may then block for ever, so the process must exit.
+func (m *failureMonitor) Failed() <-chan struct{} { return m.failed }
+
+// Err returns the failure, which wraps ErrFailed, or nil.
+func (m *failureMonitor) Err() error {
+	select {
+	case <-m.failed:
+		return m.err
+	default:
+		return nil
+	}
+}
+
+// fail records the first non-nil cause.
+func (m *failureMonitor) fail(cause error) {
+	if cause == nil {
+		return
+	}
+	m.once.Do(func() {
+		m.err = fmt.Errorf("%w: %w", ErrFailed, convertError(cause))
+		m.logger.Error("storage failed and accepts no more writes", "error", cause)
+		close(m.failed)
+	})
+}
+
+// recoverFailure must be deferred.
+func (m *failureMonitor) recoverFailure() {
+	switch value := recover().(type) {
+	case nil:
+	case error:
+		m.fail(value)
+	default:
+		m.fail(fmt.Errorf("pebble panicked: %v", value))
+	}
+}
+
+// runUntilFailure returns the result of run, or the failure that may keep it from returning.
+func (m *failureMonitor) runUntilFailure(run func() error) error {
+	if err := m.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer m.recoverFailure()
+		result <- run()
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-m.failed:
+		return m.err
+	}
+}
+
+func (m *failureMonitor) logError(message string, err error) {
+	m.logMutex.Lock()
+	defer m.logMutex.Unlock()
+	if time.Since(m.lastLogTime) >= errorLogInterval {
+		m.lastLogTime = time.Now()
+		m.logger.Error(message, "error", err)
+	}
+}
+
+func (m *failureMonitor) newEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		// The default handler is fatal. The operation that found the damage returns an error.
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			m.logError("storage file "+info.Path+" is damaged", info.Details)
+		},
+		// Pebble retries a flush or compaction without delay, and stalls writes in the end.
+		// These causes are permanent, so the engine fails instead.
+		BackgroundError: func(err error) {
+			for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
+				if errors.Is(err, cause) {
+					m.fail(err)
+				}
+			}
+			m.logError("storage background operation failed", err)
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			m.logger.Warn("storage writes are stalled", "reason", info.Reason)
+		},
+	}
+}
+
+type pebbleLogger struct{ monitor *failureMonitor }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.monitor.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.monitor.logError("storage engine error", fmt.Errorf(format, arguments...))
+}
+
+// Fatalf blocks its goroutine, because Pebble assumes that it does not return: after
+// a failed manifest write, for example, it would delete files that are still needed.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.monitor.fail(fmt.Errorf(format, arguments...))
+	if !strings.HasPrefix(format, commitErrorPrefix) {
+		select {}
+	}
+}

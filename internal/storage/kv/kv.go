@@ -1,0 +1,95 @@
+// Package kv defines the ordered key-value engine under a node's storage, and
+// implements it with Pebble and, for the simulator, in memory.
+//
+// Batches are atomic and totally ordered. A crash keeps a prefix of them that
+// includes the last synced one. Engines and views are safe for concurrent use;
+// batches and iterators are not.
+package kv
+
+import "errors"
+
+var (
+	// ErrFailed marks an engine that accepts no more writes after a disk error.
+	ErrFailed = errors.New("storage engine failed")
+	// ErrClosed marks an operation on a closed engine or view.
+	ErrClosed = errors.New("storage engine closed")
+)
+
+// Reader reads keys. Errors caused by damaged files wrap eventlog.ErrCorrupt.
+type Reader interface {
+	// Get returns a copy of the value of key.
+	Get(key []byte) (value []byte, isFound bool, err error)
+	// Scan calls visit for the keys in [start, end), in ascending order and from one
+	// consistent state, until visit returns false or an error. The arguments of
+	// visit are valid only during the call, and visit must not use the engine.
+	Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error
+	// GetLast returns a copy of the greatest key in [start, end) and its value, or a nil key.
+	GetLast(start, end []byte) (key, value []byte, err error)
+}
+
+// View is an immutable state of an engine. It retains overwritten data until Close.
+type View interface {
+	Reader
+	Close() error
+}
+
+// Engine is an ordered key-value store.
+type Engine interface {
+	View
+	// NewView returns the current state.
+	NewView() (View, error)
+	// Write applies batch. If shouldSync, it and every earlier batch are durable on return.
+	Write(batch *Batch, shouldSync bool) error
+}
+
+type operationKind uint8
+
+const (
+	operationSet operationKind = iota
+	operationDelete
+	operationDeleteRange
+)
+
+// operation holds the end offsets of a key and of a value or range end in Batch.data.
+type operation struct {
+	kind             operationKind
+	keyEnd, valueEnd int
+}
+
+// Batch is a list of writes. The zero value is empty. Its methods copy their arguments.
+type Batch struct {
+	data       []byte
+	operations []operation
+}
+
+// Set sets the value of key to the concatenation of valueParts.
+func (b *Batch) Set(key []byte, valueParts ...[]byte) { b.add(operationSet, key, valueParts...) }
+
+// Delete deletes key.
+func (b *Batch) Delete(key []byte) { b.add(operationDelete, key) }
+
+// DeleteRange deletes the keys in [start, end).
+func (b *Batch) DeleteRange(start, end []byte) { b.add(operationDeleteRange, start, end) }
+
+// IsEmpty reports whether b has no writes.
+func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
+
+// Reset empties b and keeps its memory.
+func (b *Batch) Reset() { b.data, b.operations = b.data[:0], b.operations[:0] }
+
+func (b *Batch) add(kind operationKind, key []byte, valueParts ...[]byte) {
+	b.data = append(b.data, key...)
+	keyEnd := len(b.data)
+	for _, part := range valueParts {
+		b.data = append(b.data, part...)
+	}
+	b.operations = append(b.operations, operation{kind, keyEnd, len(b.data)})
+}
+
+func (b *Batch) visitOperations(visit func(kind operationKind, key, value []byte)) {
+	offset := 0
+	for _, operation := range b.operations {
+		visit(operation.kind, b.data[offset:operation.keyEnd], b.data[operation.keyEnd:operation.valueEnd])
+		offset = operation.valueEnd
+	}
+}

@@ -1,0 +1,221 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+const (
+	// maxMaintenanceStepCount bounds one Maintain to a few tens of milliseconds.
+	maxMaintenanceStepCount = 16
+	// minCompressedSize is the size below which compression saves too little for an open tail.
+	minCompressedSize = 512
+)
+
+// Maintain does a bounded amount of background work: it seals full blocks and, once
+// a store's Options.ActivePeriod has ended, compacts its tail, writes its index and
+// releases its memory. It changes no result of any read except block boundaries.
+//
+// The caller must call it periodically, away from latency-critical work, and again
+// while hasMore. An error concerns one store; later calls continue with the others.
+func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
+	db.maintenanceMutex.Lock()
+	defer db.maintenanceMutex.Unlock()
+	db.active.setTime(now)
+	for range maxMaintenanceStepCount {
+		sealable, expired := db.active.popSealable(), db.active.popExpired(&db.options)
+		if sealable == nil && expired == nil {
+			return false, nil
+		}
+		if sealable != nil {
+			_, err = db.rewriteTail(sealable, false)
+			err = wrapMaintenanceError(sealable, err)
+		}
+		if expired != nil {
+			err = errors.Join(err, wrapMaintenanceError(expired, db.expireStore(expired)))
+		}
+		if err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+func wrapMaintenanceError(store *activeStore, err error) error {
+	if err == nil {
+		return nil
+	}
+	return wrapGroupError(store.space.group, fmt.Errorf("maintain store %q: %w", store.id, err))
+}
+
+// expireStore releases store, or renews it if it changed during its compaction.
+func (db *DB) expireStore(store *activeStore) error {
+	compactedSeq, err := db.rewriteTail(store, true)
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	isClean := true
+	if err == nil {
+		err = db.changeStore(store, func(write *stateWrite) error {
+			if !store.head.isDirty {
+				return nil
+			}
+			isClean = store.head.Seq == compactedSeq
+			if err := write.flushIndex(store); err != nil {
+				return err
+			}
+			store.writeHead(write.batch, !isClean)
+			return nil
+		})
+	}
+	if isClean || err != nil {
+		// The mutex keeps a lookup from loading the store while its successor changes.
+		store.mutex.Lock()
+		db.active.remove(store)
+		store.mutex.Unlock()
+	} else {
+		db.active.renew(store)
+	}
+	return err
+}
+
+// changeStore calls change with the loaded and locked store and writes the result,
+// unless the store was removed. It requires stateMutex.
+func (db *DB) changeStore(store *activeStore, change func(*stateWrite) error) error {
+	if store.isRemoved.Load() {
+		return nil
+	}
+	write := db.newStateWrite()
+	defer write.release()
+	store.mutex.Lock()
+	err := store.load(db)
+	if err == nil {
+		write.addStore(store)
+		err = change(&write)
+	}
+	store.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return write.commit()
+}
+
+// rewriteTail seals the first block of a store's tail if it is complete. Otherwise, if
+// shouldCompact, it merges the newest segments and returns the last sequence number
+// that needs no more work. It compresses without holding a lock.
+func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, err error) {
+	run, err := db.readRun(store)
+	if err != nil || len(run.segments) == 0 {
+		return run.startSeq, err
+	}
+	segments, endSeq := run.segments, run.segments[len(run.segments)-1].End.Seq
+	if !run.isComplete {
+		if segments = selectCompaction(segments); !shouldCompact || len(segments) == 0 {
+			return endSeq, nil
+		}
+	}
+	merged, err := mergeSegments(segments, run.isComplete)
+	if err != nil {
+		return 0, err
+	}
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return endSeq, db.changeStore(store, func(write *stateWrite) error {
+		if store.head.IsDeleted {
+			return nil
+		}
+		if !segments[0].isSealed {
+			replaceSegments(write.batch, store, segments, &merged)
+		}
+		if run.isComplete {
+			store.head.sealedSeq, store.head.tailSize = endSeq, store.head.tailSize-uint64(merged.PlainSize)
+			store.writeHead(write.batch, true)
+		}
+		return nil
+	})
+}
+
+// run is the start of a store's tail: the segments of its next block.
+type run struct {
+	startSeq   uint64
+	segments   []segment
+	isComplete bool
+}
+
+// readRun ends a block at the first commit that fills it, before a commit that would
+// double it, and around imported blocks. So every replica seals the same blocks.
+func (db *DB) readRun(store *activeStore) (result run, err error) {
+	db.generationMutex.RLock()
+	defer db.generationMutex.RUnlock()
+	if store.isRemoved.Load() {
+		return result, nil
+	}
+	reader := stateReader{db.engine, store.space}
+	head, err := reader.readHead(store.id)
+	if result.startSeq = head.Seq; err != nil || !head.isDirty || head.sealedSeq == head.Seq {
+		return result, err
+	}
+	size := 0
+	err = reader.scanSegments(store.id, head.sealedSeq, func(current *segment) (bool, error) {
+		size += current.PlainSize
+		if len(result.segments) == 0 || !current.isSealed && size <= 2*db.options.BlockSize {
+			current.Data = bytes.Clone(current.Data)
+			result.segments = append(result.segments, *current)
+		}
+		result.isComplete = current.isSealed || size >= db.options.BlockSize
+		return !result.isComplete, nil
+	})
+	return result, err
+}
+
+// selectCompaction returns the suffix of an incomplete run that is worth merging.
+// A compressed segment is merged again only with as many newer bytes, so each event
+// is compressed a logarithmic number of times however slowly the store grows.
+func selectCompaction(segments []segment) []segment {
+	startIndex, size := len(segments), 0
+	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= size) {
+		startIndex--
+		size += segments[startIndex].PlainSize
+	}
+	if len(segments)-startIndex == 1 && size < minCompressedSize {
+		return nil
+	}
+	return segments[startIndex:]
+}
+
+func mergeSegments(segments []segment, isSealed bool) (segment, error) {
+	if segments[0].isSealed {
+		return segments[0], nil
+	}
+	merged := segment{Block: eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End}, isSealed: isSealed}
+	for index := range segments {
+		merged.PlainSize += segments[index].PlainSize
+	}
+	merged.Data = make([]byte, 0, merged.PlainSize)
+	for index := range segments {
+		plain, err := segments[index].Decompress()
+		if err != nil {
+			return segment{}, err
+		}
+		merged.Data = append(merged.Data, plain.Data...)
+	}
+	if isSealed || merged.PlainSize >= minCompressedSize {
+		merged.Block = merged.Compress()
+	}
+	return merged, nil
+}
+
+// replaceSegments overwrites the last of segments with merged and deletes the others.
+func replaceSegments(batch *batch, store *activeStore, segments []segment, merged *segment) {
+	if deleted := segments[:len(segments)-1]; len(deleted) > maxPointDeleteCount {
+		batch.DeleteRange(store.space.buildSegmentKey(store.id, deleted[0].End.Seq), store.space.buildSegmentKey(store.id, merged.End.Seq))
+	} else {
+		for index := range deleted {
+			batch.Delete(store.space.buildSegmentKey(store.id, deleted[index].End.Seq))
+		}
+	}
+	writeSegment(batch, store.space, store.id, merged)
+}

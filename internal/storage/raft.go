@@ -1,0 +1,234 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// EntryID identifies a Raft entry.
+type EntryID struct{ Index, Term uint64 }
+
+func (id EntryID) encode() []byte { return appendUints(nil, id.Index, id.Term) }
+
+func decodeEntryID(value []byte, err error) (EntryID, error) {
+	if value == nil {
+		return EntryID{}, err
+	}
+	decoder := decoder{data: value}
+	id := EntryID{Index: decoder.readUint(), Term: decoder.readUint()}
+	return id, decoder.finish("entry ID")
+}
+
+// GroupState is the stored state of one group, without its entries and stores.
+type GroupState struct {
+	Group uint64
+	// HardState is never nil. Its commit index is at least Applied.Index.
+	HardState *raftpb.HardState
+	// ConfState is the membership at Applied. It is never nil.
+	ConfState *raftpb.ConfState
+	// The log holds the entries after Truncated, up to Last.
+	Truncated, Last EntryID
+	Applied         EntryID
+	// Metadata and Tombstone are opaque. Only Tombstone survives a removal.
+	Metadata, Tombstone []byte
+	// Err is set by LoadGroups if the group cannot be read. It can still be removed.
+	Err error
+}
+
+// Bootstrap is the initial state machine of a new group. Its log starts after Applied.
+type Bootstrap struct {
+	Applied   EntryID
+	ConfState *raftpb.ConfState
+	Values    []Value
+}
+
+// RaftUpdate changes one group, in the order of the fields. Zero fields change nothing.
+type RaftUpdate struct {
+	Group uint64
+	// Remove deletes everything but the tombstone, and aborts an installation other than Install.
+	Remove bool
+	// Install replaces the state machine with a complete snapshot and empties the log.
+	Install   *Installer
+	Bootstrap *Bootstrap
+	HardState *raftpb.HardState
+	// Entries replaces the log from the index of its first element.
+	Entries []*raftpb.Entry
+	// Truncate deletes the entries up to this one, which must have been applied.
+	Truncate            EntryID
+	Metadata, Tombstone []byte
+}
+
+func (u *RaftUpdate) replacesState() bool { return u.Remove || u.Install != nil || u.Bootstrap != nil }
+
+// logBounds says that a log holds the entries after truncated, up to lastIndex.
+type logBounds struct{ truncatedIndex, lastIndex uint64 }
+
+// WriteRaft applies updates atomically. If shouldSync, they and all earlier writes
+// are durable on return. Concurrent calls share their fsync.
+func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
+	if err := db.writeRaftUnsynced(updates); err != nil || !shouldSync {
+		return err
+	}
+	return db.Sync()
+}
+
+// raftWrite collects the changes of one WriteRaft. They reach the DB's memory only on success.
+type raftWrite struct {
+	*batch
+	db          *DB
+	logBounds   map[uint64]logBounds
+	generations map[uint64]uint32
+}
+
+func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
+	db.raftMutex.Lock()
+	defer db.raftMutex.Unlock()
+	write := raftWrite{batch: acquireBatch(), db: db, logBounds: make(map[uint64]logBounds, len(updates))}
+	defer write.release()
+	if slices.ContainsFunc(updates, func(update RaftUpdate) bool { return update.replacesState() }) {
+		db.stateMutex.Lock()
+		defer db.stateMutex.Unlock()
+		db.generationMutex.Lock()
+		defer db.generationMutex.Unlock()
+		write.generations = map[uint64]uint32{}
+	}
+	for index := range updates {
+		if err := write.addUpdate(&updates[index]); err != nil {
+			return wrapGroupError(updates[index].Group, err)
+		}
+	}
+	if err := db.engine.Write(&write.Batch, false); err != nil {
+		return fmt.Errorf("write %d Raft updates: %w", len(updates), err)
+	}
+	maps.Copy(db.logBounds, write.logBounds)
+	for _, group := range slices.Sorted(maps.Keys(write.generations)) {
+		db.generations[group] = write.generations[group]
+		delete(db.installers, group)
+		db.active.removeGroup(group)
+		// An error delays only maintenance, and reads of the group report it.
+		_ = db.scheduleDirtyStores(db.getSpace(group))
+	}
+	return nil
+}
+
+func (w *raftWrite) addUpdate(update *RaftUpdate) error {
+	group := update.Group
+	if update.replacesState() {
+		if err := w.replaceState(update); err != nil {
+			return err
+		}
+	}
+	if !raft.IsEmptyHardState(update.HardState) {
+		state := update.HardState
+		w.set(groupKey(group, fieldHardState), appendUints(nil, state.GetTerm(), state.GetVote(), state.GetCommit()))
+	}
+	if len(update.Entries) > 0 || update.Truncate.Index > 0 {
+		if err := w.updateLog(update); err != nil {
+			return err
+		}
+	}
+	if update.Metadata != nil {
+		w.set(groupKey(group, fieldMetadata), update.Metadata)
+	}
+	if update.Tombstone != nil {
+		w.set(groupKey(group, fieldTombstone), update.Tombstone)
+	}
+	return nil
+}
+
+func (w *raftWrite) replaceState(update *RaftUpdate) error {
+	group := update.Group
+	current, applied := w.db.getSpace(group), EntryID{}
+	previousGeneration, isReplaced := w.generations[group]
+	if isReplaced {
+		current.generation = previousGeneration
+	}
+	if update.Remove {
+		w.DeleteRange(groupPrefix(spaceGroup, group), groupKey(group, fieldTombstone))
+	}
+	switch installer := update.Install; {
+	case installer == nil:
+		w.deletePrefix(groupPrefix(spaceState, group))
+		current.generation = 0
+	case isReplaced || installer != w.db.installers[group] || !installer.isComplete:
+		return fmt.Errorf("install a snapshot that is incomplete or aborted: %w", eventlog.ErrInvalid)
+	default:
+		w.deletePrefix(current.buildPrefix(0))
+		current, applied = installer.space, installer.Applied
+	}
+	if bootstrap := update.Bootstrap; bootstrap != nil {
+		applied = bootstrap.Applied
+		if err := writeGroupState(w.batch, current, applied, bootstrap.ConfState, bootstrap.Values); err != nil {
+			return err
+		}
+	}
+	w.deletePrefix(groupPrefix(spaceRaftLog, group))
+	if update.Install != nil || update.Bootstrap != nil {
+		w.Delete(groupKey(group, fieldInstalling))
+		w.set(groupKey(group, fieldGeneration), appendUints(nil, uint64(current.generation)))
+		w.set(groupKey(group, fieldTruncated), applied.encode())
+	}
+	w.generations[group], w.logBounds[group] = current.generation, logBounds{applied.Index, applied.Index}
+	return nil
+}
+
+func (w *raftWrite) getLogBounds(group uint64) (logBounds, error) {
+	if bounds, isFound := w.logBounds[group]; isFound {
+		return bounds, nil
+	}
+	if bounds, isFound := w.db.logBounds[group]; isFound {
+		return bounds, nil
+	}
+	truncated, last, err := w.db.readLogRange(group)
+	return logBounds{truncated.Index, last.Index}, err
+}
+
+func (w *raftWrite) updateLog(update *RaftUpdate) error {
+	group := update.Group
+	bounds, err := w.getLogBounds(group)
+	if err != nil {
+		return err
+	}
+	if len(update.Entries) > 0 {
+		firstIndex := update.Entries[0].GetIndex()
+		if firstIndex <= bounds.truncatedIndex || firstIndex > bounds.lastIndex+1 {
+			return fmt.Errorf("append at index %d to a log from %d to %d: %w", firstIndex, bounds.truncatedIndex+1, bounds.lastIndex, eventlog.ErrInvalid)
+		}
+		var header []byte
+		for offset, entry := range update.Entries {
+			if expectedIndex := firstIndex + uint64(offset); entry.GetIndex() != expectedIndex {
+				return fmt.Errorf("append entry %d, expected %d: %w", entry.GetIndex(), expectedIndex, eventlog.ErrInvalid)
+			}
+			header = appendUints(header[:0], entry.GetTerm(), uint64(entry.GetType()))
+			w.setWithHeader(entryKey(group, entry.GetIndex()), header, entry.GetData())
+		}
+		lastIndex := firstIndex + uint64(len(update.Entries)) - 1
+		w.deleteEntries(group, lastIndex+1, bounds.lastIndex+1)
+		bounds.lastIndex = lastIndex
+	}
+	if index := update.Truncate.Index; index > bounds.lastIndex {
+		return fmt.Errorf("truncate at index %d, last index %d: %w", index, bounds.lastIndex, eventlog.ErrInvalid)
+	} else if index > bounds.truncatedIndex {
+		w.deleteEntries(group, bounds.truncatedIndex+1, index+1)
+		w.set(groupKey(group, fieldTruncated), update.Truncate.encode())
+		bounds.truncatedIndex = index
+	}
+	w.logBounds[group] = bounds
+	return nil
+}
+
+func (w *raftWrite) deleteEntries(group, low, high uint64) {
+	if high > low+maxPointDeleteCount {
+		w.DeleteRange(entryKey(group, low), entryKey(group, high))
+		return
+	}
+	for index := low; index < high; index++ {
+		w.Delete(entryKey(group, index))
+	}
+}

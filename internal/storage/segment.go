@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// segment is one value of a store's log: a commit, several merged commits or a
+// sealed block. Its key holds the last sequence number, so one seek finds any event.
+type segment struct {
+	eventlog.Block
+	// isSealed says that the segment is never rewritten.
+	isSealed bool
+}
+
+func writeSegment(batch *batch, space space, storeID string, segment *segment) {
+	header := appendUints(appendBlockHeader(make([]byte, 0, maxCommitHeaderSize), &segment.Block), encodeFlags(segment.isSealed))
+	batch.setWithHeader(space.buildSegmentKey(storeID, segment.End.Seq), header, segment.Data)
+}
+
+// decodeSegment shares memory with value.
+func decodeSegment(value []byte) (segment, error) {
+	decoder := decoder{data: value}
+	result := segment{Block: decoder.readBlockHeader()}
+	decoder.readFlags(&result.isSealed)
+	result.Data = decoder.readRest()
+	if result.End.Seq <= result.Start.Seq || !hasValidPlainSize(&result.Block) {
+		decoder.fail()
+	}
+	return result, decoder.finish("log segment")
+}
+
+func hasValidPlainSize(block *eventlog.Block) bool {
+	return block.PlainSize >= 0 && block.PlainSize <= eventlog.MaxPlainSize && (block.IsCompressed || block.PlainSize == len(block.Data))
+}
+
+// scanSegments visits consecutive segments from the one that holds event afterSeq+1,
+// as kv.Reader.Scan does. Their data is valid only during the call.
+func (r stateReader) scanSegments(storeID string, afterSeq uint64, visit func(*segment) (bool, error)) error {
+	var current segment
+	isFirst := true
+	start, end := prefixEnd(r.space.buildSegmentKey(storeID, afterSeq)), prefixEnd(r.space.buildKey(tableSegment, storeID))
+	err := scanValues(r, start, end, func(_, value []byte) (_ bool, err error) {
+		previousEnd := current.End
+		if current, err = decodeSegment(value); err != nil {
+			return false, err
+		}
+		if isFirst && current.Start.Seq > afterSeq || !isFirst && current.Start != previousEnd {
+			return false, fmt.Errorf("log has a gap before seq %d: %w", current.Start.Seq+1, eventlog.ErrCorrupt)
+		}
+		isFirst = false
+		return visit(&current)
+	})
+	if err != nil {
+		return fmt.Errorf("read store %q after seq %d: %w", storeID, afterSeq, err)
+	}
+	return nil
+}
+
+// ReadBlocks returns consecutive applied blocks, the first of which holds event
+// afterSeq+1, or none if this replica lacks that event. Only a single block may
+// exceed maxSize bytes. Compressed blocks are returned as they are stored.
+func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return readState(db, group, func(reader stateReader) ([]eventlog.Block, error) {
+		return reader.readBlocks(storeID, afterSeq, maxSize)
+	})
+}
+
+func (r stateReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	var blocks []eventlog.Block
+	size := 0
+	err := r.scanSegments(storeID, afterSeq, func(current *segment) (bool, error) {
+		lastIndex := len(blocks) - 1
+		if size += len(current.Data); size > maxSize && lastIndex >= 0 {
+			return false, nil
+		}
+		// Joining the commits of the tail saves the reader a message for each.
+		if lastIndex >= 0 && !current.IsCompressed && !blocks[lastIndex].IsCompressed &&
+			blocks[lastIndex].PlainSize+current.PlainSize <= eventlog.TargetBlockSize {
+			last := &blocks[lastIndex]
+			last.End, last.Data, last.PlainSize = current.End, append(last.Data, current.Data...), last.PlainSize+current.PlainSize
+		} else {
+			block := current.Block
+			block.Data = bytes.Clone(block.Data)
+			blocks = append(blocks, block)
+		}
+		return size < maxSize, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return blocks, nil
+}
+
+// visitRecords decompresses and verifies block, and passes the identity of each event to visit.
+func visitRecords(block eventlog.Block, visit func(key eventlog.EventKey, seq uint64)) error {
+	block, err := block.Decompress()
+	if err != nil {
+		return err
+	}
+	reader, seq := eventlog.NewReader(block.Data), block.Start.Seq
+	for reader.Next() {
+		seq++
+		visit(reader.Record.Key(), seq)
+	}
+	if reader.Err() != nil || seq != block.End.Seq {
+		return fmt.Errorf("block after seq %d has valid records up to seq %d, expected %d: %w", block.Start.Seq, seq, block.End.Seq, eventlog.ErrCorrupt)
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// chunkHeader starts each chunk of a snapshot. Pairs of a key, without its space's
+// prefix, and a value follow, and then the chunk's checksum.
+type chunkHeader struct {
+	applied EntryID
+	// previousChecksum is that of the preceding chunk, or 0. The chain detects a
+	// missing chunk and one from another stream.
+	previousChecksum uint64
+}
+
+// Snapshot is a consistent view of one group's state machine. It retains
+// overwritten data on disk until Close. Only Next is unsafe for concurrent use.
+type Snapshot struct {
+	Applied   EntryID
+	ConfState *raftpb.ConfState
+
+	view      kv.View
+	reader    stateReader
+	chunkSize int
+	// nextKey is nil after the last chunk.
+	nextKey          []byte
+	previousChecksum uint64
+}
+
+// OpenSnapshot returns the current state of group, in constant time.
+func (db *DB) OpenSnapshot(group uint64) (*Snapshot, error) {
+	return readState(db, group, func(reader stateReader) (*Snapshot, error) {
+		view, err := db.engine.NewView()
+		if err != nil {
+			return nil, err
+		}
+		reader.Reader = view
+		snapshot := &Snapshot{view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
+		if snapshot.Applied, err = reader.readApplied(); err == nil {
+			snapshot.ConfState, err = reader.readConfState()
+		}
+		if err != nil {
+			return nil, errors.Join(err, view.Close())
+		}
+		return snapshot, nil
+	})
+}
+
+// Close releases the view.
+func (s *Snapshot) Close() error { return s.view.Close() }
+
+// Next returns the next chunk for Installer.Write, or io.EOF after the last one. A
+// chunk exceeds Options.ChunkSize by at most one value, which is at most one block.
+func (s *Snapshot) Next() ([]byte, error) {
+	if s.nextKey == nil {
+		return nil, io.EOF
+	}
+	chunk := appendUints(nil, FormatVersion, s.Applied.Index, s.Applied.Term, s.previousChecksum)
+	headerSize := len(chunk)
+	var nextKey []byte
+	err := scanValues(s.view, s.nextKey, prefixEnd(s.reader.space.buildPrefix(0)), func(key, value []byte) (bool, error) {
+		if len(chunk)-headerSize >= s.chunkSize {
+			nextKey = bytes.Clone(key)
+			return false, nil
+		}
+		chunk = appendBytes(appendBytes(chunk, key[spacePrefixSize:]), value)
+		return true, nil
+	})
+	if err != nil {
+		return nil, s.wrapError(fmt.Errorf("read snapshot at index %d: %w", s.Applied.Index, err))
+	}
+	if nextKey == nil {
+		chunk = appendBytes(chunk, "") // An empty key ends the stream.
+	}
+	s.nextKey, s.previousChecksum = nextKey, uint64(computeChecksum(chunk))
+	return appendChecksum(chunk), nil
+}
+
+func (s *Snapshot) wrapError(err error) error { return wrapGroupError(s.reader.space.group, err) }
+
+// ReadValues is DB.ReadValues in the view.
+func (s *Snapshot) ReadValues() ([]Value, error) {
+	values, err := s.reader.readValues()
+	return values, s.wrapError(err)
+}
+
+// ReadHead is DB.ReadHead in the view.
+func (s *Snapshot) ReadHead(storeID string) (Head, error) {
+	head, err := s.reader.readHead(storeID)
+	return head.Head, s.wrapError(err)
+}
+
+// ListStores is DB.ListStores in the view.
+func (s *Snapshot) ListStores(afterStoreID string, maxCount int) ([]StoreInfo, error) {
+	stores, err := s.reader.listStores(afterStoreID, maxCount)
+	return stores, s.wrapError(err)
+}
+
+// ReadBlocks is DB.ReadBlocks in the view.
+func (s *Snapshot) ReadBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	blocks, err := s.reader.readBlocks(storeID, afterSeq, maxSize)
+	return blocks, s.wrapError(err)
+}
+
+// ScanTombstones passes each dropped event of a store to visit, in ascending order,
+// and stops at the first error. visit must not use the DB or the snapshot.
+func (s *Snapshot) ScanTombstones(storeID string, visit func(eventlog.EventKey) error) error {
+	prefix := s.reader.space.buildKey(tableOutcome, storeID)
+	return s.wrapError(scanValues(s.view, prefix, prefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if !bytes.Equal(value, []byte{0}) {
+			return true, nil
+		}
+		names, err := parseNames(key, 3)
+		if err != nil {
+			return false, err
+		}
+		return true, visit(eventlog.EventKey{ClientID: names[1], ID: names[2]})
+	}))
+}
+
+// Installer writes the chunks of a snapshot beside a group's current state, which
+// stays in use until RaftUpdate.Install. A restart discards the chunks.
+type Installer struct {
+	// Applied and ConfState are set once the snapshot is complete.
+	Applied   EntryID
+	ConfState *raftpb.ConfState
+
+	db    *DB
+	space space
+	// DB.stateMutex guards the following fields.
+	expected   chunkHeader
+	chunkCount int
+	isComplete bool
+}
+
+// BeginInstall starts to receive a snapshot of group and aborts any earlier installer.
+func (db *DB) BeginInstall(group uint64) (*Installer, error) {
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	var batch batch
+	current := db.getSpace(group)
+	deleteStagedState(&batch, current)
+	batch.set(groupKey(group, fieldInstalling), nil)
+	if err := db.engine.Write(&batch.Batch, false); err != nil {
+		return nil, fmt.Errorf("begin to install group %d: %w", group, err)
+	}
+	db.installers[group] = &Installer{db: db, space: current.next()}
+	return db.installers[group], nil
+}
+
+func deleteStagedState(batch *batch, current space) {
+	batch.deletePrefix(current.next().buildPrefix(0))
+	batch.Delete(groupKey(current.group, fieldInstalling))
+}
+
+// Write stores the next chunk, without a sync, and reports whether it was the last.
+// A chunk that is refused changes nothing.
+func (i *Installer) Write(chunk []byte) (isComplete bool, err error) {
+	batch := acquireBatch()
+	defer batch.release()
+	header, checksum, isLast, err := decodeChunk(chunk, i.space, batch)
+	if err == nil {
+		err = i.writeChunk(batch, header, checksum, isLast)
+	}
+	if err != nil {
+		return false, fmt.Errorf("install a snapshot chunk of group %d: %w", i.space.group, err)
+	}
+	return isLast, nil
+}
+
+func decodeChunk(chunk []byte, space space, batch *batch) (header chunkHeader, checksum uint64, isLast bool, err error) {
+	payload, isValid := cutChecksum(nil, chunk)
+	if !isValid {
+		return header, 0, false, fmt.Errorf("chunk of %d bytes has a wrong checksum: %w", len(chunk), eventlog.ErrCorrupt)
+	}
+	decoder := decoder{data: payload}
+	if version := decoder.readUint(); version != FormatVersion {
+		return header, 0, false, fmt.Errorf("chunk has format version %d, expected %d: %w", version, FormatVersion, ErrUnsupportedVersion)
+	}
+	header = chunkHeader{EntryID{decoder.readUint(), decoder.readUint()}, decoder.readUint()}
+	for key := space.buildPrefix(0); len(decoder.data) > 0 && !isLast; {
+		suffix := decoder.readBytes()
+		if isLast = len(suffix) == 0; !isLast {
+			key = append(key[:spacePrefixSize], suffix...)
+			batch.set(key, decoder.readBytes())
+		}
+	}
+	return header, uint64(computeChecksum(payload)), isLast, decoder.finish("chunk")
+}
+
+func (i *Installer) writeChunk(batch *batch, header chunkHeader, checksum uint64, isLast bool) (err error) {
+	i.db.stateMutex.Lock()
+	defer i.db.stateMutex.Unlock()
+	if i.chunkCount == 0 {
+		i.expected.applied = header.applied
+	}
+	switch {
+	case i.db.installers[i.space.group] != i || i.isComplete:
+		return fmt.Errorf("the installation has ended: %w", eventlog.ErrInvalid)
+	case header != i.expected:
+		return fmt.Errorf("chunk does not follow the %d earlier chunks: %w", i.chunkCount, eventlog.ErrCorrupt)
+	}
+	if err := i.db.engine.Write(&batch.Batch, false); err != nil {
+		return err
+	}
+	i.expected.previousChecksum = checksum
+	if i.chunkCount++; isLast {
+		i.Applied = header.applied
+		i.ConfState, err = stateReader{i.db.engine, i.space}.readConfState()
+		i.isComplete = err == nil
+	}
+	return err
+}
+
+// Abort deletes the chunks. It does nothing after RaftUpdate.Install or another abort.
+func (i *Installer) Abort() error {
+	i.db.stateMutex.Lock()
+	defer i.db.stateMutex.Unlock()
+	group := i.space.group
+	if i.db.installers[group] != i {
+		return nil
+	}
+	delete(i.db.installers, group)
+	var batch batch
+	deleteStagedState(&batch, i.db.getSpace(group))
+	return i.db.engine.Write(&batch.Batch, false)
+}

@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// Value is an opaque entry of a group's state machine. Nil Data deletes Key.
+type Value struct {
+	Key  string
+	Data []byte
+}
+
+// Head is the replicated summary of a store.
+type Head struct {
+	eventlog.Cursor
+	// IsDeleted is permanent. A deleted store has no events.
+	IsDeleted      bool
+	TombstoneCount uint64
+	// LogSize is the uncompressed size of all records in bytes.
+	LogSize uint64
+}
+
+// StoreInfo names a store and its head.
+type StoreInfo struct {
+	ID   string
+	Head Head
+}
+
+// headRecord adds the progress of this replica's maintenance to a head.
+type headRecord struct {
+	Head
+	// isDirty says that the store has a key in tableDirty and awaits maintenance.
+	isDirty bool
+	// The events up to sealedSeq are in final blocks. tailSize is the size of the others.
+	sealedSeq, tailSize uint64
+	// The events up to indexedSeq are in the index on disk.
+	indexedSeq uint64
+}
+
+func (h *Head) appendEncoding(data []byte) []byte {
+	return appendUints(appendCursor(data, h.Cursor), encodeFlags(h.IsDeleted), h.TombstoneCount, h.LogSize)
+}
+
+func (h *headRecord) encode() []byte {
+	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.indexedSeq)
+}
+
+func decodeHead(value []byte) (head headRecord, err error) {
+	decoder := decoder{data: value}
+	head.Cursor = decoder.readCursor()
+	decoder.readFlags(&head.IsDeleted)
+	head.TombstoneCount, head.LogSize = decoder.readUint(), decoder.readUint()
+	decoder.readFlags(&head.isDirty)
+	head.sealedSeq, head.tailSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint()
+	return head, decoder.finish("store head")
+}
+
+// stateReader reads one state machine, from the engine or from a view.
+type stateReader struct {
+	kv.Reader
+	space space
+}
+
+func (r stateReader) readApplied() (EntryID, error) {
+	return decodeEntryID(readValue(r, r.space.buildKey(tableApplied)))
+}
+
+func (r stateReader) readConfState() (*raftpb.ConfState, error) {
+	state := &raftpb.ConfState{}
+	value, err := readValue(r, r.space.buildKey(tableConfState))
+	if err != nil {
+		return state, err
+	}
+	if err := proto.Unmarshal(value, state); err != nil {
+		return state, fmt.Errorf("decode the membership (%w): %w", err, eventlog.ErrCorrupt)
+	}
+	return state, nil
+}
+
+func (r stateReader) readValues() (values []Value, err error) {
+	prefix := r.space.buildKey(tableValue)
+	err = scanValues(r, prefix, prefixEnd(prefix), func(key, value []byte) (bool, error) {
+		values = append(values, Value{Key: string(key[len(prefix):]), Data: bytes.Clone(value)})
+		return true, nil
+	})
+	return values, err
+}
+
+func writeGroupState(batch *batch, space space, applied EntryID, confState *raftpb.ConfState, values []Value) error {
+	if applied.Index > 0 {
+		batch.set(space.buildKey(tableApplied), applied.encode())
+	}
+	if confState != nil {
+		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(confState)
+		if err != nil {
+			return fmt.Errorf("encode the membership: %w", err)
+		}
+		batch.set(space.buildKey(tableConfState), value)
+	}
+	for _, value := range values {
+		if key := append(space.buildKey(tableValue), value.Key...); value.Data == nil {
+			batch.Delete(key)
+		} else {
+			batch.set(key, value.Data)
+		}
+	}
+	return nil
+}
+
+func (r stateReader) readHead(storeID string) (headRecord, error) {
+	value, err := readValue(r, r.space.buildKey(tableHead, storeID))
+	if value == nil {
+		return headRecord{Head: Head{Cursor: eventlog.StartCursor(storeID)}}, err
+	}
+	return decodeHead(value)
+}
+
+// scanHeads visits the stores after afterStoreID in ascending order, while visit returns true.
+func (r stateReader) scanHeads(afterStoreID string, visit func(storeID string, head headRecord) bool) error {
+	start, end := prefixEnd(r.space.buildKey(tableHead, afterStoreID)), prefixEnd(r.space.buildKey(tableHead))
+	return scanValues(r, start, end, func(key, value []byte) (bool, error) {
+		names, err := parseNames(key, 1)
+		if err != nil {
+			return false, err
+		}
+		head, err := decodeHead(value)
+		return err == nil && visit(names[0], head), err
+	})
+}
+
+func (r stateReader) listStores(afterStoreID string, maxCount int) (stores []StoreInfo, err error) {
+	if maxCount <= 0 {
+		maxCount = math.MaxInt
+	}
+	err = r.scanHeads(afterStoreID, func(storeID string, head headRecord) bool {
+		stores = append(stores, StoreInfo{storeID, head.Head})
+		return len(stores) < maxCount
+	})
+	return stores, err
+}
+
+// ReadApplied returns the last entry that was applied to group.
+func (db *DB) ReadApplied(group uint64) (EntryID, error) {
+	return readState(db, group, stateReader.readApplied)
+}
+
+// ReadValues returns the opaque values of group in the order of their keys.
+func (db *DB) ReadValues(group uint64) ([]Value, error) {
+	return readState(db, group, stateReader.readValues)
+}
+
+// ReadHead returns the applied head of a store. An unknown store is empty.
+func (db *DB) ReadHead(group uint64, storeID string) (Head, error) {
+	head, err := readState(db, group, func(reader stateReader) (headRecord, error) { return reader.readHead(storeID) })
+	return head.Head, err
+}
+
+// ListStores returns the stores after afterStoreID in ascending order, deleted
+// ones included: at most maxCount, or all if maxCount is 0.
+func (db *DB) ListStores(group uint64, afterStoreID string, maxCount int) ([]StoreInfo, error) {
+	return readState(db, group, func(reader stateReader) ([]StoreInfo, error) { return reader.listStores(afterStoreID, maxCount) })
+}
