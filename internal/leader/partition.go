@@ -1,0 +1,197 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/ordered"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// targetEntrySize is the size from which further commits go into the next entry.
+	targetEntrySize = 1 << 20
+	// commitOverhead estimates the encoding of a commit or a tombstone, without its events.
+	commitOverhead     = 64
+	proposalRetryDelay = 10 * time.Millisecond
+)
+
+// partition is one term of this node's leadership.
+type partition struct {
+	id, term uint64
+	// isServing is false while the leader lacks recent contact with a majority.
+	isServing bool
+	// isDraining is true while input is ignored before a handover.
+	isDraining bool
+	// isFailed is true from an error until the term ends.
+	isFailed, isDirty bool
+
+	stores      map[string]*store
+	attachments []*attachment
+	appends     map[uint64]*request // by origin ID
+
+	// entries holds the unapplied entries, oldest first, of which proposedCount are in the Raft log.
+	entries       []*entry
+	proposedCount int
+
+	unstartedReads []*request
+	reads          []readBatch
+}
+
+// entry is the content of one Raft entry.
+type entry struct {
+	command   storage.Command
+	size      int
+	startTime time.Time
+	// resultCount counts the commits and deletions that are not applied yet.
+	resultCount int
+}
+
+// StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
+func (l *Leader) StartTerm(partitionID, term uint64) {
+	l.EndTerm(partitionID)
+	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
+}
+
+// GetTerm returns the term in which this node leads a partition, or 0.
+func (l *Leader) GetTerm(partitionID uint64) uint64 {
+	if led := l.partitions[partitionID]; led != nil {
+		return led.term
+	}
+	return 0
+}
+
+// EndTerm discards the state of a partition, if this node leads it. The same term
+// must not start again.
+func (l *Leader) EndTerm(partitionID uint64) {
+	ended := l.partitions[partitionID]
+	if ended == nil {
+		return
+	}
+	delete(l.partitions, partitionID)
+	for _, discarded := range ordered.ListValues(ended.stores) {
+		l.discardSequencer(discarded)
+	}
+	l.detachAll(ended)
+	clear(ended.stores)
+	for _, lost := range ended.entries {
+		l.unappliedSize -= lost.size
+	}
+	ended.entries, ended.proposedCount, ended.unstartedReads = nil, 0, nil
+}
+
+// SetServing reports whether the leader of a partition has recent contact with a
+// majority. Without it, relays are sent away, so that none reports being current.
+func (l *Leader) SetServing(partitionID uint64, isServing bool) {
+	if led := l.partitions[partitionID]; led != nil && !led.isFailed {
+		if led.isServing = isServing; !isServing {
+			l.detachAll(led)
+		}
+	}
+}
+
+// SetDraining makes a partition ignore new input, so that its outstanding appends get
+// answers before a handover and the others can be repeated.
+func (l *Leader) SetDraining(partitionID uint64, isDraining bool) {
+	if led := l.partitions[partitionID]; led != nil && led.isDraining != isDraining {
+		if led.isDraining = isDraining; !isDraining {
+			l.detachAll(led)
+		}
+	}
+}
+
+func (l *Leader) detachAll(target *partition) {
+	for _, attached := range slices.Clone(target.attachments) {
+		l.detach(attached)
+	}
+}
+
+func (l *Leader) failPartition(failed *partition, err error) {
+	if !failed.isFailed {
+		l.SetServing(failed.id, false)
+		failed.isFailed = true
+		l.config.Cluster.Resign(failed.id, err)
+	}
+}
+
+// getOpenEntry returns an unproposed entry to which the caller adds one result of the given size.
+func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int) *entry {
+	// An entry's deletions are applied after its commits, so they close the entry.
+	count := len(owner.entries)
+	if count == owner.proposedCount || owner.entries[count-1].size >= targetEntrySize || len(owner.entries[count-1].command.DeletedStores) > 0 {
+		owner.entries = append(owner.entries, &entry{command: storage.Command{Term: owner.term}, startTime: now})
+	}
+	open := owner.entries[len(owner.entries)-1]
+	open.resultCount++
+	open.size += size
+	l.unappliedSize += size
+	l.markPartitionDirty(owner)
+	return open
+}
+
+func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
+	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
+}
+
+func (l *Leader) queueDeletion(now time.Time, owner *partition, storeID string) {
+	open := l.getOpenEntry(now, owner, commitOverhead)
+	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
+}
+
+func (l *Leader) markPartitionDirty(target *partition) {
+	if !target.isDirty {
+		target.isDirty = true
+		l.dirtyPartitions = append(l.dirtyPartitions, target)
+	}
+}
+
+// flushPartitions keeps a partition dirty while Raft refuses its next entry.
+func (l *Leader) flushPartitions(now time.Time) {
+	l.retryTime = time.Time{}
+	l.dirtyPartitions = slices.DeleteFunc(l.dirtyPartitions, func(target *partition) bool {
+		l.startReads(target)
+		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
+			next := target.entries[target.proposedCount]
+			if !l.config.Cluster.Propose(target.id, target.term, storage.EncodeCommand(next.command)) {
+				l.retryTime = now.Add(proposalRetryDelay)
+				return false
+			}
+			next.command = storage.Command{}
+		}
+		target.isDirty = false
+		return true
+	})
+}
+
+// Apply reports the result of one applied commit or deletion, in log order.
+func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
+	owner := l.partitions[result.Group]
+	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 {
+		return
+	}
+	oldest := owner.entries[0]
+	if oldest.resultCount--; oldest.resultCount == 0 {
+		owner.entries = slices.Delete(owner.entries, 0, 1)
+		owner.proposedCount--
+		l.unappliedSize -= oldest.size
+		if l.config.ObserveCommit != nil {
+			l.config.ObserveCommit(now.Sub(oldest.startTime))
+		}
+	}
+	switch result.Status {
+	case storage.StatusCommitted:
+		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
+			target.sequencer.Confirm()
+			target.eventRate.add(now, result.Head.Seq-target.headSeq)
+			target.headSeq = result.Head.Seq
+			l.markStoreDirty(target)
+		}
+	case storage.StatusDeleted, storage.StatusRefusedDeleted:
+		l.closeDeletedStore(owner, result.StoreID)
+	default:
+		l.failPartition(owner, fmt.Errorf("entry %d was refused for store %q with status %v", result.Entry.Index, result.StoreID, result.Status))
+	}
+}
