@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
-	"net/http"
-	"net/url"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wistera/lineal/internal/auth"
 )
 
 // Defaults of Config.
@@ -19,20 +17,10 @@ const (
 	DefaultStoreEventRate  = 200_000
 )
 
-// Permission is what a token allows on one connection.
-type Permission struct {
-	CanWrite bool
-	// ExpiresAt is zero if the token does not expire.
-	ExpiresAt time.Time
-}
-
 // Config configures a Gateway. The zero value of each field selects its default.
 type Config struct {
 	// Authenticator checks the tokens of devices. By default none is needed.
-	Authenticator func(ctx context.Context, token, storeID, clientID string) (Permission, error)
-	// CheckOrigin decides whether a browser page may connect. By default only a page
-	// of the node's own host may.
-	CheckOrigin func(request *http.Request) bool
+	Authenticator *auth.Authenticator
 	// FindRedirectURL returns the node that should serve a store's devices, or ""
 	// for this one. It must not block. By default no device is redirected.
 	FindRedirectURL func(storeID string) string
@@ -88,9 +76,6 @@ const (
 )
 
 func (c Config) applyDefaults() Config {
-	if c.CheckOrigin == nil {
-		c.CheckOrigin = isSameOrigin
-	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
 	c.ClientEventRate = cmp.Or(c.ClientEventRate, DefaultClientEventRate)
@@ -100,13 +85,4 @@ func (c Config) applyDefaults() Config {
 	limit := maxSocketCount - min(maxSocketCount/8, 1024)
 	c.MaxConnectionCount = min(cmp.Or(c.MaxConnectionCount, int(c.MemoryBudget/connectionsDivisor/connectionSize)), limit)
 	return c
-}
-
-func isSameOrigin(request *http.Request) bool {
-	origin := request.Header.Get("Origin")
-	if origin == "" {
-		return true
-	}
-	parsed, err := url.Parse(origin)
-	return err == nil && strings.EqualFold(parsed.Host, request.Host)
 }

@@ -50,7 +50,8 @@ type connection struct {
 	feed     *feed
 	catchUp  atomic.Pointer[catchUp]
 
-	canWrite    bool
+	// writeErr is why the token does not allow pushes, or nil.
+	writeErr    error
 	expiryTimer *time.Timer
 	// hasForwarded means that the leader may hold state for the connection.
 	hasForwarded bool
@@ -181,9 +182,9 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 	if chain != 0 && chain <= c.refusedChain {
 		return nil
 	}
-	if !c.canWrite {
+	if c.writeErr != nil {
 		c.gateway.metrics.refusals.WithLabelValues(wire.CodeForbidden).Inc()
-		c.refuseChain(chain, wire.CodeForbidden, "the token does not allow this client to write to the store", forbiddenRetryAfter)
+		c.refuseChain(chain, wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
 		return nil
 	}
 	if err := wire.ValidateMessage(c.clientID, message); err != nil {

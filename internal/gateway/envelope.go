@@ -19,7 +19,7 @@ import (
 
 const (
 	// smallEnvelopeSize is the size up to which an envelope needs no share of the
-	// memory budget. It is the limit for the envelope with Hello.
+	// memory budget.
 	smallEnvelopeSize = 16 << 10
 	// idleTimeout ends a connection that has not answered two pings.
 	idleTimeout = 3 * delivery.MaxHeartbeatInterval

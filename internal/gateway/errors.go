@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
@@ -30,6 +31,10 @@ func encodeError(err error) *wire.Error {
 	switch {
 	case errors.As(err, &refused):
 		message.Code, message.RetryAfterMs, message.RedirectUrl = refused.code, uint32(refused.retryAfter.Milliseconds()), refused.redirectURL
+	case errors.Is(err, auth.ErrUnauthenticated):
+		message.Code = wire.CodeUnauthenticated
+	case errors.Is(err, auth.ErrForbidden):
+		message.Code = wire.CodeForbidden
 	case errors.Is(err, backend.ErrStoreDeleted):
 		message.Code = wire.CodeStoreDeleted
 	case errors.Is(err, backend.ErrUnavailable):

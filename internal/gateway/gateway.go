@@ -46,7 +46,7 @@ const (
 	maxUpgradeRetryAfterS = 5
 )
 
-// Gateway is the http.Handler for wire.Path.
+// Gateway is the http.Handler for wire.Path. It must be mounted behind an auth.OriginPolicy.
 type Gateway struct {
 	backend  backend.Backend
 	config   Config
@@ -123,10 +123,6 @@ func (g *Gateway) ConnectionCount() int {
 // ServeHTTP upgrades request to the device protocol. It returns without waiting
 // for the connection to end, which frees the HTTP server's buffers.
 func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	if !g.config.CheckOrigin(request) {
-		g.refuseUpgrade(response, http.StatusForbidden, wire.CodeForbidden, "this node does not allow the request's Origin")
-		return
-	}
 	if !isUpgrade(request) {
 		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "expected a WebSocket upgrade with the subprotocol "+wire.Subprotocol)
 		return

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -13,15 +14,19 @@ import (
 const (
 	// helloTimeout is how long a device may take to send Hello.
 	helloTimeout = 15 * time.Second
-	// verifyTimeout bounds the checks of a token or a cursor. It covers an election.
+	// maxHelloSize bounds the first envelope, which nothing has authenticated yet.
+	maxHelloSize = auth.MaxTokenSize + smallEnvelopeSize
+	// verifyTimeout bounds the check of a cursor. It covers an election.
 	verifyTimeout = 8 * time.Second
 )
+
+var errTokenExpired = fmt.Errorf("token has expired: %w", auth.ErrUnauthenticated)
 
 // runHandshake hands over to a new goroutine, whose stack has not grown.
 func (c *connection) runHandshake() {
 	var err error
 	for isFirst := true; err == nil && isFirst; {
-		err = c.readEnvelope(smallEnvelopeSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
+		err = c.readEnvelope(maxHelloSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
 			if !isFirst {
 				return c.handleMessage(message, size)
 			}
@@ -51,12 +56,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
-	defer cancel()
-	c.cancelHandshake.Store(&cancel)
-	defer c.cancelHandshake.Store(nil)
 	c.clientID = hello.GetClientId()
-	tokenLifetime, err := c.acceptToken(ctx, hello.GetToken(), storeID)
+	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
 		return err
 	}
@@ -66,6 +67,10 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		}
 	}
 
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	c.cancelHandshake.Store(&cancel)
+	defer c.cancelHandshake.Store(nil)
 	c.id, c.feed = g.backend.NewConnectionID(), g.acquireFeed(storeID)
 	head, err := c.feed.waitForHead(ctx)
 	if err != nil {
@@ -98,9 +103,7 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 }
 
 func (c *connection) refreshToken(token string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
-	defer cancel()
-	lifetime, err := c.acceptToken(ctx, token, c.feed.storeID)
+	lifetime, err := c.acceptToken(token, c.feed.storeID)
 	if err != nil {
 		return err
 	}
@@ -110,21 +113,22 @@ func (c *connection) refreshToken(token string) error {
 }
 
 // acceptToken replaces the connection's rights. lifetime is 0 if they do not expire.
-func (c *connection) acceptToken(ctx context.Context, token, storeID string) (lifetime time.Duration, err error) {
-	permission := Permission{CanWrite: true}
-	if authenticate := c.gateway.config.Authenticator; authenticate != nil {
-		if permission, err = authenticate(ctx, token, storeID, c.clientID); err != nil {
-			return 0, err
-		}
+func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration, err error) {
+	grant, err := c.gateway.config.Authenticator.Authenticate(token)
+	if err == nil {
+		err = grant.CheckStore(auth.Read, storeID)
 	}
-	c.canWrite = permission.CanWrite
+	if err != nil {
+		return 0, err
+	}
+	c.writeErr = grant.CheckWrite(storeID, c.clientID)
 	if c.expiryTimer != nil {
 		c.expiryTimer.Stop()
 	}
-	if permission.ExpiresAt.IsZero() {
+	if grant.ExpiresAt.IsZero() {
 		return 0, nil
 	}
-	lifetime = max(time.Until(permission.ExpiresAt), time.Millisecond)
-	c.expiryTimer = time.AfterFunc(lifetime, func() { c.fail(&refusal{code: wire.CodeUnauthenticated, reason: "the token has expired"}) })
+	lifetime = max(time.Until(grant.ExpiresAt), time.Millisecond)
+	c.expiryTimer = time.AfterFunc(lifetime, func() { c.fail(errTokenExpired) })
 	return lifetime, nil
 }

@@ -1,0 +1,100 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := NewLane()
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		readCounts := make([]int, 21)
+		var readers sync.WaitGroup
+		for index := range readCounts {
+			storeID := []string{"small", "large"}[min(index, 1)]
+			readers.Go(func() {
+				for ctx.Err() == nil && lane.Admit(ctx, storeID) == nil {
+					readCounts[index]++
+					lane.Finish(storeID, 1<<20)
+				}
+			})
+		}
+		readers.Wait()
+		require.Positive(t, slices.Min(readCounts))
+		require.LessOrEqual(t, slices.Max(readCounts[1:])-slices.Min(readCounts[1:]), 4)
+		require.Greater(t, readCounts[0], slices.Max(readCounts[1:]))
+		require.Empty(t, lane.stores)
+		time.Sleep(2 * laneIdleTimeout) // the bubble fails if the lane's goroutine remains
+	})
+}
+
+func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := NewLane()
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 2 * maxActiveCount {
+			go func() { _ = lane.Admit(ctx, "unavailable") }()
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, lane.Admit(ctx, "healthy"))
+		_, waiterCount := lane.GetState()
+		require.Equal(t, 2*maxActiveCount-maxStoreActiveCount, waiterCount)
+		cancel()
+		time.Sleep(2 * laneIdleTimeout)
+	})
+}
+
+func TestControllerFindsSpareCapacity(t *testing.T) {
+	for _, capacity := range []float64{0, 50 << 20, 2 << 30} {
+		controller, total := newRateController(), 0.0
+		const tickCount = 5000
+		for range tickCount {
+			var delay time.Duration
+			if controller.bytesPerS > capacity {
+				delay = 2 * maxSchedulingDelay
+			}
+			controller.update(delay, true)
+			total += controller.bytesPerS
+		}
+		require.InEpsilon(t, max(capacity, minLaneRate), total/tickCount, 0.2)
+	}
+}
+
+func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {
+	gate, start := NewGate(1000, 100), time.Unix(1, 0)
+	var retryTimes []time.Time
+	for range 5000 {
+		if retryAfter := gate.Admit(start); retryAfter > 0 {
+			retryTimes = append(retryTimes, start.Add(retryAfter.Truncate(time.Millisecond)))
+		}
+	}
+	require.Len(t, retryTimes, 4900)
+	for _, retryTime := range retryTimes {
+		require.Zero(t, gate.Admit(retryTime))
+	}
+}
+
+func TestPushLimiter(t *testing.T) {
+	limiter, now := NewPushLimiter(100, 1000), time.Unix(1, 0)
+	require.Zero(t, limiter.Admit(now, "store", "a", 500, 0), "a push above the burst passes once")
+	retryAfter := limiter.Admit(now, "store", "a", 1, 0)
+	require.Positive(t, retryAfter)
+	require.Zero(t, limiter.Admit(now, "store", "b", 1, 500*BytesPerEvent))
+	require.Positive(t, limiter.Admit(now, "store", "b", 1, 0), "size counts as events")
+	require.Zero(t, limiter.Admit(now.Add(retryAfter), "store", "a", 1, 0))
+
+	for index := range 3 {
+		require.Zero(t, limiter.Admit(now, "busy", strings.Repeat("c", index+1), 1000, 0))
+	}
+	require.Positive(t, limiter.Admit(now, "busy", "new", 1, 0))
+	require.Zero(t, limiter.Admit(now, "other", "new", 1, 0))
+}
