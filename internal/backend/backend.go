@@ -18,6 +18,8 @@ var (
 	ErrUnavailable = errors.New("store unavailable")
 	// ErrStoreDeleted means that an operator deleted the store.
 	ErrStoreDeleted = errors.New("store deleted")
+	// ErrNoReplica means that a read of this node's own replica found none.
+	ErrNoReplica = errors.New("node has no replica of the store")
 )
 
 // Listener receives the live state of one store. Calls are sequential and must not block.

@@ -111,6 +111,24 @@ func (b Block) SliceAfter(seq uint64) (Block, error) {
 	return b, nil
 }
 
+// SliceUntil returns the part of b up to event seq, which must not be before b.Start.
+// The result is uncompressed, unless it is all of b.
+func (b Block) SliceUntil(seq uint64) (Block, error) {
+	if seq >= b.End.Seq {
+		return b, nil
+	}
+	b, err := b.Decompress()
+	if err != nil {
+		return Block{}, err
+	}
+	rest, err := b.SliceAfter(seq)
+	if err != nil {
+		return Block{}, err
+	}
+	size := len(b.Data) - len(rest.Data)
+	return Block{Start: b.Start, End: rest.Start, Data: b.Data[:size:size], PlainSize: size}, nil
+}
+
 // AppendRecords appends the records of b that follow event afterSeq to records,
 // with their sequence numbers.
 func (b Block) AppendRecords(records []Record, afterSeq uint64) ([]Record, error) {
