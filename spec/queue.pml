@@ -1,0 +1,283 @@
+/*
+ * The rebase queue of internal/sequencer: three devices with one event each, any
+ * scope, replacements that change the scope, drops, evictions and a leader change.
+ *
+ * Asserted: an event or tombstone is proposed only on exactly the events in its
+ * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
+ * absence of invalid end states shows that every event gets an outcome (P7).
+ * Timers and chains of several events are left to the simulator.
+ *
+ * Each IGNORE_ macro removes one rule, and the check must then fail.
+ */
+#define N 3
+#ifndef CHANGE_LIMIT
+#define CHANGE_LIMIT 1
+#endif
+
+#define WHOLE 0
+#define KEY_A 1
+#define KEY_B 2
+#define EMPTY 3
+#define dependsOn(later, earlier) (later != EMPTY && (later == WHOLE || earlier == WHOLE || later == earlier))
+#define unite(a, b) ((a == b || b == EMPTY) -> a : (a == EMPTY -> b : WHOLE))
+
+/* A version is its scope, plus REPLACED if it is not the original, or DROPPED. */
+#define REPLACED 4
+#define DROPPED 8
+#define scopeOf(version) (version & 3)
+/* A history is a list of (event, version) in base 64. */
+#define element(e, version) ((e + 1) * 16 + version)
+
+mtype = { UNSENT, PUSHED, WAITING, QUEUED, PROPOSED, CONFIRMED };
+
+/* The leader. */
+mtype state[N] = UNSENT;
+byte version[N], scope[N], baseSeq[N], minRevision[N], minSeq[N];
+bit isValid[N], isSpeculative[N];
+byte queue[N], queueLength;   /* published: QUEUED events and those PROPOSED from there */
+byte log[N], logLength, head; /* log[head] and later are proposed */
+byte revision, reorderedSeq, horizonSeq;
+
+/* The devices. A replay reads the published state; its result arrives later. */
+byte original[N], sentVersion[N], replayRevision[N], replaySeq[N];
+bit hasReplay[N], isRetry[N];
+/* What the replays saw: the one in flight, the first, and the one that validated. */
+int replayHistory[N], pushHistory[N], provenHistory[N];
+
+byte changeCount, evictionCount, failoverCount;
+
+hidden byte i, j, other, position;
+hidden int history, actual, expected, rest, weight;
+hidden byte isBlocked, isCurrent, hasPassed;
+
+inline readState(e) {
+	history = 0;
+	for (i : 0 .. head - 1) { history = history * 64 + element(log[i], version[log[i]]) }
+	hasPassed = 0;
+	for (i : 0 .. queueLength - 1) {
+		other = queue[i];
+		hasPassed = hasPassed || other == e;
+		if
+		:: !hasPassed -> history = history * 64 + element(other, version[other])
+		:: else
+		fi
+	}
+	replayHistory[e] = history; replayRevision[e] = revision; replaySeq[e] = head
+}
+
+inline keepDependencies(source, result, e) {
+	rest = source; result = 0; weight = 1;
+	do
+	:: rest == 0 -> break
+	:: else ->
+		if
+		:: !(rest & DROPPED) && dependsOn(scope[e], scopeOf(rest)) -> result = result + (rest % 64) * weight; weight = weight * 64
+		:: else
+		fi;
+		rest = rest / 64
+	od
+}
+
+inline propose(e) {
+	history = 0;
+	for (i : 0 .. logLength - 1) { assert(log[i] != e); history = history * 64 + element(log[i], version[log[i]]) }
+	keepDependencies(history, actual, e);
+	keepDependencies(provenHistory[e], expected, e);
+	assert(actual == expected);
+	log[logLength] = e; logLength++; state[e] = PROPOSED;
+	provenHistory[e] = 0; pushHistory[e] = 0; baseSeq[e] = 0; minRevision[e] = 0; minSeq[e] = 0; isValid[e] = 0; isSpeculative[e] = 0
+}
+
+inline findPosition(e) {
+	position = N;
+	for (j : 0 .. queueLength - 1) { position = (queue[j] == e -> j : position) }
+}
+
+inline removeFromQueue(e) {
+	findPosition(e);
+	if
+	:: position < N ->
+		for (j : position .. queueLength - 2) { queue[j] = queue[j + 1] }
+		queueLength--; queue[queueLength] = 0
+	:: else
+	fi
+}
+
+inline invalidateDependents(e, wholeOnly) {
+	findPosition(e);
+	for (j : position + 1 .. queueLength - 1) {
+		other = queue[j];
+		if
+		:: state[other] == QUEUED && dependsOn(scope[other], scope[e]) && (!wholeOnly || scope[other] == WHOLE) ->
+			isValid[other] = 0; minRevision[other] = revision; minSeq[other] = reorderedSeq
+		:: else
+		fi
+	}
+}
+
+#define blocks(other, e) (state[other] == QUEUED && (dependsOn(scope[e], scope[other]) || scope[other] == WHOLE))
+#define canPass(e) (queue[0] == e || (!blocks(queue[0], e) && (queue[1] == e || !blocks(queue[1], e))))
+
+/* Sets isBlocked if e may not pass the queued events before index end. */
+inline checkBlocked(e, end) {
+	isBlocked = 0; hasPassed = 0;
+	for (i : 0 .. end - 1) {
+		other = queue[i];
+		hasPassed = hasPassed || state[other] == QUEUED;
+		isBlocked = isBlocked || blocks(other, e)
+	}
+}
+
+inline admit(e) {
+	isCurrent = !isSpeculative[e] && baseSeq[e] >= horizonSeq;
+	for (i : baseSeq[e] .. logLength - 1) {
+		isCurrent = isCurrent && ((version[log[i]] & DROPPED) || !dependsOn(scope[e], scopeOf(version[log[i]])))
+	}
+	isCurrent = isCurrent || scope[e] == EMPTY;
+	checkBlocked(e, queueLength);
+	if
+	:: isCurrent && !isBlocked -> provenHistory[e] = pushHistory[e]; propose(e); reorderedSeq = logLength
+	:: else ->
+		revision++; state[e] = QUEUED; queue[queueLength] = e; queueLength++;
+		isValid[e] = scope[e] == EMPTY; minRevision[e] = revision; minSeq[e] = reorderedSeq
+	fi
+}
+
+inline receiveReplay(e) {
+	if
+	:: state[e] == QUEUED || state[e] == WAITING ->
+		if
+		:: sentVersion[e] != version[e] ->
+			version[e] = sentVersion[e]; isSpeculative[e] = 1; pushHistory[e] = 0;
+			isBlocked = unite(scope[e], scopeOf(version[e])) != scope[e];
+			scope[e] = unite(scope[e], scopeOf(version[e]));
+			if
+			:: state[e] == QUEUED ->
+				revision++; invalidateDependents(e, 0);
+#ifndef IGNORE_WIDENING
+				minRevision[e] = (isBlocked -> revision : minRevision[e]);
+				minSeq[e] = (isBlocked -> reorderedSeq : minSeq[e])
+#endif
+			:: else
+			fi
+		:: else
+		fi;
+#ifdef IGNORE_REVISION
+		isCurrent = replaySeq[e] >= minSeq[e];
+#else
+		isCurrent = replaySeq[e] >= minSeq[e] && replayRevision[e] >= minRevision[e];
+#endif
+		if
+		:: state[e] == QUEUED && isCurrent -> isValid[e] = 1; provenHistory[e] = replayHistory[e]
+		:: else
+		fi
+	:: else
+	fi;
+	hasReplay[e] = 0; replayHistory[e] = 0; replayRevision[e] = 0; replaySeq[e] = 0
+}
+
+inline push(e) {
+	readState(e);
+	isSpeculative[e] = 0;
+#ifndef IGNORE_SPECULATION
+	for (i : 0 .. queueLength - 1) {
+		isSpeculative[e] = isSpeculative[e] || (!(version[queue[i]] & DROPPED) && dependsOn(original[e], scopeOf(version[queue[i]])))
+	}
+#endif
+	version[e] = original[e]; sentVersion[e] = original[e]; scope[e] = original[e]; baseSeq[e] = head; state[e] = PUSHED;
+	pushHistory[e] = replayHistory[e]; replayHistory[e] = 0; replayRevision[e] = 0; replaySeq[e] = 0
+}
+
+proctype device(byte e) {
+end:
+	do
+	:: d_step { state[e] == UNSENT -> push(e) }
+	:: d_step { state[e] == PUSHED -> state[e] = WAITING; admit(e) }
+	:: d_step { state[e] == WAITING && !hasReplay[e] -> admit(e) }
+	:: atomic {
+		state[e] == QUEUED && !isValid[e] && !hasReplay[e] && head >= minSeq[e] ->
+		d_step { readState(e); hasReplay[e] = 1 }
+		if
+		:: skip
+		:: changeCount < CHANGE_LIMIT ->
+			changeCount++;
+			if
+			:: sentVersion[e] = original[e] + DROPPED
+			:: sentVersion[e] = REPLACED + WHOLE
+			:: sentVersion[e] = REPLACED + KEY_B
+			:: sentVersion[e] = REPLACED + EMPTY
+			fi
+		fi
+	}
+	:: d_step { hasReplay[e] -> receiveReplay(e) }
+	:: d_step {
+		state[e] == QUEUED && !isValid[e] && evictionCount == 0 ->
+		evictionCount++; revision++;
+		if
+		:: !(version[e] & DROPPED) -> invalidateDependents(e, 0)
+		:: else
+		fi;
+		removeFromQueue(e); state[e] = WAITING
+	}
+	:: d_step {
+		state[e] == QUEUED && isValid[e] && canPass(e) ->
+		findPosition(e); checkBlocked(e, position);
+		propose(e);
+#ifndef IGNORE_PASSING
+		if
+		:: hasPassed -> reorderedSeq = logLength; invalidateDependents(e, 1)
+		:: else
+		fi
+#endif
+	}
+	/* The retry of an event that survived a leader change. */
+	:: d_step {
+		isRetry[e] -> isRetry[e] = 0;
+#ifdef IGNORE_DUPLICATES
+		admit(e)
+#endif
+	}
+	od
+}
+
+init {
+	byte e;
+	atomic {
+		/* The devices are symmetric, so their scopes are in ascending order. */
+		for (e : 0 .. N - 1) {
+			original[e] = (e == 0 -> 0 : original[e - 1]);
+			do
+			:: original[e] < EMPTY -> original[e]++
+			:: break
+			od;
+			run device(e)
+		}
+		e = 0
+	}
+	do
+	:: d_step { head < logLength -> state[log[head]] = CONFIRMED; removeFromQueue(log[head]); head++ }
+	/* A leader change keeps any prefix of the proposals and loses the soft state. */
+	:: atomic {
+		failoverCount == 0 && head < N -> failoverCount++;
+		do
+		:: head < logLength -> isRetry[log[head]] = 1; state[log[head]] = CONFIRMED; head++
+		:: break
+		od;
+		d_step {
+			for (i : 0 .. N - 1) {
+				queue[i] = 0; log[i] = (i < head -> log[i] : 0);
+				hasReplay[i] = 0; isValid[i] = 0; minRevision[i] = 0; minSeq[i] = 0;
+				replayHistory[i] = 0; replayRevision[i] = 0; replaySeq[i] = 0;
+				if
+				:: state[i] != CONFIRMED ->
+					state[i] = UNSENT; provenHistory[i] = 0; pushHistory[i] = 0;
+					version[i] = 0; sentVersion[i] = 0; scope[i] = 0; baseSeq[i] = 0; isSpeculative[i] = 0
+				:: else
+				fi
+			}
+			logLength = head; horizonSeq = head; queueLength = 0; revision = 0; reorderedSeq = 0
+		}
+	}
+	:: head == N -> break
+	od
+}

@@ -1,0 +1,61 @@
+// Package spec checks the Spin models in this directory at small bounds.
+package spec
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueModel(t *testing.T) {
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
+	for _, rule := range []string{"REVISION", "WIDENING", "PASSING", "SPECULATION", "DUPLICATES"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "queue.pml", "IGNORE_"+rule) })
+	}
+}
+
+func requireModelHolds(t *testing.T, model string, macros ...string) {
+	output := searchModel(t, model, macros)
+	require.Contains(t, output, "errors: 0")
+	require.NotContains(t, output, "Search not completed")
+	require.NotContains(t, output, "max search depth too small")
+}
+
+func requireModelFails(t *testing.T, model string, macros ...string) {
+	require.Contains(t, searchModel(t, model, macros), "assertion violated")
+}
+
+// searchModel runs an exhaustive safety search, in parallel with other tests.
+func searchModel(t *testing.T, model string, macros []string) string {
+	t.Parallel()
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
+			t.Skipf("install %s to check the models: %v", program, err)
+		}
+	}
+	source, err := os.ReadFile(model)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, model), source, 0o600))
+	generate := []string{"spin"}
+	for _, macro := range macros {
+		generate = append(generate, "-D"+macro)
+	}
+	var output []byte
+	for _, arguments := range [][]string{
+		slices.Concat(generate, []string{"-a", model}),
+		{"gcc", "-O1", "-DSAFETY", "-o", "pan", "pan.c"},
+		{"./pan", "-m1000000"},
+	} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		output, err = command.CombinedOutput()
+		require.NoError(t, err, "%s: %s", strings.Join(arguments, " "), output)
+	}
+	return string(output)
+}
