@@ -1,0 +1,125 @@
+package app
+
+import (
+	"encoding/json"
+	"iter"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+type mapView map[string][]byte
+
+func (v mapView) Get(key string) ([]byte, bool)         { value, isFound := v[key]; return value, isFound }
+func (v mapView) Set(key string, value []byte)          { v[key] = value }
+func (v mapView) Delete(key string)                     { delete(v, key) }
+func (v mapView) Scan(string) iter.Seq2[string, []byte] { panic("the app does not scan") }
+
+func loadStore(t testing.TB, name string, scope ConflictScope) *Store {
+	w, err := workload.Load("../../../workloads/" + name)
+	require.NoError(t, err)
+	w.Groups[0].PreloadEvents = workload.NewConstant(5000)
+	return NewStore(workload.NewGenerator(w).NewStore(0, 0), "depot", scope)
+}
+
+func newTestDevice(store *Store, startSeq int) (*Device, mapView) {
+	actor := new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("device", "client", 0)
+	device := store.NewDevice(startSeq, actor)
+	return device, device.NewStartView()
+}
+
+func decodePayload(t *testing.T, payload []byte) (fields map[string]any) {
+	require.NoError(t, json.Unmarshal(payload, &fields))
+	return fields
+}
+
+func TestPreloadGivesDigestCursorsAndStartStates(t *testing.T) {
+	store := loadStore(t, "smoke.json", KeyScope)
+	var log []byte
+	preload, err := store.Preload(t.Context(), func(records []byte, _ int) error { log = append(log, records...); return nil })
+	require.NoError(t, err)
+	records, err := eventlog.DecodeRecords(log)
+	require.NoError(t, err)
+	require.Len(t, records, 5000)
+	require.Len(t, preload.Cursors, 5)
+
+	replaying, view := newTestDevice(store, 0)
+	cursor, digest, identities := eventlog.StartCursor(store.ID), history.Digest(0), map[eventlog.EventKey]bool{}
+	for index, record := range records {
+		record.Seq, identities[record.Key()] = uint64(index+1), true
+		require.NoError(t, record.Validate())
+		require.Equal(t, syncstate.Decision{}, replaying.resolveConflict(view, &record.Event))
+		require.NoError(t, replaying.Reduce(view, &record.Event))
+		cursor, digest = cursor.Advance(record.Bytes, 1), digest+history.DigestEvent(record.Seq, &record.Event)
+		if expected, isStart := preload.Cursors[index+1]; isStart {
+			require.Equal(t, expected, cursor)
+			started, startView := newTestDevice(store, index+1)
+			for _, job := range store.jobs {
+				require.Equal(t, string(view[job.id]), string(started.getRevision(startView, &job)))
+			}
+		}
+	}
+	require.Equal(t, digest, preload.History.Digest)
+	require.Len(t, identities, len(records))
+	for jobID, revision := range preload.History.Revisions {
+		require.Equal(t, string(view[jobID]), revision)
+	}
+}
+
+func TestRebaseAppliesConflictPolicy(t *testing.T) {
+	for _, startSeq := range []int{0, 5000} {
+		store := loadStore(t, "smoke.json", KeyScope)
+		device, view := newTestDevice(store, startSeq)
+		policies := map[workload.ConflictPolicy]bool{}
+		for _, source := range store.LiveEvents() {
+			event := device.NewEvent(view, &source)
+			require.Equal(t, syncstate.Decision{}, device.Rebase(view, &event))
+			// The event's own effect makes its expected_revision stale.
+			require.NoError(t, device.Reduce(view, &event))
+			decision, expected := device.Rebase(view, &event), decodePayload(t, event.Data)
+			policies[source.Type.OnConflict] = true
+			switch source.Type.OnConflict {
+			case workload.Unconditional:
+				require.Equal(t, syncstate.Decision{}, decision)
+				require.Equal(t, eventlog.Scope{}, event.ConflictKeys)
+			case workload.Drop:
+				require.True(t, decision.IsDropped)
+				require.Len(t, event.ConflictKeys, 1)
+			case workload.Rewrite:
+				delete(expected, "expected_revision")
+				expected["type"] = event.Type + "_rejected"
+				require.Equal(t, expected["type"], decision.Replacement.Type)
+				require.Equal(t, expected, decodePayload(t, decision.Replacement.Data))
+			case workload.Retry:
+				expected["expected_revision"] = expected["id"]
+				require.Equal(t, expected, decodePayload(t, decision.Replacement.Data))
+			}
+		}
+		require.Len(t, policies, 4)
+	}
+}
+
+func TestFindPayloadIDSkipsNestedKeys(t *testing.T) {
+	nested, expected := strings.Repeat("a", 36), strings.Repeat("b", 36)
+	payload := `{"answers":[{"a":"]\"","id":"` + nested + `"}],"device_id":"d","id":"` + expected + `"}`
+	require.Equal(t, expected, string(FindPayloadID([]byte(payload))))
+	require.Nil(t, FindPayloadID([]byte(`{"a":1,"id":7}`)))
+}
+
+func BenchmarkReduce(b *testing.B) {
+	store := loadStore(b, "depot.json", StoreScope)
+	device, view := newTestDevice(store, store.PreloadCount)
+	var events []eventlog.Event
+	for _, source := range store.LiveEvents() {
+		events = append(events, device.NewEvent(view, &source))
+	}
+	for index := 0; b.Loop(); index++ {
+		_ = device.Reduce(view, &events[index%4096])
+	}
+}
