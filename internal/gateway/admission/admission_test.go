@@ -24,7 +24,8 @@ func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
 			readers.Go(func() {
 				for ctx.Err() == nil && lane.Admit(ctx, storeID) == nil {
 					readCounts[index]++
-					lane.Finish(storeID, 1<<20)
+					time.Sleep(time.Microsecond)
+					lane.Finish(storeID, estimatedReadSize)
 				}
 			})
 		}
