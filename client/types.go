@@ -63,7 +63,8 @@ const (
 	Confirmed = syncstate.Confirmed
 	// Dropped means that the RebaseFunc withdrew the event.
 	Dropped = syncstate.Dropped
-	// Refused means that the RebaseFunc replaced the event with an invalid one.
+	// Refused means that the device's own Reducer or RebaseFunc failed on the event,
+	// or replaced it with an invalid one.
 	Refused = syncstate.Refused
 )
 

@@ -14,24 +14,12 @@ import (
 	"slices"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/syncstate"
 )
 
 // MaxDropCount is how many of its latest drops a device remembers.
 const MaxDropCount = 4096
-
-// Filter selects events. An event must match one value of each non-empty list.
-type Filter struct {
-	Types, ClientIDs, ConflictKeys []string
-}
-
-func (f *Filter) matches(event *eventlog.Event) bool {
-	return (len(f.Types) == 0 || slices.Contains(f.Types, event.Type)) &&
-		(len(f.ClientIDs) == 0 || slices.Contains(f.ClientIDs, event.ClientID)) &&
-		(len(f.ConflictKeys) == 0 || slices.ContainsFunc(event.ConflictKeys, func(key string) bool {
-			return slices.Contains(f.ConflictKeys, key)
-		}))
-}
 
 // Drop is the stored outcome of an event that was dropped or refused.
 type Drop struct {
@@ -57,7 +45,7 @@ type Device struct {
 // p.Confirmed, and then, if that reaches device.Cursor, for the device's pending
 // events. A nil device gives a confirmed-only stream. p moves with each message,
 // so the caller may stop at any of them.
-func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter Filter) iter.Seq[Message] {
+func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter apiwire.Filter) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		s := step{Position: p, device: device, filter: &filter, yield: yield}
 		if !s.prepare(confirmed) {
@@ -81,7 +69,7 @@ func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter F
 type step struct {
 	*Position
 	device *Device
-	filter *Filter
+	filter *apiwire.Filter
 	yield  func(Message) bool
 	// hasSkipped reports that the position has moved since the last message.
 	hasSkipped bool
@@ -137,7 +125,7 @@ func (s *step) rollBack(keptCount int) bool {
 }
 
 func (s *step) confirm(record *eventlog.Record) bool {
-	isMatch := s.filter.matches(&record.Event)
+	isMatch := s.filter.Matches(&record.Event)
 	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.contains(record.ID)
 	switch {
 	case isOpen && isMatch && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
@@ -163,7 +151,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 func (s *step) showPending() bool {
 	pending, keptCount := s.device.Pending, 0
 	for ; len(pending) > 0 && keptCount < len(s.digests); pending = pending[1:] {
-		if s.filter.matches(&pending[0].Event) {
+		if s.filter.Matches(&pending[0].Event) {
 			if computeDigest(&pending[0]) != s.digests[keptCount] {
 				break
 			}
@@ -175,7 +163,7 @@ func (s *step) showPending() bool {
 	}
 	for index := range pending {
 		record := &pending[index]
-		if !s.filter.matches(&record.Event) {
+		if !s.filter.Matches(&record.Event) {
 			continue
 		}
 		digest := computeDigest(record)

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// Receipt stands for one committed event until its outcome is known.
+type Receipt struct {
+	// ID is the event's ID, the same in the log, in streams and in its Outcome.
+	ID string
+
+	store  *Store
+	record Record
+	// outcome and resolved are guarded by the store's mutex. The first waiter
+	// creates resolved.
+	outcome  *Outcome
+	resolved chan struct{}
+}
+
+// Commit adds an event with the given Type, Data and ConflictKeys to the pending
+// events. It does not wait for the network. When it returns, the event is durable
+// in the local storage and visible in the view. Concurrent commits share one
+// write to the disk.
+//
+// After ErrStorage the event may or may not be pending at the next Open. After
+// any other error it was not committed.
+func (s *Store) Commit(event Event) (*Receipt, error) {
+	receipts, err := s.CommitAll([]Event{event})
+	if err != nil {
+		return nil, err
+	}
+	return receipts[0], nil
+}
+
+// CommitAll commits events in order and stores all of them or none. Each is then
+// rebased and confirmed on its own.
+func (s *Store) CommitAll(events []Event) ([]*Receipt, error) {
+	receipts, err := s.commitEvents(events)
+	if err != nil {
+		return nil, fmt.Errorf("commit to store %q: %w", s.options.StoreID, err)
+	}
+	return receipts, nil
+}
+
+func (s *Store) commitEvents(events []Event) ([]*Receipt, error) {
+	for index, event := range events {
+		if event.ID != "" {
+			return nil, fmt.Errorf("event has ID %.256q, but Commit assigns the ID: %w", event.ID, ErrInvalid)
+		}
+		// Validation runs outside the mutex, so errors name an event by its index.
+		event.ClientID, event.ID = s.options.ClientID, "#"+strconv.Itoa(index)
+		if err := event.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	receipts, group, err := s.enqueueCommits(events)
+	if group != nil {
+		<-group.saved
+		err = group.err
+	}
+	return receipts, err
+}
+
+// enqueueCommits returns the group that will save the events, or nil if there is
+// nothing to wait for.
+func (s *Store) enqueueCommits(events []Event) ([]*Receipt, *commitGroup, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, nil, ErrClosed
+	}
+	if s.storageErr != nil {
+		return nil, nil, s.storageErr
+	}
+	receipts, size := make([]*Receipt, len(events)), s.pendingSize
+	for index, event := range events {
+		event.Seq, event.ClientID = 0, s.options.ClientID
+		event.ID = s.idPrefix + strconv.FormatUint(s.commitCount+uint64(index)+1, 10)
+		receipts[index] = s.newReceipt(&event)
+		size += len(receipts[index].record.Bytes)
+	}
+	if size > s.options.MaxPendingSize {
+		return nil, nil, fmt.Errorf("pending events would have %d bytes, MaxPendingSize is %d: %w",
+			size, s.options.MaxPendingSize, ErrTooManyPending)
+	}
+	s.commitCount, s.pendingSize = s.commitCount+uint64(len(events)), size
+	if s.database == nil {
+		s.applyCommits(receipts)
+		return receipts, nil, nil
+	}
+	return receipts, s.addToGroup(receipts), nil
+}
+
+func (s *Store) newReceipt(event *Event) *Receipt {
+	return &Receipt{ID: event.ID, store: s, record: eventlog.NewRecord(event)}
+}
+
+// applyCommits hands durable events to the machine.
+func (s *Store) applyCommits(receipts []*Receipt) {
+	for _, receipt := range receipts {
+		s.addPending(receipt)
+		s.machine.Commit(receipt.record.Event)
+	}
+	s.flush()
+}
+
+func (s *Store) addPending(receipt *Receipt) {
+	s.pending = append(s.pending, receipt)
+	s.unresolved.Append(receipt.ID)
+}
+
+// resolveReceipts relies on outcomes being in commit order.
+func (s *Store) resolveReceipts(outcomes []Outcome) {
+	for _, outcome := range outcomes {
+		receipt := s.pending[0]
+		s.pending[0], s.pending = nil, s.pending[1:]
+		s.pendingSize -= len(receipt.record.Bytes)
+		receipt.outcome = &outcome
+		if receipt.resolved != nil {
+			close(receipt.resolved)
+		}
+	}
+	if len(outcomes) > 0 {
+		s.notifyChange()
+	}
+}
+
+// Wait returns the event's final outcome. If ctx ends, the Store is closed or
+// sync stops first, it returns that error and the event stays pending.
+func (r *Receipt) Wait(ctx context.Context) (Outcome, error) {
+	outcome, resolved := r.getOutcome()
+	if outcome == nil {
+		err := r.store.waitForSignal(ctx, resolved)
+		if outcome, _ = r.getOutcome(); outcome == nil {
+			return Outcome{}, fmt.Errorf("wait for the outcome of event %q: %w", r.ID, err)
+		}
+	}
+	return *outcome, nil
+}
+
+func (r *Receipt) getOutcome() (*Outcome, <-chan struct{}) {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	if r.outcome == nil && r.resolved == nil {
+		r.resolved = make(chan struct{})
+	}
+	return r.outcome, r.resolved
+}

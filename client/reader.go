@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
+)
+
+var errPendingNeedsStore = fmt.Errorf("IncludePending needs a Store: %w", ErrInvalid)
+
+// Reader reads a store's confirmed events from the server and keeps no state. It
+// needs only read rights. Reads continue on another address after a failure.
+type Reader struct{ endpoint *endpoint }
+
+// NewReader returns a Reader. It opens no connection.
+func NewReader(storeID string, server Server) (*Reader, error) {
+	endpoint, err := newEndpoint(storeID, server)
+	if err == nil && len(server.URLs) == 0 {
+		err = fmt.Errorf("Server.URLs is empty: %w", ErrInvalid)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create a reader of store %q: %w", storeID, err)
+	}
+	return &Reader{endpoint}, nil
+}
+
+// Close releases idle connections. A stream ends with its context.
+func (r *Reader) Close() { r.endpoint.close() }
+
+// Stream yields each confirmed event that options select exactly once, in order.
+// A bounded stream includes every event acknowledged before it began and ends
+// with MessageCaughtUp. While the cluster is unreachable, a stream yields
+// MessageStale and keeps trying. An error is the last item.
+func (r *Reader) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Message, error] {
+	return newStream(ctx, r.endpoint.storeID, options.Filter, func(c *consumer) (err error) {
+		if options.IncludePending {
+			return errPendingNeedsStore
+		}
+		if options.After != Head {
+			if c.position, err = parsePosition(r.endpoint.storeID, options.After, nil); err != nil {
+				return err
+			}
+		}
+		for {
+			if err = r.follow(c, options.IsLive); err == nil {
+				return c.signal(MessageCaughtUp, "")
+			}
+			if err = c.waitAfterFailure(r.endpoint, err); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (r *Reader) follow(c *consumer, isLive bool) (err error) {
+	if c.position == nil {
+		if c.position, err = r.resolvePosition(c.ctx, Head); err != nil {
+			return err
+		}
+	}
+	// A cursor from a stream with pending events needs their rollback.
+	if err := c.advance(nil, nil); err != nil {
+		return err
+	}
+	// The stored blocks are the cheapest way to the head, but only the event
+	// stream can filter on the server.
+	if c.filter.IsEmpty() {
+		if err := r.followBlocks(c); err != nil || !isLive {
+			return err
+		}
+	}
+	return r.followEvents(c, isLive)
+}
+
+func (r *Reader) followBlocks(c *consumer) error {
+	var records []Record
+	query := apiwire.Query{}.ResumeAt(c.position.Confirmed)
+	for block, err := range r.endpoint.getAPI().ReadBlocks(c.ctx, r.endpoint.storeID, query) {
+		if err == nil {
+			records, err = block.AppendRecords(records[:0], block.Start.Seq)
+		}
+		if err == nil {
+			err = c.advance(records, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) followEvents(c *consumer, isLive bool) error {
+	query := apiwire.Query{Filter: c.filter, IsUntilHead: !isLive}.ResumeAt(c.position.Confirmed)
+	for message, err := range r.endpoint.getAPI().Stream(c.ctx, r.endpoint.storeID, query) {
+		if err != nil {
+			return err
+		}
+		hasMoved := message.Cursor != c.position.Confirmed
+		c.position.Confirmed = message.Cursor
+		if message.Kind == apiwire.KindEvent {
+			err = c.send(Message{Kind: MessageConfirmed, Event: message.Event, Cursor: c.position.String()})
+		} else if hasMoved {
+			err = c.send(Message{Kind: MessageProgress, Cursor: c.position.String()})
+		}
+		if err == nil && message.Kind == apiwire.KindStale {
+			err = c.signal(MessageStale, "the node is unreachable or has lost the majority")
+		} else if err == nil && message.Kind == apiwire.KindCaughtUp && isLive {
+			err = c.signal(MessageCaughtUp, "")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadPage returns one page. A page with IsEnd includes every event acknowledged
+// before the call. It fails if no node has answered for a few seconds.
+func (r *Reader) ReadPage(ctx context.Context, options PageOptions) (Page, error) {
+	page, err := r.readPage(ctx, options)
+	return wrapPageError(r.endpoint.storeID, page, err)
+}
+
+func (r *Reader) readPage(ctx context.Context, options PageOptions) (Page, error) {
+	if options.IncludePending {
+		return Page{}, errPendingNeedsStore
+	}
+	if err := options.normalize(); err != nil {
+		return Page{}, err
+	}
+	position, err := r.resolvePosition(ctx, options.After+options.Before)
+	if err != nil {
+		return Page{}, err
+	}
+	query := apiwire.Query{IsBackward: options.Before != "", Limit: options.Limit, Filter: apiwire.Filter(options.Filter)}
+	if !query.IsBackward {
+		if rollback := slices.Collect(position.Advance(nil, nil, query.Filter)); len(rollback) > 0 {
+			return Page{Messages: rollback, Cursor: position.String()}, nil
+		}
+	}
+	response, err := r.endpoint.getAPI().ReadPage(ctx, r.endpoint.storeID, query.ResumeAt(position.Confirmed))
+	if err != nil {
+		return Page{}, err
+	}
+	page := Page{Messages: make([]Message, len(response.Events)), Cursor: response.Cursor.String(), IsEnd: !response.HasMore}
+	for index, event := range response.Events {
+		page.Messages[index] = Message{Kind: MessageConfirmed, Event: event.Event, Cursor: event.Cursor.String()}
+	}
+	return page, nil
+}
+
+func (r *Reader) resolvePosition(ctx context.Context, cursor string) (*eventstream.Position, error) {
+	return parsePosition(r.endpoint.storeID, cursor, func() (Cursor, error) {
+		return r.endpoint.getAPI().ReadHead(ctx, r.endpoint.storeID)
+	})
+}

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+// checkpointDelay is how long changes accumulate before a checkpoint stores them.
+const checkpointDelay = 200 * time.Millisecond
+
+// saveState is the work that waits for the storage. The Store's mutex guards it.
+type saveState struct {
+	group *commitGroup
+	// checkpoint is the sum of the checkpoints since the last one that was saved.
+	checkpoint      *syncstate.Checkpoint
+	isCheckpointDue bool
+	isSaving        bool
+	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
+	savedSeq   uint64
+	storageErr error
+}
+
+// commitGroup holds the commits that share one transaction.
+type commitGroup struct {
+	receipts []*Receipt
+	// saved is closed once err is set.
+	saved chan struct{}
+	err   error
+}
+
+func (s *Store) addToGroup(receipts []*Receipt) *commitGroup {
+	if s.group == nil {
+		s.group = &commitGroup{saved: make(chan struct{})}
+	}
+	s.group.receipts = append(s.group.receipts, receipts...)
+	s.startSaver()
+	return s.group
+}
+
+func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
+	if s.database == nil {
+		s.forgetOutcomes(checkpoint.Outcomes)
+		return
+	}
+	if s.checkpoint == nil {
+		s.checkpoint = &syncstate.Checkpoint{ViewChanges: map[string][]byte{}}
+		time.AfterFunc(checkpointDelay, s.requestCheckpoint)
+	}
+	s.checkpoint.Cursor = checkpoint.Cursor
+	maps.Copy(s.checkpoint.ViewChanges, checkpoint.ViewChanges)
+	s.checkpoint.Outcomes = append(s.checkpoint.Outcomes, checkpoint.Outcomes...)
+	s.checkpoint.DeferredOutcomes = append(s.checkpoint.DeferredOutcomes, checkpoint.DeferredOutcomes...)
+}
+
+func (s *Store) requestCheckpoint() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.isCheckpointDue = true
+		s.startSaver()
+	}
+}
+
+func (s *Store) startSaver() {
+	if !s.isSaving {
+		s.isSaving = true
+		s.saver.Go(s.runSaver)
+	}
+}
+
+func (s *Store) runSaver() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.group != nil || s.isCheckpointDue {
+		group, change := s.takeChange()
+		if s.storageErr == nil {
+			s.saveChange(change)
+		}
+		if group != nil {
+			group.err = s.storageErr
+			close(group.saved)
+		}
+	}
+	s.isSaving = false
+}
+
+func (s *Store) takeChange() (*commitGroup, *storageChange) {
+	group, change := s.group, &storageChange{}
+	if group != nil {
+		change.commits = group.receipts
+	}
+	if s.isCheckpointDue && s.checkpoint != nil {
+		change.checkpoint, s.checkpoint = s.checkpoint, nil
+		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
+		change.retainedAfterSeq = s.retained.getStartSeq()
+		s.savedSeq = change.checkpoint.Cursor.Seq
+	}
+	s.group, s.isCheckpointDue = nil, false
+	return group, change
+}
+
+// saveChange releases the mutex during the write. A failed write may or may not
+// be on the disk, so the Store stops instead of guessing.
+func (s *Store) saveChange(change *storageChange) {
+	s.mutex.Unlock()
+	err := s.database.save(change)
+	s.mutex.Lock()
+	if err != nil {
+		s.storageErr = fmt.Errorf("%w: %w", ErrStorage, err)
+		s.stopSync(s.storageErr)
+		return
+	}
+	if change.checkpoint != nil {
+		s.forgetOutcomes(change.checkpoint.Outcomes)
+	}
+	if len(change.commits) > 0 {
+		s.applyCommits(change.commits)
+	}
+}
+
+// forgetOutcomes records that the storage no longer holds these events as pending.
+func (s *Store) forgetOutcomes(outcomes []Outcome) {
+	for _, outcome := range outcomes {
+		s.unresolved.Remove(outcome.Event.ID)
+		if outcome.Kind != Confirmed {
+			s.drops = append(s.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
+		}
+	}
+	// Streams hold earlier slices of drops, so elements are never overwritten.
+	if excess := len(s.drops) - eventstream.MaxDropCount; excess > 0 {
+		s.drops = slices.Clone(s.drops[excess:])
+	}
+	if len(outcomes) > 0 {
+		s.notifyChange()
+	}
+}
+
+// closeDatabase runs after the sync goroutine has ended.
+func (s *Store) closeDatabase() error {
+	if s.database == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	s.isCheckpointDue = s.checkpoint != nil
+	s.startSaver()
+	s.mutex.Unlock()
+	s.saver.Wait()
+	return errors.Join(s.storageErr, s.database.close())
+}

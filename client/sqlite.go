@@ -1,0 +1,333 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"modernc.org/sqlite"
+	sqlitecodes "modernc.org/sqlite/lib"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+const (
+	sqliteApplicationID = 0x4c4e454c // "LNEL"
+	sqliteSchemaVersion = 1
+	// viewRowsPerStatement amortizes the cost of a statement over several rows.
+	viewRowsPerStatement = 64
+)
+
+const sqliteSchema = `
+CREATE TABLE device (store_id TEXT NOT NULL, client_id TEXT NOT NULL, cursor TEXT NOT NULL);
+CREATE TABLE view (key TEXT PRIMARY KEY, value BLOB) WITHOUT ROWID;
+CREATE TABLE pending (
+	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL,
+	outcome_kind TEXT NOT NULL DEFAULT '', outcome_record BLOB, outcome_seq INTEGER NOT NULL DEFAULT 0,
+	outcome_is_replaced INTEGER NOT NULL DEFAULT 0, outcome_reason TEXT NOT NULL DEFAULT '');
+CREATE TABLE confirmed (end_seq INTEGER PRIMARY KEY, start_cursor TEXT NOT NULL, records BLOB NOT NULL);
+CREATE TABLE drops (position INTEGER PRIMARY KEY, event_id TEXT NOT NULL, kind TEXT NOT NULL, reason TEXT NOT NULL);`
+
+// SQLite keeps the state in the database file at path, which Open creates along
+// with its directory. The file survives a crash or a power loss at any instant.
+// One Store at a time can have it open; others get ErrLocked.
+func SQLite(path string) Storage {
+	return Storage{open: func(initial *storedState) (database, *storedState, error) {
+		database := &sqliteDatabase{path: path}
+		state, err := database.open(initial)
+		if err == nil {
+			return database, state, nil
+		}
+		_ = database.close() // The first error is the useful one.
+		if sqliteErr, ok := errors.AsType[*sqlite.Error](err); ok && sqliteErr.Code()&0xff == sqlitecodes.SQLITE_BUSY {
+			err = ErrLocked
+		} else if !errors.Is(err, ErrInvalid) {
+			err = fmt.Errorf("%w: %w", ErrStorage, err)
+		}
+		return nil, nil, fmt.Errorf("file %q: %w", path, err)
+	}}
+}
+
+type sqliteDatabase struct {
+	path string
+	pool *sql.DB
+	// connection is the only one. It holds the file's lock until close.
+	connection *sql.Conn
+}
+
+func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
+	if err := d.connect(); err != nil {
+		return nil, err
+	}
+	// A foreign file is recognized before anything modifies it.
+	var applicationID, version, tableCount int
+	err := d.connection.QueryRowContext(context.Background(), `SELECT application_id, user_version,
+		(SELECT count(*) FROM sqlite_schema) FROM pragma_application_id, pragma_user_version`).Scan(&applicationID, &version, &tableCount)
+	switch {
+	case err != nil:
+		return nil, err
+	case tableCount > 0 && applicationID != sqliteApplicationID:
+		return nil, fmt.Errorf("the database belongs to another application: %w", ErrInvalid)
+	case tableCount > 0 && version != sqliteSchemaVersion:
+		return nil, fmt.Errorf("schema version is %d, this SDK supports %d: %w", version, sqliteSchemaVersion, ErrInvalid)
+	}
+	_, err = d.connection.ExecContext(context.Background(), `PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+		PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -16384`)
+	if err != nil {
+		return nil, err
+	}
+	state := initial
+	err = d.runTransaction(func(t *sqliteTransaction) {
+		if tableCount == 0 {
+			t.createState(initial)
+		} else {
+			state = t.loadState(initial.storeID)
+		}
+	})
+	return state, err
+}
+
+func (d *sqliteDatabase) connect() error {
+	if d.path == "" {
+		return fmt.Errorf("path is empty: %w", ErrInvalid)
+	}
+	path, err := filepath.Abs(d.path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	// SQLite would make the file readable for all users. An existing file must not
+	// be opened here: closing it would release this process's POSIX locks on it.
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	address := url.URL{Scheme: "file", Path: filepath.ToSlash(path), RawQuery: "_pragma=locking_mode(EXCLUSIVE)&_txlock=exclusive"}
+	if d.pool, err = sql.Open("sqlite", address.String()); err != nil {
+		return err
+	}
+	d.connection, err = d.pool.Conn(context.Background())
+	return err
+}
+
+func (d *sqliteDatabase) close() (err error) {
+	if d.connection != nil {
+		err = d.connection.Close()
+	}
+	if d.pool != nil {
+		err = errors.Join(err, d.pool.Close())
+	}
+	return err
+}
+
+func (d *sqliteDatabase) save(change *storageChange) error {
+	err := d.runTransaction(func(t *sqliteTransaction) {
+		for _, receipt := range change.commits {
+			t.insertPending(&receipt.record)
+		}
+		if change.checkpoint != nil {
+			t.saveCheckpoint(change.checkpoint)
+			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("write %q: %w", d.path, err)
+	}
+	return nil
+}
+
+func (d *sqliteDatabase) runTransaction(body func(t *sqliteTransaction)) error {
+	transaction, err := d.connection.BeginTx(context.Background(), nil)
+	if err != nil {
+		return err
+	}
+	t := &sqliteTransaction{transaction: transaction, statements: map[string]*sql.Stmt{}}
+	if body(t); t.err != nil {
+		_ = transaction.Rollback() // SQLite has already rolled back after an I/O error.
+		return t.err
+	}
+	return transaction.Commit()
+}
+
+// sqliteTransaction skips all statements after the first error.
+type sqliteTransaction struct {
+	transaction *sql.Tx
+	statements  map[string]*sql.Stmt
+	err         error
+}
+
+func (t *sqliteTransaction) execute(query string, arguments ...any) {
+	if t.err == nil && t.statements[query] == nil {
+		t.statements[query], t.err = t.transaction.Prepare(query)
+	}
+	if t.err == nil {
+		_, t.err = t.statements[query].Exec(arguments...)
+	}
+}
+
+// scanRows stores each row of query in columns and then calls handleRow.
+func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func() error) {
+	if t.err != nil {
+		return
+	}
+	var rows *sql.Rows
+	if rows, t.err = t.transaction.Query(query); t.err != nil {
+		return
+	}
+	for t.err == nil && rows.Next() {
+		if t.err = rows.Scan(columns...); t.err == nil {
+			t.err = handleRow()
+		}
+	}
+	t.err = errors.Join(t.err, rows.Err(), rows.Close())
+}
+
+func (t *sqliteTransaction) createState(state *storedState) {
+	t.execute(fmt.Sprintf("PRAGMA application_id = %d; PRAGMA user_version = %d;", sqliteApplicationID, sqliteSchemaVersion) + sqliteSchema)
+	t.execute(`INSERT INTO device VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
+	t.saveView(state.View)
+	for _, pending := range state.Pending {
+		record := eventlog.NewRecord(&pending.Event)
+		t.insertPending(&record)
+	}
+}
+
+func (t *sqliteTransaction) insertPending(record *Record) {
+	t.execute(`INSERT INTO pending (event_id, record) VALUES (?, ?)`, record.ID, record.Bytes)
+}
+
+func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
+	t.execute(`UPDATE device SET cursor = ?`, checkpoint.Cursor.String())
+	t.saveView(checkpoint.ViewChanges)
+	for _, outcome := range checkpoint.DeferredOutcomes {
+		t.execute(`UPDATE pending SET outcome_kind = ?, outcome_record = ?, outcome_seq = ?, outcome_is_replaced = ?,
+			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, eventlog.AppendRecord(nil, &outcome.Event), outcome.Event.Seq,
+			outcome.IsReplaced, outcome.Reason, outcome.Event.ID)
+	}
+	for _, outcome := range checkpoint.Outcomes {
+		t.execute(`DELETE FROM pending WHERE event_id = ?`, outcome.Event.ID)
+		if outcome.Kind != Confirmed {
+			t.execute(`INSERT INTO drops (event_id, kind, reason) VALUES (?, ?, ?)`, outcome.Event.ID, outcome.Kind, outcome.Reason)
+			t.execute(`DELETE FROM drops WHERE position <= last_insert_rowid() - ?`, eventstream.MaxDropCount)
+		}
+	}
+}
+
+// saveView writes in key order, so that it visits each page of the table once.
+func (t *sqliteTransaction) saveView(changes map[string][]byte) {
+	var arguments []any
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		if value := changes[key]; value == nil {
+			t.execute(`DELETE FROM view WHERE key = ?`, key)
+		} else if arguments = append(arguments, key, value); len(arguments) == 2*viewRowsPerStatement {
+			t.upsertView(arguments)
+			arguments = arguments[:0]
+		}
+	}
+	if len(arguments) > 0 {
+		t.upsertView(arguments)
+	}
+}
+
+func (t *sqliteTransaction) upsertView(keysAndValues []any) {
+	t.execute(`INSERT OR REPLACE INTO view VALUES (?, ?)`+strings.Repeat(", (?, ?)", len(keysAndValues)/2-1), keysAndValues...)
+}
+
+func (t *sqliteTransaction) saveConfirmed(batches []confirmedBatch, retainedAfterSeq uint64) {
+	t.execute(`DELETE FROM confirmed WHERE end_seq <= ?`, retainedAfterSeq)
+	if len(batches) == 0 {
+		return
+	}
+	var records [][]byte
+	for _, batch := range batches {
+		records = append(records, batch.records...)
+	}
+	t.execute(`INSERT INTO confirmed VALUES (?, ?, ?)`, batches[len(batches)-1].end.Seq, batches[0].start.String(), bytes.Join(records, nil))
+}
+
+func (t *sqliteTransaction) loadState(storeID string) *storedState {
+	state := &storedState{State: syncstate.State{View: map[string][]byte{}}}
+	var text string
+	var data []byte
+	t.scanRows(`SELECT store_id, client_id, cursor FROM device`, []any{&state.storeID, &state.clientID, &text}, func() error {
+		return state.Cursor.UnmarshalText([]byte(text))
+	})
+	if t.err == nil && state.storeID != storeID {
+		t.err = fmt.Errorf("the database belongs to store %q: %w", state.storeID, ErrInvalid)
+	}
+	t.scanRows(`SELECT key, value FROM view`, []any{&text, &data}, func() error {
+		if data == nil {
+			data = []byte{} // The driver reads an empty value as nil, which would mean a deletion.
+		}
+		state.View[text] = data
+		return nil
+	})
+	var drop eventstream.Drop
+	t.scanRows(`SELECT event_id, kind, reason FROM drops ORDER BY position`, []any{&drop.EventID, &drop.Kind, &drop.Reason}, func() error {
+		state.drops = append(state.drops, drop)
+		return nil
+	})
+	state.Pending = t.loadPending()
+	state.retained = t.loadConfirmed(state.Cursor)
+	return state
+}
+
+func (t *sqliteTransaction) loadPending() (events []syncstate.Pending) {
+	var (
+		data, outcomeData []byte
+		seq               uint64
+		row               Outcome
+	)
+	t.scanRows(`SELECT record, outcome_kind, outcome_record, outcome_seq, outcome_is_replaced, outcome_reason FROM pending ORDER BY position`,
+		[]any{&data, &row.Kind, &outcomeData, &seq, &row.IsReplaced, &row.Reason}, func() error {
+			record, err := eventlog.DecodeRecord(data)
+			pending := syncstate.Pending{Event: record.Event}
+			if err == nil && row.Kind != "" {
+				record, err = eventlog.DecodeRecord(outcomeData)
+				row.Event, row.Event.Seq = record.Event, seq
+				pending.Outcome = new(row)
+			}
+			events = append(events, pending)
+			return err
+		})
+	return events
+}
+
+// loadConfirmed returns the stored events that lead up to cursor with the right
+// hash. The server has the others too, so damaged rows are left out.
+func (t *sqliteTransaction) loadConfirmed(cursor Cursor) (retained retainedLog) {
+	var (
+		startText string
+		data      []byte
+		batches   []confirmedBatch
+	)
+	t.scanRows(`SELECT start_cursor, records FROM confirmed ORDER BY end_seq DESC`, []any{&startText, &data}, func() error {
+		start, startErr := eventlog.ParseCursor(startText)
+		records, recordsErr := eventlog.DecodeRecords(data)
+		if startErr == nil && recordsErr == nil && start.Advance(data, len(records)) == cursor {
+			batches = append(batches, newConfirmedBatch(start, cursor, records))
+			cursor = start
+		}
+		return nil
+	})
+	for _, batch := range slices.Backward(batches) {
+		retained.appendBatch(batch)
+	}
+	return retained
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"reflect"
+)
+
+// ConnectionState describes a Store's contact with the server.
+type ConnectionState string
+
+// The connection states. A Store accepts commits in all of them, until it is
+// closed or its storage fails.
+const (
+	// StateOffline means that the app has turned sync off, or gave no URLs.
+	StateOffline ConnectionState = "offline"
+	// StateConnecting means that the Store is dialing or waiting to retry.
+	StateConnecting ConnectionState = "connecting"
+	// StateUnauthenticated means that the token source failed or that a node
+	// rejected the token. The Store keeps asking for a new one, with backoff.
+	StateUnauthenticated ConnectionState = "unauthenticated"
+	// StateCatchingUp means that the Store is reading events that it missed.
+	StateCatchingUp ConnectionState = "catching_up"
+	// StateLive means that events arrive as they are confirmed.
+	StateLive ConnectionState = "live"
+	// StateStale means that the node has no contact with a majority of the replicas.
+	StateStale ConnectionState = "stale"
+	// StateStopped means that sync has ended for good. LastError is ErrClosed,
+	// ErrStorage, ErrHistoryMismatch, a *ReducerError or a deleted store's *ServerError.
+	StateStopped ConnectionState = "stopped"
+)
+
+// Status describes the progress of sync.
+type Status struct {
+	State ConnectionState
+	// URL is the address of the current connection, if there is one.
+	URL string
+	// Cursor is the device's position in the confirmed log.
+	Cursor Cursor
+	// HeadSeq is the last confirmed event that the device has heard of.
+	HeadSeq uint64
+	// Lag is HeadSeq minus Cursor.Seq.
+	Lag uint64
+	// CatchUpProgress is the share, from 0 to 1, that the device has read of the
+	// events that it was missing when it was last live or opened.
+	CatchUpProgress float64
+	// PendingCount is the number of commits without an outcome.
+	PendingCount int
+	// LastError is the latest obstacle to sync, or nil once that is overcome.
+	LastError error
+}
+
+// Status returns the current status.
+func (s *Store) Status() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getStatus()
+}
+
+func (s *Store) getStatus() Status {
+	core := &s.machineStatus
+	status := Status{
+		Cursor: core.Cursor, HeadSeq: max(core.HeadSeq, core.Cursor.Seq), CatchUpProgress: 1, PendingCount: len(s.pending),
+		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.connectionErr, core.PushError),
+	}
+	if status.Lag = status.HeadSeq - status.Cursor.Seq; status.Lag > 0 && !core.IsLive {
+		status.CatchUpProgress = 1 - float64(status.Lag)/float64(status.HeadSeq-s.catchUpStartSeq)
+	}
+	if s.connection != nil {
+		status.URL = s.connection.url
+	}
+	switch {
+	case s.ctx.Err() != nil:
+		status.State = StateStopped
+	case s.isOffline:
+		status.State = StateOffline
+	case !core.IsWelcomed && isAuthenticationError(s.connectionErr):
+		status.State = StateUnauthenticated
+	case !core.IsWelcomed:
+		status.State = StateConnecting
+	case core.IsLive:
+		status.State = StateLive
+	case s.isNodeStale:
+		status.State = StateStale
+	default:
+		status.State = StateCatchingUp
+	}
+	return status
+}
+
+// Changes yields the status at once, and again after each change of the status or
+// the view. A slow consumer gets only the latest. It ends when ctx does or the
+// Store is closed.
+func (s *Store) Changes(ctx context.Context) iter.Seq[Status] {
+	return func(yield func(Status) bool) {
+		for {
+			s.mutex.Lock()
+			status, changed, isClosed := s.getStatus(), s.getChangeSignal(), s.isClosed
+			s.mutex.Unlock()
+			if !yield(status) || isClosed {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// Watch yields the result of query at once, and again whenever a change of the
+// view makes it differ (by reflect.DeepEqual). It ends like Store.Changes.
+func Watch[T any](ctx context.Context, store *Store, query func(view View) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var previous *T
+		for range store.Changes(ctx) {
+			var result T
+			store.Query(func(view View) { result = query(view) })
+			if (previous == nil || !reflect.DeepEqual(*previous, result)) && !yield(result) {
+				return
+			}
+			previous = &result
+		}
+	}
+}
+
+// WaitUntilSynced waits until the Store is live, has every event that it has
+// heard of and has no pending event. It fails when ctx ends or sync stops.
+func (s *Store) WaitUntilSynced(ctx context.Context) error {
+	var status Status
+	for status = range s.Changes(ctx) {
+		if status.State == StateStopped {
+			break
+		}
+		if status.State == StateLive && status.Lag == 0 && status.PendingCount == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("wait for store %q, which is %s with %d pending events: %w",
+		s.options.StoreID, status.State, status.PendingCount, errors.Join(context.Cause(ctx), status.LastError))
+}
+
+// getChangeSignal returns a channel that the next change closes. The caller holds the mutex.
+func (s *Store) getChangeSignal() <-chan struct{} {
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
+}
+
+func (s *Store) notifyChange() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+// waitForSignal fails if ctx ends or sync stops before signal is closed.
+func (s *Store) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}

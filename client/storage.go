@@ -1,0 +1,75 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+// Storage says where a Store keeps its state: SQLite or InMemory.
+type Storage struct {
+	// open returns the stored state, which for a new storage is initial.
+	open func(initial *storedState) (database, *storedState, error)
+}
+
+// InMemory stores nothing: pending events are lost with the Store. It suits tests
+// and devices that only read.
+func InMemory() Storage {
+	return Storage{open: func(initial *storedState) (database, *storedState, error) { return nil, initial, nil }}
+}
+
+// database is an open, durable Storage. Calls are sequential.
+type database interface {
+	// save applies change atomically and durably.
+	save(change *storageChange) error
+	close() error
+}
+
+type storedState struct {
+	storeID, clientID string
+	syncstate.State
+	retained retainedLog
+	drops    []eventstream.Drop
+}
+
+type storageChange struct {
+	commits []*Receipt
+	// checkpoint may be nil. The fields below belong to it.
+	checkpoint *syncstate.Checkpoint
+	// confirmed holds consecutive batches that end at the checkpoint's cursor.
+	confirmed []confirmedBatch
+	// retainedAfterSeq is the last confirmed event that need not be kept.
+	retainedAfterSeq uint64
+}
+
+// newStoredState validates options and returns the state of a new storage.
+func newStoredState(options *Options) (*storedState, error) {
+	state := &storedState{storeID: options.StoreID, clientID: cmp.Or(options.ClientID, newRandomID())}
+	if err := eventlog.ValidateName("ClientID", state.clientID); err != nil {
+		return nil, err
+	}
+	start := cmp.Or(options.Start, &Snapshot{})
+	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
+	state.View = make(map[string][]byte, len(start.View))
+	maps.Copy(state.View, start.View)
+	isUsed := make(map[string]bool, len(start.Pending))
+	for _, event := range start.Pending {
+		if err := event.Validate(); err != nil {
+			return nil, fmt.Errorf("Start.Pending: %w", err)
+		}
+		if event.ClientID != state.clientID {
+			return nil, fmt.Errorf("Start.Pending: event %q belongs to client %q, but ClientID is %q: %w",
+				event.ID, event.ClientID, options.ClientID, ErrInvalid)
+		}
+		if isUsed[event.ID] {
+			return nil, fmt.Errorf("Start.Pending: event %q appears twice: %w", event.ID, ErrInvalid)
+		}
+		isUsed[event.ID], event.Seq = true, 0
+		state.Pending = append(state.Pending, syncstate.Pending{Event: eventlog.NewRecord(&event).Event})
+	}
+	return state, nil
+}
