@@ -150,12 +150,11 @@ func (f *feed) setTimer(due time.Time) {
 }
 
 func (f *feed) flush() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for f.err == nil && f.flushOnce() {
-		// Let connections join and leave between consecutive flushes.
+	// Connections can join and leave between consecutive flushes.
+	for isDue := true; isDue; {
+		f.mutex.Lock()
+		isDue = f.err == nil && f.flushOnce()
 		f.mutex.Unlock()
-		f.mutex.Lock() //nolint:staticcheck // yields the lock to its waiters
 	}
 }
 

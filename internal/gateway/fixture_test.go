@@ -194,8 +194,8 @@ func newHello(cursor eventlog.Cursor, token string) *wire.ClientMessage {
 	return &wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: hello}}
 }
 
-func newPush(chain uint64, records ...[]byte) *wire.ClientMessage {
-	push := &wire.Push{Chain: chain}
+func newPush(records ...[]byte) *wire.ClientMessage {
+	push := &wire.Push{Chain: 1}
 	for _, record := range records {
 		push.Versions = append(push.Versions, &wire.Version{Record: record})
 	}

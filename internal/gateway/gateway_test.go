@@ -26,7 +26,7 @@ func TestCatchUpPushAndLeaderChange(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.backend.commit(false, f.backend.newRecords(500, 100)...)
 	writer, reader := f.connect(f.backend.getHead(), ""), f.connect(f.backend.cursors[7], "")
-	writer.send(newPush(1, f.backend.newRecords(50, 10_000)...))
+	writer.send(newPush(f.backend.newRecords(50, 10_000)...))
 	f.waitUntil(func() bool { return f.backend.getHead().Seq == 550 })
 	writer.waitUntilLive()
 	reader.waitUntilLive()
@@ -103,7 +103,7 @@ func TestBadInputAffectsOnlyItsConnection(t *testing.T) {
 		return func(device *testDevice) { device.send(message) }
 	}
 	pushEvent := func(clientID string, data []byte) func(*testDevice) {
-		return sendMessage(newPush(1, eventlog.AppendRecord(nil, &eventlog.Event{ClientID: clientID, ID: "1", Type: "note", Data: data})))
+		return sendMessage(newPush(eventlog.AppendRecord(nil, &eventlog.Event{ClientID: clientID, ID: "1", Type: "note", Data: data})))
 	}
 	expectError(wire.CodeInvalidRequest, sendData(websocket.MessageText, []byte("{}")))
 	expectError(wire.CodeInvalidRequest, sendData(websocket.MessageBinary, []byte{0x0a, 0x7f, 1}))
@@ -113,10 +113,10 @@ func TestBadInputAffectsOnlyItsConnection(t *testing.T) {
 	expectError(wire.CodeInvalidRequest, pushEvent("device", []byte("{")))
 	expectError(wire.CodeInvalidRequest, pushEvent("another device", []byte("1")))
 	expectError(wire.CodeTooLarge, pushEvent("device", bytes.Repeat([]byte("1"), eventlog.MaxDataSize+1)))
-	expectError(wire.CodeTooLarge, sendMessage(newPush(1, make([][]byte, 100_000)...)))
+	expectError(wire.CodeTooLarge, sendMessage(newPush(make([][]byte, 100_000)...)))
 	expectError(wire.CodeTooLarge, sendData(websocket.MessageBinary, make([]byte, wire.MaxClientEnvelopeSize+1<<20)))
 
-	for _, first := range []*wire.ClientMessage{newPush(1), {Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{}}}} {
+	for _, first := range []*wire.ClientMessage{newPush(), {Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{}}}} {
 		device := f.dial()
 		device.send(first)
 		device.expectError(wire.CodeInvalidRequest)
@@ -128,10 +128,10 @@ func TestBadInputAffectsOnlyItsConnection(t *testing.T) {
 
 	require.Zero(t, f.backend.getHead().Seq)
 	require.True(t, f.gateway.inbound.TryAcquire(DefaultMemoryBudget/inboundDivisor), "all reservations are released")
-	bystander.send(newPush(1, f.backend.newRecords(1, 10)...))
+	bystander.send(newPush(f.backend.newRecords(1, 10)...))
 	bystander.receiveUntil(func(*wire.ServerMessage) bool { return bystander.cursor.Seq == 1 })
 
-	expectError(wire.CodeOverloaded, sendMessage(newPush(1, f.backend.newRecords(1, smallEnvelopeSize)...)))
+	expectError(wire.CodeOverloaded, sendMessage(newPush(f.backend.newRecords(1, smallEnvelopeSize)...)))
 }
 
 func TestTokens(t *testing.T) {
@@ -163,7 +163,7 @@ func TestTokens(t *testing.T) {
 	}
 	for _, token := range []string{mintToken(auth.Read, testStoreID, "device", time.Hour), mintToken(auth.Write, testStoreID, "other", time.Hour)} {
 		device := f.connect(startCursor, token)
-		device.send(newPush(1, f.backend.newRecords(1, 10)...))
+		device.send(newPush(f.backend.newRecords(1, 10)...))
 		require.Equal(t, wire.CodeForbidden, device.waitForRestart().GetCode())
 	}
 	require.Zero(t, f.backend.getHead().Seq)
@@ -174,14 +174,14 @@ func TestTokens(t *testing.T) {
 	accepted := refreshed.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetTokenAccepted() != nil })
 	require.Greater(t, accepted.GetTokenAccepted().GetTokenLifetimeMs(), uint64(3_000_000))
 	expiring.expectError(wire.CodeUnauthenticated)
-	refreshed.send(newPush(1, f.backend.newRecords(1, 10)...))
+	refreshed.send(newPush(f.backend.newRecords(1, 10)...))
 	refreshed.receiveUntil(func(*wire.ServerMessage) bool { return refreshed.cursor.Seq == 1 })
 }
 
 func TestRateLimitEndsChain(t *testing.T) {
 	f := startFixture(t, Config{ClientEventRate: 0.1})
 	device := f.connect(startCursor, "")
-	device.send(newPush(1, f.backend.newRecords(10, 10)...), newPush(1, f.backend.newRecords(1, 10)...))
+	device.send(newPush(f.backend.newRecords(10, 10)...), newPush(f.backend.newRecords(1, 10)...))
 	restart := device.waitForRestart()
 	require.Equal(t, wire.CodeRateLimited, restart.GetCode())
 	require.EqualValues(t, 1, restart.GetChain())
