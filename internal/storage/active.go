@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -111,7 +110,6 @@ func (a *activeStores) removeGroup(group uint64) {
 			a.removeLocked(store)
 		}
 	}
-	a.byAge = slices.DeleteFunc(a.byAge, func(store *activeStore) bool { return store.isRemoved.Load() })
 }
 
 // setTime also dates the stores that were activated before the first call.
@@ -138,20 +136,24 @@ func (a *activeStores) popSealable() *activeStore {
 	return store
 }
 
-// popExpired returns the oldest store if it is due for release, or nil. The caller
-// must remove it or pass it to renew.
-func (a *activeStores) popExpired(options *Options) *activeStore {
+// findExpired returns the oldest store if it is due for release, or nil.
+func (a *activeStores) findExpired(options *Options) *activeStore {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for len(a.byAge) > 0 && a.byAge[0].isRemoved.Load() {
+		popFront(&a.byAge)
+	}
 	if len(a.byAge) == 0 || a.size <= options.MaxActiveSize && a.now.Sub(a.byAge[0].activationTime) < options.ActivePeriod {
 		return nil
 	}
-	return popFront(&a.byAge)
+	return a.byAge[0]
 }
 
-func (a *activeStores) renew(store *activeStore) {
+// renewOldest starts a new active period for the result of findExpired.
+func (a *activeStores) renewOldest() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	store := popFront(&a.byAge)
 	store.activationTime = a.now
 	a.byAge = append(a.byAge, store)
 }

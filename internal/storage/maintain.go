@@ -27,12 +27,12 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
 	for range maxMaintenanceStepCount {
-		sealable, expired := db.active.popSealable(), db.active.popExpired(&db.options)
+		sealable, expired := db.active.popSealable(), db.active.findExpired(&db.options)
 		if sealable == nil && expired == nil {
 			return false, nil
 		}
 		if sealable != nil {
-			_, err = db.rewriteTail(sealable, false)
+			_, _, err = db.rewriteTail(sealable, false)
 			err = wrapMaintenanceError(sealable, err)
 		}
 		if expired != nil {
@@ -52,9 +52,13 @@ func wrapMaintenanceError(store *activeStore, err error) error {
 	return wrapGroupError(store.space.group, fmt.Errorf("maintain store %q: %w", store.id, err))
 }
 
-// expireStore releases store, or renews it if it changed during its compaction.
+// expireStore seals one block of store if it can. Otherwise it releases the store, or
+// renews it if it changed during its compaction.
 func (db *DB) expireStore(store *activeStore) error {
-	compactedSeq, err := db.rewriteTail(store, true)
+	compactedSeq, isSealed, err := db.rewriteTail(store, true)
+	if isSealed && err == nil {
+		return nil
+	}
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	isClean := true
@@ -72,12 +76,12 @@ func (db *DB) expireStore(store *activeStore) error {
 		})
 	}
 	if isClean || err != nil {
-		// The mutex keeps a lookup from loading the store while its successor changes.
+		// The mutex waits for lookups, which could otherwise read a half-applied deletion.
 		store.mutex.Lock()
 		db.active.remove(store)
 		store.mutex.Unlock()
 	} else {
-		db.active.renew(store)
+		db.active.renewOldest()
 	}
 	return err
 }
@@ -106,24 +110,24 @@ func (db *DB) changeStore(store *activeStore, change func(*stateWrite) error) er
 // rewriteTail seals the first block of a store's tail if it is complete. Otherwise, if
 // shouldCompact, it merges the newest segments and returns the last sequence number
 // that needs no more work. It compresses without holding a lock.
-func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, err error) {
+func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, isSealed bool, err error) {
 	run, err := db.readRun(store)
 	if err != nil || len(run.segments) == 0 {
-		return run.startSeq, err
+		return run.startSeq, false, err
 	}
 	segments, endSeq := run.segments, run.segments[len(run.segments)-1].End.Seq
 	if !run.isComplete {
 		if segments = selectCompaction(segments); !shouldCompact || len(segments) == 0 {
-			return endSeq, nil
+			return endSeq, false, nil
 		}
 	}
 	merged, err := mergeSegments(segments, run.isComplete)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
-	return endSeq, db.changeStore(store, func(write *stateWrite) error {
+	return endSeq, run.isComplete, db.changeStore(store, func(write *stateWrite) error {
 		if store.head.IsDeleted {
 			return nil
 		}

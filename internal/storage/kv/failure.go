@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -12,14 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// commitErrorPrefix starts the only message after which Fatalf may return:
-// Pebble's Apply then returns to Pebble.commit without further work.
-const commitErrorPrefix = "pebble: fatal commit error"
-
 // errorLogInterval limits the log output of a compaction that Pebble retries.
 const errorLogInterval = 10 * time.Second
 
-// failureMonitor converts Pebble's fatal errors and panics into a signal.
+// failureMonitor converts Pebble's fatal errors into a signal.
 type failureMonitor struct {
 	logger *slog.Logger
 	once   sync.Once
@@ -34,8 +29,8 @@ func newFailureMonitor(logger *slog.Logger) *failureMonitor {
 	return &failureMonitor{logger: logger, failed: make(chan struct{})}
 }
 
-// Failed returns a channel that is closed once the engine has failed. Running
-// operations may then block for ever, so the process must exit.
+// Failed returns a channel that is closed once the engine has failed. Writes then
+// return ErrFailed and reads may block for ever, so the process must exit.
 func (m *failureMonitor) Failed() <-chan struct{} { return m.failed }
 
 // Err returns the failure, which wraps ErrFailed, or nil.
@@ -60,15 +55,11 @@ func (m *failureMonitor) fail(cause error) {
 	})
 }
 
-// recoverFailure must be deferred.
-func (m *failureMonitor) recoverFailure() {
-	switch value := recover().(type) {
-	case nil:
-	case error:
-		m.fail(value)
-	default:
-		m.fail(fmt.Errorf("pebble panicked: %v", value))
-	}
+// halt records cause and blocks its goroutine for ever. Pebble cannot continue after
+// a fatal error: after a failed manifest write it would delete files that are needed.
+func (m *failureMonitor) halt(cause error) {
+	m.fail(cause)
+	select {}
 }
 
 // runUntilFailure returns the result of run, or the failure that may keep it from returning.
@@ -77,10 +68,7 @@ func (m *failureMonitor) runUntilFailure(run func() error) error {
 		return err
 	}
 	result := make(chan error, 1)
-	go func() {
-		defer m.recoverFailure()
-		result <- run()
-	}()
+	go func() { result <- run() }()
 	select {
 	case err := <-result:
 		return err
@@ -130,11 +118,6 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.monitor.logError("storage engine error", fmt.Errorf(format, arguments...))
 }
 
-// Fatalf blocks its goroutine, because Pebble assumes that it does not return: after
-// a failed manifest write, for example, it would delete files that are still needed.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.monitor.fail(fmt.Errorf(format, arguments...))
-	if !strings.HasPrefix(format, commitErrorPrefix) {
-		select {}
-	}
+	l.monitor.halt(fmt.Errorf(format, arguments...))
 }

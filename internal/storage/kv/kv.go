@@ -3,7 +3,7 @@
 //
 // Batches are atomic and totally ordered. A crash keeps a prefix of them that
 // includes the last synced one. Engines and views are safe for concurrent use;
-// batches and iterators are not.
+// batches are not. Keys that start with a zero byte are reserved.
 package kv
 
 import "errors"
@@ -70,9 +70,6 @@ func (b *Batch) Delete(key []byte) { b.add(operationDelete, key) }
 
 // DeleteRange deletes the keys in [start, end).
 func (b *Batch) DeleteRange(start, end []byte) { b.add(operationDeleteRange, start, end) }
-
-// IsEmpty reports whether b has no writes.
-func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
 
 // Reset empties b and keeps its memory.
 func (b *Batch) Reset() { b.data, b.operations = b.data[:0], b.operations[:0] }

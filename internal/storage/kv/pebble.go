@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -40,28 +41,49 @@ type Pebble struct {
 	pebbleReader
 	*failureMonitor
 	db *pebble.DB
-	// writeMutex keeps writers out of Pebble's commit pipeline after a failure,
-	// which leaves the pipeline locked. It is not held during fsync.
+	// writeMutex orders the batches by their number. It is not held during fsync.
 	writeMutex sync.Mutex
+	batchCount uint64
 }
 
 // OpenPebble opens or creates the engine in directory and locks it.
 func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	monitor := newFailureMonitor(cmp.Or(options.Logger, slog.Default()))
-	var db *pebble.DB
+	engine := &Pebble{failureMonitor: monitor}
 	err := monitor.runUntilFailure(func() (err error) {
-		db, err = pebble.Open(directory, buildPebbleOptions(options, monitor))
-		return err
+		if engine.batchCount, err = inspectDirectory(directory, buildPebbleOptions(options, monitor)); err == nil {
+			engine.db, err = pebble.Open(directory, buildPebbleOptions(options, monitor))
+		}
+		return convertError(err)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", directory, convertError(err))
+		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
 	}
-	return &Pebble{pebbleReader: pebbleReader{source: db, lifetime: &lifetime{}}, failureMonitor: monitor, db: db}, nil
+	engine.pebbleReader = pebbleReader{source: engine.db, lifetime: &lifetime{}}
+	return engine, nil
+}
+
+// inspectDirectory opens the files read-only, because Pebble would delete the tables
+// that a damaged manifest no longer lists.
+func inspectDirectory(directory string, options *pebble.Options) (batchCount uint64, err error) {
+	if _, err := options.FS.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	options.ReadOnly = true
+	db, err := pebble.Open(directory, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	batchCount, err = readBatchCount(pebbleReader{source: db})
+	return batchCount, cmp.Or(err, db.Close())
 }
 
 func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor) *pebble.Options {
 	result := &pebble.Options{
-		FS: options.FS,
+		FS: haltingFS{cmp.Or(options.FS, vfs.Default), monitor},
 		// This format tells a damaged write-ahead log from one that a crash cut short.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{monitor},
@@ -102,33 +124,28 @@ func (p *Pebble) Write(batch *Batch, shouldSync bool) error {
 			_ = converted.DeleteRange(key, value, nil)
 		}
 	})
-	if batch.IsEmpty() && shouldSync {
-		_ = converted.LogData(nil, nil) // Pebble does not sync for an empty batch.
-	}
-	p.commit(converted, shouldSync)
-	if shouldSync {
-		p.fail(converted.SyncWait())
-	}
-	if err := p.Err(); err != nil {
-		return err
-	}
-	return converted.Close()
+	return p.runUntilFailure(func() error {
+		err := p.commit(converted, shouldSync)
+		if err == nil && shouldSync {
+			err = converted.SyncWait()
+		}
+		if err != nil {
+			p.fail(err)
+			return p.Err()
+		}
+		return converted.Close()
+	})
 }
 
-// commit reports errors to the failure monitor.
-func (p *Pebble) commit(batch *pebble.Batch, shouldSync bool) {
+func (p *Pebble) commit(batch *pebble.Batch, shouldSync bool) error {
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
-	if p.Err() != nil {
-		return
-	}
-	// Pebble panics if it cannot write to or rotate its write-ahead log.
-	defer p.recoverFailure()
+	p.batchCount++
+	addMarker(batch, p.batchCount)
 	if shouldSync {
-		p.fail(p.db.ApplyNoSyncWait(batch, pebble.Sync))
-	} else {
-		p.fail(p.db.Apply(batch, pebble.NoSync))
+		return p.db.ApplyNoSyncWait(batch, pebble.Sync)
 	}
+	return p.db.Apply(batch, pebble.NoSync)
 }
 
 // NewView implements Engine.
@@ -231,7 +248,7 @@ func (r pebbleReader) iterate(start, end []byte, use func(*pebble.Iterator) erro
 }
 
 func convertError(err error) error {
-	if err == nil || !pebble.IsCorruptionError(err) {
+	if !pebble.IsCorruptionError(err) || errors.Is(err, eventlog.ErrCorrupt) {
 		return err
 	}
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {

@@ -1,0 +1,232 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// Run the benchmarks with -benchtime=1x. Each reports its own metrics.
+
+// generateDepotBlocks returns the compressed preloaded history of the depot workload.
+func generateDepotBlocks(b *testing.B, eventCount int) (blocks []eventlog.Block) {
+	depot, err := workload.Load("../../workloads/depot.json")
+	require.NoError(b, err)
+	store := workload.NewGenerator(depot).NewStore(0, 0)
+	store.PreloadCount = eventCount
+	head, records, recordCount := eventlog.StartCursor("depot"), []byte(nil), 0
+	_, err = app.NewStore(store, "depot", app.KeyScope).Preload(b.Context(), func(chunk []byte, _ int) error {
+		for reader := eventlog.NewReader(chunk); reader.Next(); {
+			records, recordCount = append(records, reader.Record.Bytes...), recordCount+1
+			if len(records) >= eventlog.TargetBlockSize || int(head.Seq)+recordCount == eventCount {
+				block := eventlog.NewBlock(head, records, recordCount).Compress()
+				blocks, head, records, recordCount = append(blocks, block), block.End, records[:0], 0
+			}
+		}
+		return nil
+	})
+	require.NoError(b, err)
+	return blocks
+}
+
+// benchmarkNode writes, applies and truncates entries as a replica does.
+type benchmarkNode struct {
+	*DB
+	b           *testing.B
+	directory   string
+	pebble      *kv.Pebble
+	lastIndexes map[uint64]uint64
+}
+
+func newBenchmarkNode(b *testing.B) *benchmarkNode {
+	node := &benchmarkNode{b: b, directory: b.TempDir(), lastIndexes: map[uint64]uint64{}}
+	node.open()
+	b.Cleanup(func() { require.NoError(b, node.Close()) })
+	return node
+}
+
+func (n *benchmarkNode) open() {
+	var err error
+	n.pebble, err = kv.OpenPebble(n.directory, kv.PebbleOptions{})
+	require.NoError(n.b, err)
+	n.DB = openDB(n.b, n.pebble, Options{})
+}
+
+// replicate takes the commits of each group, whose ID is its index.
+func (n *benchmarkNode) replicate(commitsByGroup ...[]StoreCommit) {
+	const truncationInterval = 256
+	var updates []RaftUpdate
+	var requests []ApplyRequest
+	for groupIndex, commits := range commitsByGroup {
+		if len(commits) == 0 {
+			continue
+		}
+		group := uint64(groupIndex)
+		n.lastIndexes[group]++
+		index := n.lastIndexes[group]
+		update := RaftUpdate{Group: group, Entries: []*raftpb.Entry{newEntry(index, testTerm, EncodeCommand(Command{Term: testTerm, Commits: commits}))}}
+		if index%truncationInterval == 0 {
+			update.Truncate = EntryID{index - 1, testTerm}
+		}
+		updates, requests = append(updates, update), append(requests, ApplyRequest{Group: group, Entries: update.Entries})
+	}
+	require.NoError(n.b, n.WriteRaft(updates, true))
+	results, err := n.Apply(requests)
+	require.NoError(n.b, err)
+	for _, result := range results {
+		if result.Status != StatusCommitted {
+			n.b.Fatalf("commit to %q: %v", result.StoreID, result.Status)
+		}
+	}
+}
+
+// measure reports the wall time and the process's CPU time of run, per operation.
+func measure(b *testing.B, name string, operationCount int, run func()) {
+	getCPUTime := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	start, startCPUTime := time.Now(), getCPUTime()
+	run()
+	b.ReportMetric(float64(time.Since(start).Nanoseconds())/float64(operationCount), name+"-wall-ns")
+	b.ReportMetric(float64(getCPUTime()-startCPUTime)/float64(operationCount), name+"-cpu-ns")
+}
+
+func (n *benchmarkNode) reportTableSizes(eventCount int) {
+	for name, tables := range map[string][]byte{"log-B/event": {tableSegment}, "index-B/event": {tableOutcome, tablePage, tableWatermark}} {
+		size := 0
+		for group := range n.lastIndexes {
+			for _, table := range tables {
+				prefix := n.getSpace(group).buildKey(table)
+				require.NoError(n.b, n.engine.Scan(prefix, prefixEnd(prefix), func(key, value []byte) (bool, error) {
+					size += len(key) + len(value)
+					return true, nil
+				}))
+			}
+		}
+		n.b.ReportMetric(float64(size)/float64(eventCount), name)
+	}
+	diskUsage, err := n.pebble.DiskUsage()
+	require.NoError(n.b, err)
+	n.b.ReportMetric(float64(diskUsage)/float64(eventCount), "disk-B/event")
+}
+
+func BenchmarkImport(b *testing.B) {
+	const eventCount, blocksPerEntry, lookupCount = 5_000_000, 4, 20_000
+	blocks, node := generateDepotBlocks(b, eventCount), newBenchmarkNode(b)
+	measure(b, "import", eventCount, func() {
+		var commits []StoreCommit
+		for index, block := range blocks {
+			if commits = append(commits, StoreCommit{"depot", eventlog.Commit{Block: block}}); len(commits) == blocksPerEntry || index == len(blocks)-1 {
+				node.replicate(commits)
+				commits = nil
+			}
+		}
+	})
+	findOutcome := func(key eventlog.EventKey, expectedSeq uint64) {
+		if outcome, _, err := node.FindOutcome(0, "depot", key); err != nil || outcome.Seq != expectedSeq {
+			b.Fatalf("outcome of %v is %d (%v), expected %d", key, outcome.Seq, err, expectedSeq)
+		}
+	}
+	records, err := blocks[len(blocks)/2].AppendRecords(nil, 0)
+	require.NoError(b, err)
+	require.NoError(b, node.WriteRaft([]RaftUpdate{{Truncate: EntryID{node.lastIndexes[0], testTerm}}}, true))
+	require.NoError(b, node.Close())
+	measure(b, "restart", 1, func() {
+		node.open()
+		findOutcome(records[0].Key(), records[0].Seq)
+	})
+	for name, suffix := range map[string]string{"find-old": "", "find-new": "000000", "find-opaque": "x"} {
+		measure(b, name, lookupCount, func() {
+			for index := range lookupCount {
+				record := &records[index%len(records)]
+				expectedSeq := record.Seq
+				if suffix != "" {
+					expectedSeq = 0
+				}
+				findOutcome(eventlog.EventKey{ClientID: record.ClientID, ID: record.ID + suffix}, expectedSeq)
+			}
+		})
+	}
+	for name, part := range map[string][]eventlog.Block{"read-oldest": blocks[:1000], "read-newest": blocks[len(blocks)-1000:]} {
+		measure(b, name, len(part), func() {
+			for _, expected := range part {
+				actual, err := node.ReadBlocks(0, "depot", expected.Start.Seq, 1)
+				require.NoError(b, err)
+				require.Equal(b, expected.End, actual[0].End)
+			}
+		})
+	}
+	measure(b, "verify", eventCount, func() { require.NoError(b, node.Verify(b.Context(), 0)) })
+	node.reportTableSizes(eventCount)
+}
+
+// BenchmarkSmallCommits offers 40,000 single-event commits for each second of simulated
+// time. The CPU time includes the leader's lookup, the Raft log and all maintenance.
+func BenchmarkSmallCommits(b *testing.B) {
+	const eventCount, groupCount, commitsPerBatch, batchInterval = 2_400_000, 32, 200, 5 * time.Millisecond
+	var samples []eventlog.Record
+	for _, block := range generateDepotBlocks(b, 50_000) {
+		var err error
+		samples, err = block.AppendRecords(samples, 0)
+		require.NoError(b, err)
+	}
+	for _, storeCount := range []int{1, 1000, 100_000} {
+		b.Run(strconv.Itoa(storeCount), func(b *testing.B) {
+			node, random := newBenchmarkNode(b), rand.New(rand.NewPCG(1, 0))
+			storeIDs, heads := make([]string, storeCount), make([]eventlog.Cursor, storeCount)
+			for index := range storeIDs {
+				storeIDs[index] = fmt.Sprint("crew-", index)
+				heads[index] = eventlog.StartCursor(storeIDs[index])
+			}
+			buildBatch := func() [][]StoreCommit {
+				commitsByGroup := make([][]StoreCommit, groupCount)
+				for range commitsPerBatch {
+					index := int(float64(storeCount) * random.Float64() * random.Float64())
+					event, group := samples[random.IntN(len(samples))].Event, index%groupCount
+					event.ClientID, event.ID = samples[random.IntN(5)].ClientID, "k3J9xQ2mZp1."+strconv.FormatUint(heads[index].Seq, 10)
+					if _, isFound, err := node.FindOutcome(uint64(group), storeIDs[index], event.Key()); isFound || err != nil {
+						b.Fatalf("new event %v is found: %t, %v", event.Key(), isFound, err)
+					}
+					block := eventlog.NewBlock(heads[index], eventlog.NewRecord(&event).Bytes, 1)
+					commitsByGroup[group], heads[index] = append(commitsByGroup[group], StoreCommit{storeIDs[index], eventlog.Commit{Block: block}}), block.End
+				}
+				return commitsByGroup
+			}
+			measure(b, "commit", eventCount, func() {
+				var maintenance errgroup.Group
+				ticks := make(chan time.Time, 4)
+				maintenance.Go(func() error {
+					for now := range ticks {
+						maintainFully(b, node.DB, now)
+					}
+					return nil
+				})
+				for batchIndex := range eventCount / commitsPerBatch {
+					node.replicate(buildBatch()...)
+					if batchIndex%20 == 0 {
+						ticks <- startTime.Add(time.Duration(batchIndex) * batchInterval)
+					}
+				}
+				close(ticks)
+				require.NoError(b, maintenance.Wait())
+				releaseStores(b, node.DB)
+			})
+			require.NoError(b, node.Verify(b.Context(), 0))
+			node.reportTableSizes(eventCount)
+		})
+	}
+}

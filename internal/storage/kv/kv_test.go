@@ -1,0 +1,291 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+const testDirectory = "data"
+
+func openTestPebble(fs vfs.FS) (*Pebble, error) {
+	return OpenPebble(testDirectory, PebbleOptions{FS: fs, MemTableSize: 256 << 10, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func mustOpenPebble(t *testing.T, fs vfs.FS) *Pebble {
+	engine, err := openTestPebble(fs)
+	require.NoError(t, err)
+	return engine
+}
+
+func readRange(reader Reader, start, end string) (map[string]string, error) {
+	content, previousKey := map[string]string{}, ""
+	err := reader.Scan([]byte(start), []byte(end), func(key, value []byte) (bool, error) {
+		if string(key) <= previousKey {
+			return false, fmt.Errorf("key %q follows %q", key, previousKey)
+		}
+		content[string(key)], previousKey = string(value), string(key)
+		return true, nil
+	})
+	return content, err
+}
+
+func requireContent(t *testing.T, reader Reader, expected map[string]string, start, end string) {
+	value, isFound, err := reader.Get([]byte(start))
+	require.NoError(t, err)
+	expectedValue, isExpected := expected[start]
+	require.Equal(t, isExpected, isFound)
+	require.Equal(t, expectedValue, string(value))
+
+	expected = maps.Clone(expected)
+	maps.DeleteFunc(expected, func(key, _ string) bool { return key < start || key >= end })
+	actual, err := readRange(reader, start, end)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	lastKey, lastValue, err := reader.GetLast([]byte(start), []byte(end))
+	require.NoError(t, err)
+	require.Equal(t, slices.Max(append(slices.Collect(maps.Keys(expected)), "")), string(lastKey))
+	require.Equal(t, expected[string(lastKey)], string(lastValue))
+}
+
+// runModel compares engine with a map. crash returns the engine after a power loss.
+func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engine) {
+	drawKey := func() string { return fmt.Sprintf("k%02d", random.IntN(60)) }
+	// states holds the content after the last sync and after each later batch.
+	states := []map[string]string{{}}
+	for step := range 600 {
+		previous := states[len(states)-1]
+		view, err := engine.NewView()
+		require.NoError(t, err)
+		current, batch := maps.Clone(previous), &Batch{}
+		for range random.IntN(6) {
+			switch key, end := drawKey(), drawKey(); {
+			case random.IntN(10) == 0 && key < end:
+				batch.DeleteRange([]byte(key), []byte(end))
+				maps.DeleteFunc(current, func(other, _ string) bool { return key <= other && other < end })
+			case random.IntN(4) == 0:
+				batch.Delete([]byte(key))
+				delete(current, key)
+			default:
+				current[key] = strings.Repeat(fmt.Sprint(step), random.IntN(2000))
+				batch.Set([]byte(key), []byte(current[key]))
+			}
+		}
+		shouldSync := random.IntN(12) == 0
+		require.NoError(t, engine.Write(batch, shouldSync))
+		if shouldSync {
+			states = nil
+		}
+		states = append(states, current)
+		requireContent(t, engine, current, drawKey(), drawKey())
+		requireContent(t, view, previous, drawKey(), drawKey())
+		require.NoError(t, view.Close())
+		if random.IntN(40) == 0 {
+			crashed := crash()
+			require.NoError(t, engine.Close())
+			engine = crashed
+			recovered, err := readRange(engine, "k", "z")
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(states, func(state map[string]string) bool { return maps.Equal(state, recovered) }),
+				"state after the crash at step %d is no prefix that includes the last sync", step)
+			states = []map[string]string{recovered}
+		}
+	}
+	require.NoError(t, engine.Close())
+}
+
+func TestMemoryMatchesModel(t *testing.T) {
+	random, engine := rand.New(rand.NewPCG(1, 0)), NewMemory()
+	runModel(t, random, engine, func() Engine {
+		engine = engine.Crash(random.IntN(engine.UnsyncedWriteCount() + 1))
+		return engine
+	})
+}
+
+func TestPebbleMatchesModel(t *testing.T) {
+	random, fs := rand.New(rand.NewPCG(2, 0)), vfs.NewCrashableMem()
+	runModel(t, random, mustOpenPebble(t, fs), func() Engine {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))})
+		return mustOpenPebble(t, fs)
+	})
+}
+
+func writeKey(engine Engine, index int, shouldSync bool) error {
+	var batch Batch
+	batch.Set(fmt.Appendf(nil, "k%06d", index), buildValue(index))
+	return engine.Write(&batch, shouldSync)
+}
+
+func buildValue(index int) []byte {
+	value := make([]byte, 4000)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value)
+	return value
+}
+
+func TestMemoryCrashDropsUnsyncedWrites(t *testing.T) {
+	engine := NewMemory()
+	for index := range 4 {
+		require.NoError(t, writeKey(engine, index, index == 1))
+	}
+	for expectedCount, copied := range map[int]*Memory{2: engine.Crash(0), 3: engine.Crash(1), 4: engine.Clone().Crash(0)} {
+		content, err := readRange(copied, "k", "z")
+		require.NoError(t, err)
+		require.Len(t, content, expectedCount)
+	}
+}
+
+func TestPebbleFailsOnDiskErrorAndKeepsSyncedWrites(t *testing.T) {
+	syncKinds := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}
+	writeKinds := []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}
+	createKinds := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpReuseForWrite}
+	for _, file := range []string{".log", ".sst", "MANIFEST"} {
+		for name, kinds := range map[string][]errorfs.OpKind{"sync": syncKinds, "write": writeKinds, "create": createKinds} {
+			if file == "MANIFEST" && name == "create" {
+				continue // This test does not fill a manifest.
+			}
+			for _, syncInterval := range []int{1, 200} {
+				t.Run(fmt.Sprintf("%s/%s/%d", file, name, syncInterval), func(t *testing.T) {
+					runDiskError(t, syncInterval, func(operation errorfs.Op) bool {
+						return strings.Contains(operation.Path, file) && slices.Contains(kinds, operation.Kind)
+					})
+				})
+			}
+		}
+	}
+}
+
+func runDiskError(t *testing.T, syncInterval int, shouldFail func(errorfs.Op) bool) {
+	var isFaulty atomic.Bool
+	var syncedCount atomic.Int64
+	fs := vfs.NewCrashableMem()
+	engine := mustOpenPebble(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFaulty.Load() && shouldFail(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	writeErr := make(chan error, 1)
+	go func() {
+		for index := 0; ; index++ {
+			isFaulty.Store(index > 20)
+			shouldSync := index%syncInterval == 0
+			if err := writeKey(engine, index, shouldSync); err != nil {
+				writeErr <- err
+				return
+			}
+			if shouldSync {
+				syncedCount.Store(int64(index + 1))
+			}
+		}
+	}()
+	select {
+	case err := <-writeErr:
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		<-engine.Failed()
+	case <-time.After(time.Minute):
+		t.Fatal("engine did not report its failure")
+	}
+	require.ErrorIs(t, engine.Err(), ErrFailed)
+	require.ErrorIs(t, writeKey(engine, 0, false), ErrFailed)
+	require.ErrorIs(t, engine.Close(), ErrFailed)
+
+	expectedCount := int(syncedCount.Load())
+	recovered := mustOpenPebble(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	defer recovered.Close()
+	content, err := readRange(recovered, "k", fmt.Sprintf("k%06d", expectedCount))
+	require.NoError(t, err)
+	require.Len(t, content, expectedCount)
+}
+
+func flipBit(t *testing.T, fs vfs.FS, path string, bitIndex int) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	var data [1]byte
+	_, err = file.ReadAt(data[:], int64(bitIndex/8))
+	require.NoError(t, err)
+	data[0] ^= 1 << (bitIndex % 8)
+	_, err = file.WriteAt(data[:], int64(bitIndex/8))
+	require.NoError(t, err)
+}
+
+// Damage to the end of the write-ahead log or of the manifest looks like a crash. It
+// may lose a suffix of the writes, which replication treats as a rollback of the disk.
+func TestPebbleBitFlipsNeverGiveWrongData(t *testing.T) {
+	const keyCount = 150
+	original := vfs.NewCrashableMem()
+	engine := mustOpenPebble(t, original)
+	for index := range keyCount {
+		require.NoError(t, writeKey(engine, index, true))
+	}
+	require.NoError(t, engine.Close())
+	names, err := original.List(testDirectory)
+	require.NoError(t, err)
+	slices.Sort(names)
+	random, reportCount := rand.New(rand.NewPCG(3, 0)), 0
+	for _, name := range names {
+		path := original.PathJoin(testDirectory, name)
+		info, err := original.Stat(path)
+		require.NoError(t, err)
+		for range min(info.Size(), 25) {
+			fs := original.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+			bitIndex := random.IntN(int(info.Size()) * 8)
+			flipBit(t, fs, path, bitIndex)
+			var content map[string]string
+			damaged, err := openTestPebble(fs)
+			if err == nil {
+				content, err = readRange(damaged, "k", "z")
+				require.NoError(t, damaged.Close())
+			}
+			for index := range len(content) {
+				require.True(t, content[fmt.Sprintf("k%06d", index)] == string(buildValue(index)), "key %d after flipping bit %d of %s", index, bitIndex, name)
+			}
+			if strings.HasSuffix(name, ".sst") && len(content) < keyCount {
+				require.ErrorIs(t, err, eventlog.ErrCorrupt)
+				require.ErrorContains(t, err, name)
+			}
+			if errors.Is(err, eventlog.ErrCorrupt) {
+				reportCount++
+			}
+		}
+	}
+	require.Greater(t, reportCount, 25)
+}
+
+func TestClosedPebbleReturnsErrors(t *testing.T) {
+	engine := mustOpenPebble(t, vfs.NewMem())
+	view, err := engine.NewView()
+	require.NoError(t, err)
+	require.NoError(t, view.Close())
+	_, _, err = view.Get([]byte("k"))
+	require.ErrorIs(t, err, ErrClosed)
+	require.NoError(t, engine.Close())
+	require.NoError(t, engine.Close())
+	require.ErrorIs(t, writeKey(engine, 0, true), ErrClosed)
+	_, err = readRange(engine, "k", "z")
+	require.ErrorIs(t, err, ErrClosed)
+}
+
+func TestPebbleLocksDirectory(t *testing.T) {
+	directory := t.TempDir()
+	engine, err := OpenPebble(directory, PebbleOptions{})
+	require.NoError(t, err)
+	defer engine.Close()
+	_, err = OpenPebble(directory, PebbleOptions{})
+	require.ErrorContains(t, err, directory)
+}
