@@ -32,7 +32,7 @@ type Stream struct {
 // NewStream allocates a stream.
 func NewStream() *Stream {
 	// The constructor fails only for invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(false),
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(streamWindowSize), zstd.WithLowerEncoderMem(true))
 	return &Stream{encoder: encoder}
 }
