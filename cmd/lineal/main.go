@@ -13,6 +13,7 @@ import (
 // commandLine has one field, and one file, for each subcommand. A subcommand has
 // the method Run(ctx context.Context) error; ctx ends on SIGINT or SIGTERM.
 type commandLine struct {
+	Token tokenCommand `cmd:"" help:"Mint a token for development."`
 }
 
 func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/auth"
+)
+
+type tokenCommand struct {
+	JWT            jwtFlags      `embed:""`
+	Right          string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
+	Store          []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
+	StorePrefix    []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
+	AllStores      bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
+	ClientID       []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
+	ClientIDPrefix []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
+	Subject        string        `env:"-" help:"The \"sub\" claim."`
+	Lifetime       time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
+}
+
+func (c *tokenCommand) Run(context.Context) error {
+	config, err := c.JWT.loadAuthConfig()
+	if err != nil {
+		return err
+	}
+	right := auth.Right(c.Right)
+	switch {
+	case len(config.Secret) == 0:
+		return errors.New("a token needs --jwt-secret-file or LINEAL_JWT_SECRET")
+	case len(c.Store)+len(c.StorePrefix) == 0 && !c.AllStores:
+		return errors.New("a token needs --store, --store-prefix or --all-stores")
+	case slices.Contains(c.StorePrefix, ""):
+		// An unset shell variable must not widen a token.
+		return errors.New("--store-prefix is empty; use --all-stores to match every store")
+	case right == auth.Write && len(c.ClientID)+len(c.ClientIDPrefix) == 0:
+		return errors.New("--right=write needs --client-id or --client-id-prefix")
+	case c.Lifetime < time.Second:
+		return fmt.Errorf("--lifetime is %s, minimum 1s", c.Lifetime)
+	}
+	grant := auth.Grant{Subject: c.Subject, ExpiresAt: time.Now().Add(c.Lifetime)}
+	grant.ClientIDs, grant.ClientIDPrefixes = c.ClientID, c.ClientIDPrefix
+	for _, storeID := range c.Store {
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID})
+	}
+	for _, prefix := range c.StorePrefix {
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix})
+	}
+	if c.AllStores {
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new("")})
+	}
+	token, err := auth.Mint(config, grant)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Println(token)
+	return err
+}

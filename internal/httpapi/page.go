@@ -1,0 +1,175 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
+)
+
+const (
+	defaultPageEventCount = 1000
+	// A page ends with the event that reaches maxPageSize bytes of JSON, or
+	// maxScanSize bytes of records, whether or not they matched.
+	maxPageSize = 1 << 20
+	maxScanSize = 4 << 20
+)
+
+// pageBuilder encodes a page while the log is scanned in either direction.
+type pageBuilder struct {
+	*logRead
+	body       []byte
+	cursor     eventlog.Cursor
+	eventCount int
+	scanSize   int
+}
+
+func (s *Server) servePage(ctx context.Context, current *exchange) error {
+	query, err := apiwire.ParseQuery(current.request.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	read, err := s.startRead(ctx, current.storeID, query)
+	if err != nil {
+		return err
+	}
+	page := &pageBuilder{logRead: read, body: []byte(`{"events":[`), cursor: read.start}
+	for !page.isFull() && page.hasMore() {
+		if page.IsBackward {
+			err = page.addPreviousBlock(ctx)
+		} else {
+			err = page.addNextBlock(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if page.Wait > 0 && page.isWaiting() {
+		if err := s.waitForEvents(ctx, page); err != nil {
+			return err
+		}
+	}
+	body := page.finishBody()
+	setContentHeaders(current.response, jsonContentType)
+	current.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	return s.writeBody(current, body)
+}
+
+func (p *pageBuilder) isFull() bool {
+	return p.eventCount >= cmp.Or(p.Limit, defaultPageEventCount) || len(p.body) >= maxPageSize || p.scanSize >= maxScanSize
+}
+
+func (p *pageBuilder) hasMore() bool {
+	if p.IsBackward {
+		return p.cursor.Seq > p.getEndSeq()
+	}
+	return p.cursor.Seq < p.getEndSeq()
+}
+
+func (p *pageBuilder) isWaiting() bool {
+	return p.eventCount == 0 && !p.isFull() && !p.isComplete(p.cursor)
+}
+
+// addEvent scans event, which ends at cursor.
+func (p *pageBuilder) addEvent(event *eventlog.Event, cursor eventlog.Cursor) {
+	if !p.Filter.Matches(event) {
+		return
+	}
+	if p.eventCount++; p.eventCount > 1 {
+		p.body = append(p.body, ',')
+	}
+	if p.HasEventCursors {
+		p.body = apiwire.AppendEvent(p.body, event, &cursor, apiwire.FramingDocument)
+	} else {
+		p.body = apiwire.AppendEvent(p.body, event, nil, apiwire.FramingDocument)
+	}
+}
+
+func (p *pageBuilder) addNextBlock(ctx context.Context) error {
+	block, err := p.log.ReadAfter(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		block, err = block.SliceAfter(p.cursor.Seq)
+	}
+	if err != nil {
+		return err
+	}
+	return p.addBlock(block)
+}
+
+// addBlock scans an uncompressed block that starts at the cursor.
+func (p *pageBuilder) addBlock(block eventlog.Block) error {
+	err := p.scanForward(block, func(event *eventlog.Event, cursor eventlog.Cursor) bool {
+		p.addEvent(event, cursor)
+		p.cursor = cursor
+		return !p.isFull() && p.hasMore()
+	})
+	p.scanSize += block.PlainSize
+	return err
+}
+
+func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
+	block, err := p.log.ReadBefore(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		block, err = block.SliceUntil(p.cursor.Seq)
+	}
+	if err != nil {
+		return err
+	}
+	records, err := block.AppendRecords(make([]eventlog.Record, 0, block.EventCount()), block.Start.Seq)
+	if err != nil {
+		return err
+	}
+	// A prefix hash can only be computed forward.
+	starts := make([]eventlog.Cursor, len(records))
+	for index, cursor := 0, block.Start; index < len(records); index++ {
+		starts[index], cursor = cursor, cursor.Advance(records[index].Bytes, 1)
+	}
+	for index, start := range slices.Backward(starts) {
+		if p.isFull() || !p.hasMore() {
+			break
+		}
+		p.addEvent(&records[index].Event, p.cursor)
+		p.cursor = start
+	}
+	p.scanSize += block.PlainSize
+	return nil
+}
+
+// waitForEvents follows the store until page has an event or its wait has passed.
+func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder) error {
+	follower, err := s.config.Gateway.Follow(page.storeID, page.cursor)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	waitContext, cancel := context.WithTimeout(ctx, page.Wait)
+	defer cancel()
+	for page.isWaiting() {
+		batch, err := follower.Next(waitContext)
+		switch {
+		case err != nil && waitContext.Err() != nil:
+			return ctx.Err()
+		case err != nil:
+			return err
+		case batch.IsStale:
+			return fmt.Errorf("no contact with a majority of the replicas of store %q: %w", page.storeID, backend.ErrUnavailable)
+		}
+		// Only the sequence number of the head is used from here on.
+		page.head = eventlog.Cursor{Seq: max(page.head.Seq, batch.HeadSeq)}
+		if err := page.addBlock(batch.Block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pageBuilder) finishBody() []byte {
+	end, _ := json.Marshal(apiwire.PageEnd{Cursor: p.cursor, HeadSeq: p.head.Seq, HasMore: p.hasMore()}) // Its fields cannot fail.
+	return append(append(append(p.body, "],"...), end[len("{"):]...), '\n')
+}
