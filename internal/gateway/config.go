@@ -24,6 +24,9 @@ type Config struct {
 	// FindRedirectURL returns the node that should serve a store's devices, or ""
 	// for this one. It must not block. By default no device is redirected.
 	FindRedirectURL func(storeID string) string
+	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
+	// must not block. Without it, catch-up yields only to the demand for processors.
+	GetNetworkDelay func() time.Duration
 	Registerer      prometheus.Registerer
 	Logger          *slog.Logger
 

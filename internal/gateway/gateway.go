@@ -80,7 +80,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 			// readEnvelope applies the limit, so that the device learns the reason.
 			ReadMaxPayloadSize: math.MaxInt32,
 		}),
-		lane:    admission.NewLane(),
+		lane:    admission.NewLane(config.GetNetworkDelay),
 		gate:    admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
 		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
 		inbound: semaphore.NewWeighted(max(config.MemoryBudget/inboundDivisor, 2*wire.MaxClientEnvelopeSize)),

@@ -138,11 +138,7 @@ func (s *socket) write(header, prefix, suffix []byte) {
 	}
 }
 
-func (s *socket) writeVector(descriptor uintptr) {
-	if size, err := unix.Writev(int(descriptor), s.vector[:]); err == nil {
-		s.writtenSize = size
-	}
-}
+func (s *socket) writeVector(descriptor uintptr) { s.writtenSize = sendVector(descriptor, &s.vector) }
 
 func (s *socket) addQueuedSize(size int) {
 	s.queuedSize.Add(int64(size))

@@ -152,8 +152,8 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.transport.ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { connection.Close() })
-	var isPingOutstanding atomic.Bool
-	s.transport.goroutines.Go(func() { cancel(readPongs(connection, &isPingOutstanding)) })
+	var outstandingPing atomic.Pointer[time.Time]
+	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing)) })
 
 	idleTicker := time.NewTicker(idleTimeout)
 	defer idleTicker.Stop()
@@ -173,7 +173,9 @@ func (s *sender) writeFrames(connection net.Conn) error {
 		if frames = s.swapQueue(frames); len(frames) == 0 {
 			continue
 		}
-		if now := time.Now(); now.Sub(pingTime) >= pingInterval && isPingOutstanding.CompareAndSwap(false, true) {
+		now := time.Now()
+		if outstandingPing.Load() == nil && (now.Sub(pingTime) >= pingInterval || s.lane == LaneLive && s.transport.delayMeter.takeProbe(now)) {
+			outstandingPing.Store(new(now))
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
@@ -191,7 +193,8 @@ func (s *sender) writeFrames(connection net.Conn) error {
 }
 
 // readPongs returns when the peer closes connection or misses a ping's deadline.
-func readPongs(connection net.Conn, isPingOutstanding *atomic.Bool) error {
+func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[time.Time]) error {
+	minRoundTrip := pingTimeouts[s.lane]
 	var pong [1]byte
 	for {
 		if _, err := connection.Read(pong[:]); err != nil {
@@ -200,6 +203,11 @@ func readPongs(connection net.Conn, isPingOutstanding *atomic.Bool) error {
 		if err := connection.SetReadDeadline(time.Time{}); err != nil {
 			return err
 		}
-		isPingOutstanding.Store(false)
+		if pingTime := outstandingPing.Swap(nil); pingTime != nil && s.lane == LaneLive {
+			now := time.Now()
+			// The minimum creeps up, so that it follows a change of route.
+			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(*pingTime))
+			s.transport.delayMeter.recordDelay(now, now.Sub(*pingTime)-minRoundTrip)
+		}
 	}
 }

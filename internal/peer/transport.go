@@ -75,6 +75,7 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	delayMeter delayMeter
 
 	mutex               sync.RWMutex
 	senders             map[senderKey]*sender

@@ -14,7 +14,7 @@ import (
 
 func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lane := NewLane()
+		lane := NewLane(nil)
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
 		readCounts := make([]int, 21)
@@ -40,7 +40,7 @@ func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
 
 func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lane := NewLane()
+		lane := NewLane(nil)
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 2 * maxActiveCount {
 			go func() { _ = lane.Admit(ctx, "unavailable") }()
@@ -63,11 +63,25 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 			if controller.bytesPerS > capacity {
 				delay = 2 * maxSchedulingDelay
 			}
-			controller.update(delay, true)
+			controller.update(delay, 0, true)
 			total += controller.bytesPerS
 		}
 		require.InEpsilon(t, max(capacity, minLaneRate), total/tickCount, 0.2)
 	}
+}
+
+func TestControllerKeepsNetworkQueueShort(t *testing.T) {
+	const capacity, feedbackTickCount, tickCount = 400 << 20, 20, 10_000
+	controller, queuedSize, sentSize := newRateController(), 0.0, 0.0
+	delays := make([]time.Duration, feedbackTickCount)
+	for index := range tickCount {
+		controller.update(0, delays[index], true)
+		size := controller.bytesPerS * tickInterval.Seconds()
+		sentSize, queuedSize = sentSize+size, max(0, queuedSize+size-capacity*tickInterval.Seconds())
+		delays = append(delays, time.Duration(queuedSize/capacity*float64(time.Second)))
+	}
+	require.Greater(t, sentSize/(tickCount*tickInterval).Seconds(), 0.75*capacity)
+	require.Less(t, slices.Max(delays[tickCount/10:]), 3*maxNetworkDelay)
 }
 
 func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {

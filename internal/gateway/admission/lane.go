@@ -33,6 +33,8 @@ type laneStore struct {
 // traffic leaves. Stores take turns, one block each, and so do the readers of a
 // store: a short backlog finishes early and a long one keeps its share.
 type Lane struct {
+	getNetworkDelay func() time.Duration
+
 	mutex       sync.Mutex
 	stores      map[string]*laneStore
 	turns       list.List // of *laneStore that have waiters and are below their limit
@@ -45,9 +47,10 @@ type Lane struct {
 	usedAt     time.Time
 }
 
-// NewLane returns an idle lane, which has no goroutine.
-func NewLane() *Lane {
-	return &Lane{stores: map[string]*laneStore{}, controller: newRateController()}
+// NewLane returns an idle lane, which has no goroutine. getNetworkDelay reports
+// how long live traffic waits in the queues of the node's network link; it may be nil.
+func NewLane(getNetworkDelay func() time.Duration) *Lane {
+	return &Lane{getNetworkDelay: getNetworkDelay, stores: map[string]*laneStore{}, controller: newRateController()}
 }
 
 // Admit waits for the turn of one read. Unless it fails, Finish must follow.
@@ -147,9 +150,13 @@ func (l *Lane) runTicks() {
 		runtime.Gosched() // an expired timer bypasses the run queue; this does not
 		now := time.Now()
 		elapsed := now.Sub(start)
+		var networkDelay time.Duration
+		if l.getNetworkDelay != nil {
+			networkDelay = l.getNetworkDelay()
+		}
 
 		l.mutex.Lock()
-		l.controller.update(elapsed-tickInterval, l.credit <= 0)
+		l.controller.update(elapsed-tickInterval, networkDelay, l.credit <= 0)
 		refill := l.controller.bytesPerS * min(elapsed, 4*tickInterval).Seconds()
 		l.credit = min(l.credit, 0) + refill
 		l.dispatch()
