@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync/atomic"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/jsonlines"
+)
+
+type importCommand struct {
+	Store    string      `arg:"" help:"ID of the store."`
+	File     *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file; by default the standard input. A regular file is checked in full before the first event is sent."`
+	AfterSeq *uint64     `env:"-" placeholder:"SEQ" help:"Number the events from SEQ+1 and ignore their \"seq\" fields. Without it, \"seq\" fields are kept, and events without one start at 1."`
+	ClientID string      `env:"-" help:"Client ID of the lines that have none."`
+	Client   clientFlags `embed:""`
+}
+
+func (c *importCommand) Run(ctx context.Context) error {
+	defer c.File.Close()
+	client, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	// A wrong address or token should not cost a pass over the file.
+	if _, err := client.ReadHead(ctx, c.Store); err != nil {
+		return err
+	}
+	info, err := c.File.Stat()
+	if err != nil {
+		return err
+	}
+	var totalCount uint64
+	lines := c.readLines(ctx, c.File)
+	if info.Mode().IsRegular() {
+		offset, err := c.File.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return err
+		}
+		// Every pass reads the same bytes, even if the file grows.
+		lines = func(yield func(*jsonlines.Line, error) bool) {
+			c.readLines(ctx, io.NewSectionReader(c.File, offset, info.Size()-offset))(yield)
+		}
+		if totalCount, err = checkLines(lines); err != nil {
+			return fmt.Errorf("%w (nothing was imported)", err)
+		}
+	}
+	err = c.importLines(ctx, client, lines, totalCount)
+	if errors.Is(err, eventlog.ErrHistoryMismatch) {
+		return fmt.Errorf("%w; import into an empty store, or append with --after-seq set to the store's head", err)
+	}
+	return err
+}
+
+// readLines yields the events of source with consecutive sequence numbers.
+func (c *importCommand) readLines(ctx context.Context, source io.Reader) iter.Seq2[*jsonlines.Line, error] {
+	return func(yield func(*jsonlines.Line, error) bool) {
+		var nextSeq uint64
+		for line, err := range jsonlines.Read(ctx, source, jsonlines.Defaults{ClientID: c.ClientID}) {
+			switch {
+			case err != nil:
+			case c.AfterSeq != nil:
+				line.Seq = cmp.Or(nextSeq, *c.AfterSeq+1)
+			case line.Seq != 0 && nextSeq != 0 && line.Seq != nextSeq:
+				err = fmt.Errorf("line %d: seq is %d, expected %d; pass --after-seq to renumber the events", line.Number, line.Seq, nextSeq)
+			default:
+				line.Seq = cmp.Or(nextSeq, line.Seq, 1)
+			}
+			if err != nil {
+				yield(nil, fmt.Errorf("%s: %w", c.File.Name(), err))
+				return
+			}
+			if nextSeq = line.Seq + 1; !yield(line, nil) {
+				return
+			}
+		}
+	}
+}
+
+// checkLines finds a bad line before the import starts, since events cannot be removed.
+func checkLines(lines iter.Seq2[*jsonlines.Line, error]) (eventCount uint64, err error) {
+	var checkedCount atomic.Uint64
+	defer showProgress("Checking", 0, checkedCount.Load)()
+	err = jsonlines.CheckUniqueIDs(func(yield func(*jsonlines.Line, error) bool) {
+		checkedCount.Store(0)
+		for line, err := range lines {
+			if checkedCount.Add(1); !yield(line, err) {
+				return
+			}
+		}
+	})
+	return checkedCount.Load(), err
+}
+
+func (c *importCommand) importLines(ctx context.Context, client *apiclient.Client, lines iter.Seq2[*jsonlines.Line, error], totalCount uint64) (err error) {
+	var importer *apiclient.Importer
+	var startSeq uint64
+	stopProgress := func() {}
+	for line, readError := range lines {
+		if err = readError; err == nil && importer == nil {
+			// The first line determines the start position.
+			startSeq = line.Seq - 1
+			if importer, err = client.NewImporter(ctx, c.Store, startSeq); err == nil {
+				stopProgress = showProgress("Importing", totalCount, func() uint64 { return importer.ConfirmedSeq() - startSeq })
+			}
+		}
+		if err != nil || importer.Add(&line.Event) != nil {
+			break
+		}
+	}
+	var skippedCount, importedCount uint64
+	if importer != nil {
+		_, closeError := importer.Close()
+		err = cmp.Or(err, closeError)
+		skippedCount = min(importer.SkippedSeq(), importer.ConfirmedSeq()) - startSeq
+		importedCount = importer.ConfirmedSeq() - startSeq - skippedCount
+	}
+	stopProgress()
+	if err == nil || importedCount > 0 {
+		fmt.Fprintf(os.Stderr, "Imported %d events into store %q; it already had %d.\n", importedCount, c.Store, skippedCount)
+	}
+	return err
+}

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
+)
+
+// readFlags is embedded by the subcommands that select events of a store.
+type readFlags struct {
+	Cursor      *eventlog.Cursor `xor:"start" env:"-" placeholder:"CURSOR" help:"Start after this cursor."`
+	AfterSeq    *uint64          `xor:"start" env:"-" placeholder:"SEQ" help:"Start after this sequence number."`
+	Type        []string         `sep:"none" env:"-" help:"Only events of this type. Repeatable."`
+	ClientID    []string         `sep:"none" env:"-" help:"Only events of this client. Repeatable."`
+	ConflictKey []string         `sep:"none" env:"-" help:"Only events that name this conflict key. Repeatable."`
+}
+
+func (f *readFlags) getQuery() apiwire.Query {
+	return apiwire.Query{Cursor: f.Cursor, AfterSeq: f.AfterSeq, Filter: apiwire.Filter{Types: f.Type, ClientIDs: f.ClientID, ConflictKeys: f.ConflictKey}}
+}
+
+// resolveStart verifies the start position of query and reads no event.
+func resolveStart(ctx context.Context, client *apiclient.Client, storeID string, query apiwire.Query) (apiwire.PageEnd, error) {
+	query.UntilSeq, query.IsUntilHead = new(uint64), false
+	page, err := client.ReadPage(ctx, storeID, query)
+	return page.PageEnd, err
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/jsonlines"
+)
+
+type tailCommand struct {
+	Store  string      `arg:"" help:"ID of the store."`
+	Last   uint32      `short:"n" default:"10" env:"-" help:"Start with this many of the latest matching events, unless --cursor or --after-seq is given."`
+	Follow bool        `short:"f" default:"true" negatable:"" env:"-" help:"Wait for new events until interrupted (the default), or end at the current head."`
+	Read   readFlags   `embed:""`
+	Client clientFlags `embed:""`
+}
+
+func (c *tailCommand) Run(ctx context.Context) error {
+	client, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	query := c.Read.getQuery()
+	if query.Cursor == nil && query.AfterSeq == nil {
+		start, err := c.findStart(ctx, client, query.Filter)
+		if err != nil {
+			return err
+		}
+		query = query.ResumeAt(start)
+	}
+	query.IsUntilHead = !c.Follow
+	isStale := false
+	for message, err := range client.Stream(ctx, c.Store, query) {
+		switch {
+		case c.Follow && errors.Is(err, context.Canceled):
+			return nil
+		case err != nil:
+		case message.Kind == apiwire.KindEvent:
+			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, &message.Cursor))
+		case message.Kind == apiwire.KindStale:
+			isStale = true
+			fmt.Fprintf(os.Stderr, "Lost contact with the store at seq %d; reconnecting.\n", message.Cursor.Seq)
+		case message.Kind == apiwire.KindCaughtUp && isStale:
+			isStale = false
+			fmt.Fprintf(os.Stderr, "Caught up at seq %d.\n", message.Cursor.Seq)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findStart returns the position before the last c.Last events that match filter.
+func (c *tailCommand) findStart(ctx context.Context, client *apiclient.Client, filter apiwire.Filter) (eventlog.Cursor, error) {
+	if c.Last == 0 {
+		return client.ReadHead(ctx, c.Store)
+	}
+	query := apiwire.Query{IsBackward: true, Limit: int(c.Last), Filter: filter}
+	for {
+		page, err := client.ReadPage(ctx, c.Store, query)
+		if query.Limit -= len(page.Events); err != nil || query.Limit == 0 || !page.HasMore {
+			return page.Cursor, err
+		}
+		query = query.ResumeAt(page.Cursor)
+	}
+}
