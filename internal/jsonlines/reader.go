@@ -107,7 +107,8 @@ func splitChunks(ctx context.Context, source io.Reader, defaults Defaults, resul
 		}
 		go func() {
 			lines, err := parseChunk(text, firstNumber, defaults)
-			result <- parsedChunk{lines, cmp.Or(err, readError)}
+			// A failed read also causes a parse error, by cutting its line short.
+			result <- parsedChunk{lines, cmp.Or(readError, err)}
 		}()
 	}
 }
