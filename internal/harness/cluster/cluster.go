@@ -1,0 +1,175 @@
+// Package cluster runs a local cluster of real "lineal serve" processes, injects
+// faults into it without privileges, and reads its resource use from the OS.
+//
+// Nodes have indexes from 0, and node index i has the ID i+1. Faults may overlap: a
+// node runs again when the last fault that affects it has ended. A Cluster is safe
+// for concurrent use.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// Ports are taken from below the ephemeral range, where an outgoing connection
+	// cannot occupy the port of a node that is down.
+	minPort, maxPort    = 10_000, 16_000
+	maxPortAttemptCount = 1000
+)
+
+// Config configures a Cluster.
+type Config struct {
+	// Executable is the path of the lineal binary.
+	Executable string
+	// Directory receives the data directories and the logs of the nodes.
+	Directory               string
+	NodeCount, ReplicaCount int
+	// Flags are appended to every node's command.
+	Flags []string
+	// Cores, if not empty, is a list such as "0-5" to which taskset pins all nodes.
+	Cores string
+	// UsesProxies routes the traffic between nodes through this process, which
+	// Partition requires.
+	UsesProxies bool
+	// Credentials, if not nil, turns on TLS and tokens.
+	Credentials *Credentials
+}
+
+// Cluster is a set of node processes.
+type Cluster struct {
+	nodes []*Node
+	// proxies[a][b] carries the connections that node a dials to node b.
+	proxies [][]*proxy
+}
+
+// Start starts the nodes. It does not wait until they are ready. onCrash is called
+// if a node exits by itself.
+func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
+	c := &Cluster{}
+	defer func() {
+		if err != nil {
+			c.Close()
+		}
+	}()
+	addresses, err := findFreeAddresses(2 * config.NodeCount)
+	if err != nil {
+		return nil, err
+	}
+	clientAddresses, peerAddresses := addresses[:config.NodeCount], addresses[config.NodeCount:]
+	for index := range config.NodeCount {
+		node := &Node{
+			URL:           "http://" + clientAddresses[index],
+			dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)),
+			onCrash:       onCrash,
+		}
+		if config.Cores != "" {
+			node.command = []string{"taskset", "--cpu-list", config.Cores}
+		}
+		node.command = append(node.command, config.Executable, "serve", "--node-id", strconv.Itoa(index+1),
+			"--data-dir", node.dataDirectory, "--listen", clientAddresses[index], "--peer-listen", peerAddresses[index],
+			"--peers", formatPeers(peerAddresses), "--replica-count", strconv.Itoa(config.ReplicaCount))
+		if config.UsesProxies && config.NodeCount > 1 {
+			proxyAddresses, err := c.startProxies(index, peerAddresses)
+			if err != nil {
+				return nil, err
+			}
+			node.command = append(node.command, "--peer-dial", formatPeers(proxyAddresses))
+		}
+		if config.Credentials != nil {
+			node.URL = "https://" + clientAddresses[index]
+			node.command = append(node.command, config.Credentials.listFlags()...)
+		}
+		node.command = append(node.command, config.Flags...)
+		c.nodes = append(c.nodes, node)
+		if err := node.start(); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// startProxies returns the addresses that node source dials, without one for itself.
+func (c *Cluster) startProxies(source int, peerAddresses []string) ([]string, error) {
+	addresses, proxies := make([]string, len(peerAddresses)), make([]*proxy, len(peerAddresses))
+	c.proxies = append(c.proxies, proxies)
+	for index, address := range peerAddresses {
+		if index == source {
+			continue
+		}
+		var err error
+		if proxies[index], err = startProxy(address); err != nil {
+			return nil, err
+		}
+		addresses[index] = proxies[index].listener.Addr().String()
+	}
+	return addresses, nil
+}
+
+func formatPeers(addresses []string) string {
+	var entries []string
+	for index, address := range addresses {
+		if address != "" {
+			entries = append(entries, fmt.Sprintf("%d=%s", index+1, address))
+		}
+	}
+	return strings.Join(entries, ",")
+}
+
+func findFreeAddresses(addressCount int) ([]string, error) {
+	var addresses []string
+	for failureCount := 0; len(addresses) < addressCount; {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort)))
+		if err == nil {
+			defer listener.Close()
+			addresses = append(addresses, listener.Addr().String())
+		} else if failureCount++; failureCount > maxPortAttemptCount+addressCount {
+			return nil, fmt.Errorf("find %d free ports from %d to %d: %w", addressCount, minPort, maxPort, err)
+		}
+	}
+	return addresses, nil
+}
+
+// Nodes returns the nodes by index. The caller must not modify the slice.
+func (c *Cluster) Nodes() []*Node { return c.nodes }
+
+// Partition discards the traffic from the targets to the other nodes and, unless
+// isOneWay is set, that in the other direction, until heal is called.
+func (c *Cluster) Partition(targets []int, isOneWay bool) (heal func(), err error) {
+	if len(c.proxies) == 0 && len(c.nodes) > 1 {
+		return nil, errors.New("partition nodes: the cluster was started without proxies")
+	}
+	var blocked []*proxy
+	for source, proxies := range c.proxies {
+		for destination, proxy := range proxies {
+			isFromTarget := slices.Contains(targets, source)
+			if isFromTarget != slices.Contains(targets, destination) && (isFromTarget || !isOneWay) {
+				proxy.block()
+				blocked = append(blocked, proxy)
+			}
+		}
+	}
+	return func() {
+		for _, proxy := range blocked {
+			proxy.unblock()
+		}
+	}, nil
+}
+
+// Close kills the nodes and waits for them. It leaves the directory as it is.
+func (c *Cluster) Close() {
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+	for _, proxy := range slices.Concat(c.proxies...) {
+		if proxy != nil {
+			proxy.close()
+		}
+	}
+}
