@@ -23,8 +23,9 @@ var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 // A history file holds JSON values: a header, then Stores by ascending ID. The
 // order lets ReadFiles merge any number of files with one store in memory.
 type header struct {
-	Format  string `json:"format"`
-	Version int    `json:"version"`
+	Format     string          `json:"format"`
+	Version    int             `json:"version"`
+	Attachment json.RawMessage `json:"attachment,omitempty"`
 }
 
 // WriteFile writes the history to path, compressed with zstd.
@@ -39,7 +40,7 @@ func (r *Recorder) WriteFile(path string) (err error) {
 		return err
 	}
 	encoder := json.NewEncoder(compressor)
-	err = encoder.Encode(header{formatName, formatVersion})
+	err = encoder.Encode(header{formatName, formatVersion, r.Attachment})
 	for store := range r.Stores() {
 		if err == nil {
 			err = encoder.Encode(store)
@@ -72,6 +73,16 @@ func ReadFiles(paths ...string) iter.Seq2[*Store, error] {
 			}
 		}
 	}
+}
+
+// ReadAttachment returns the Recorder.Attachment of a history file.
+func ReadAttachment(path string) (json.RawMessage, error) {
+	reader := &fileReader{path: path}
+	defer reader.close()
+	if err := reader.open(); err != nil {
+		return nil, fmt.Errorf("read history %s: %w", path, err)
+	}
+	return reader.attachment, nil
 }
 
 // mergeNextStore returns nil after the last store.
@@ -108,6 +119,7 @@ type fileReader struct {
 	file         *os.File
 	decompressor *zstd.Decoder
 	decoder      *json.Decoder
+	attachment   json.RawMessage
 	// next is nil at the end of the file.
 	next *Store
 }
@@ -129,9 +141,10 @@ func (f *fileReader) open() (err error) {
 	if err := f.decoder.Decode(&actual); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
-	if actual != (header{formatName, formatVersion}) {
+	if actual.Format != formatName || actual.Version != formatVersion {
 		return fmt.Errorf("format is %q version %d, expected %q version %d", actual.Format, actual.Version, formatName, formatVersion)
 	}
+	f.attachment = actual.Attachment
 	f.decoder.DisallowUnknownFields()
 	return f.advance()
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"fmt"
 	"iter"
 	"maps"
@@ -13,6 +14,9 @@ import (
 
 // Recorder collects the history of one process. The zero value is ready to use.
 type Recorder struct {
+	// Attachment, if set, is stored in the file's header. A run keeps its measurements there.
+	Attachment json.RawMessage
+
 	mutex  sync.Mutex
 	stores map[string]*StoreRecorder
 }

@@ -41,6 +41,13 @@ type Window struct {
 	AcknowledgedCount int64 `json:"acknowledged_count"`
 }
 
+// AckGap is an interval in which a store confirmed nothing, although an event had
+// had the time to reach the cluster.
+type AckGap struct {
+	StartS     float64 `json:"start_s"`
+	DurationMs float64 `json:"duration_ms"`
+}
+
 // Group holds the statistics of one group of stores. Except for Windows, they
 // exclude the warm-up. Report.Finish computes the first four fields.
 type Group struct {
@@ -52,6 +59,8 @@ type Group struct {
 
 	StarvedWriterCount int     `json:"starved_writer_count"`
 	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
+	// AckGaps lists the longest gaps of the group's store 0, by start.
+	AckGaps []AckGap `json:"ack_gaps,omitempty"`
 	Counts
 	// LinkBytes counts both directions of the devices' links.
 	LinkBytes     int64 `json:"link_bytes"`
@@ -81,6 +90,7 @@ func (g *Group) GetNetworkPair(writerNetwork, receiverNetwork string) *Latencies
 func (g *Group) Merge(other *Group) {
 	g.StarvedWriterCount += other.StarvedWriterCount
 	g.LongestAckGapMs = max(g.LongestAckGapMs, other.LongestAckGapMs)
+	g.AckGaps = append(g.AckGaps, other.AckGaps...)
 	g.Counts.Merge(other.Counts)
 	g.LinkBytes += other.LinkBytes
 	g.DeliveryCount += other.DeliveryCount
@@ -95,6 +105,15 @@ func (g *Group) Merge(other *Group) {
 		total.Latencies.Merge(&window.Latencies)
 		total.AcknowledgedCount += window.AcknowledgedCount
 	}
+}
+
+func (g *Group) findLongestAckGap(startS, endS float64) (durationMs float64) {
+	for _, gap := range g.AckGaps {
+		if gap.StartS <= endS && gap.StartS+gap.DurationMs/1000 >= startS {
+			durationMs = max(durationMs, gap.DurationMs)
+		}
+	}
+	return durationMs
 }
 
 func (g *Group) computeRates(measuredSeconds float64) {

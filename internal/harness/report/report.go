@@ -39,11 +39,16 @@ type Report struct {
 // Run holds the parameters of a run and the totals after scaling.
 type Run struct {
 	Workload       string   `json:"workload"`
+	Seed           int64    `json:"seed"`
 	Scale          float64  `json:"scale"`
 	ConflictScope  string   `json:"conflict_scope"`
 	ReportNetworks []string `json:"report_networks,omitempty"`
 	DurationS      float64  `json:"duration_s"`
 	WarmupS        float64  `json:"warmup_s"`
+	// StartTime is time 0 on the generator's wall clock.
+	StartTime time.Time `json:"start_time,omitzero"`
+	// PreloadS is the time that generating and importing the preloaded events took.
+	PreloadS float64 `json:"preload_s"`
 	// DrainS is the time from the end of the load until nothing was pending.
 	DrainS      float64 `json:"drain_s"`
 	ServerCount int     `json:"server_count"`
@@ -55,6 +60,12 @@ type Run struct {
 type Generator struct {
 	LagMs    Distribution `json:"lag_ms"`
 	CPUCores float64      `json:"cpu_cores"`
+	// IsBottleneck means that a process lacked CPU time, so that the latencies
+	// overstate the cluster's. A note gives the figures.
+	IsBottleneck bool `json:"is_bottleneck"`
+	// Indexes lists the processes, of ProcessCount, that the report covers.
+	Indexes      []int `json:"indexes,omitempty"`
+	ProcessCount int   `json:"process_count,omitempty"`
 }
 
 // Server holds sums over the nodes, for the measured interval.
@@ -72,6 +83,8 @@ type Fault struct {
 	AtS    float64 `json:"at_s"`
 	ForS   float64 `json:"for_s"`
 	Action string  `json:"action"`
+	// Group is the group for whose store 0 the targets were resolved.
+	Group string `json:"group,omitempty"`
 	// Targets lists the roles, and Nodes the indexes that they resolved to.
 	Targets []string `json:"targets"`
 	Nodes   []int    `json:"nodes"`
@@ -89,11 +102,15 @@ func (r *Report) Merge(other *Report) {
 	r.Result.Merge(&other.Result)
 	run := other.Run
 	run.DrainS, run.ServerCount = max(run.DrainS, r.Run.DrainS), max(run.ServerCount, r.Run.ServerCount)
+	run.PreloadS = max(run.PreloadS, r.Run.PreloadS)
 	run.StoreCount += r.Run.StoreCount
 	run.DeviceCount += r.Run.DeviceCount
 	r.Run = run
 	r.Generator.LagMs.Merge(&other.Generator.LagMs)
 	r.Generator.CPUCores += other.Generator.CPUCores
+	r.Generator.IsBottleneck = r.Generator.IsBottleneck || other.Generator.IsBottleneck
+	r.Generator.Indexes = append(r.Generator.Indexes, other.Generator.Indexes...)
+	r.Generator.ProcessCount = max(r.Generator.ProcessCount, other.Generator.ProcessCount)
 	r.Server.CPUCores += other.Server.CPUCores
 	r.Server.CPUSeconds += other.Server.CPUSeconds
 	r.Server.PeakRSSBytes += other.Server.PeakRSSBytes
@@ -118,6 +135,11 @@ func (r *Report) Finish() {
 	}
 	for _, group := range r.Groups {
 		group.computeRates(r.Run.DurationS - r.Run.WarmupS)
+	}
+	for index, fault := range r.Faults {
+		if group := r.Groups[fault.Group]; group != nil {
+			r.Faults[index].LongestAckGapMs = group.findLongestAckGap(fault.AtS, fault.AtS+fault.ForS)
+		}
 	}
 }
 
