@@ -1,0 +1,180 @@
+package main
+
+import (
+	"bytes"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/tentative"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+const commitLatency = 3 * time.Millisecond
+
+type timer struct {
+	at    time.Duration
+	order int
+	run   func()
+}
+
+type timerHeap []timer
+
+func (h timerHeap) Len() int      { return len(h) }
+func (h timerHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h timerHeap) Less(i, j int) bool {
+	return h[i].at < h[j].at || (h[i].at == h[j].at && h[i].order < h[j].order)
+}
+func (h *timerHeap) Push(value any) { *h = append(*h, value.(timer)) }
+func (h *timerHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// model is one leader, one gateway and the devices of a store.
+type model struct {
+	now        time.Duration
+	timers     timerHeap
+	timerCount int
+
+	store     *app.Store
+	devices   []*device
+	sequencer *sequencer.Sequencer
+	outcomes  map[eventlog.EventKey]eventlog.Outcome
+	wakeTime  time.Time
+
+	flushInterval time.Duration
+	update        *wire.Update // not yet sent
+	queue         tentative.Queue
+	log           []eventlog.Record
+	compressed    bytes.Buffer
+	encoder       *zstd.Encoder
+
+	commits map[string]commit // by event ID
+	// latencies are in milliseconds: between good links, and from poor to good links.
+	latencies                                             [2]report.Distribution
+	scheduledCount, resolvedCount, frameSize, reduceCount int
+}
+
+type commit struct {
+	at     time.Duration
+	writer *device
+}
+
+func newModel(store *app.Store, config sequencer.Config, flushInterval time.Duration) *model {
+	head := eventlog.StartCursor(store.ID)
+	m := &model{
+		store: store, flushInterval: flushInterval, queue: tentative.Queue{Term: 1, Head: head},
+		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, commits: map[string]commit{},
+	}
+	m.sequencer = sequencer.New(config, 1, head, m)
+	m.encoder = must(zstd.NewWriter(&m.compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
+	for index := range store.Group.DeviceCount {
+		m.devices = append(m.devices, newDevice(m, index))
+	}
+	return m
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (m *model) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	outcome, isFound := m.outcomes[key]
+	return outcome, isFound, nil
+}
+
+var origin = time.Unix(1e9, 0)
+
+func (m *model) getTime() time.Time { return origin.Add(m.now) }
+
+func (m *model) schedule(at time.Duration, run func()) {
+	m.timerCount++
+	heap.Push(&m.timers, timer{max(at, m.now), m.timerCount, run})
+}
+
+// scheduleDeadline runs flush at deadline, unless it is due to run earlier.
+func (m *model) scheduleDeadline(wakeTime *time.Time, deadline time.Time, flush func()) {
+	if !deadline.IsZero() && (!wakeTime.After(m.getTime()) || deadline.Before(*wakeTime)) {
+		*wakeTime = deadline
+		m.schedule(deadline.Sub(origin), func() {
+			if wakeTime.Equal(deadline) {
+				flush()
+			}
+		})
+	}
+}
+
+func (m *model) run() {
+	w := m.store.Workload
+	for _, event := range m.store.LiveEvents() {
+		m.schedule(event.Time, func() { m.devices[event.Writer].commit(&event) })
+	}
+	m.flushGateway()
+	for m.now < w.Duration || (m.resolvedCount < m.scheduledCount && m.now < w.Duration+w.DrainTimeout) {
+		next := heap.Pop(&m.timers).(timer)
+		m.now = next.at
+		next.run()
+	}
+}
+
+func (m *model) flushSequencer() {
+	effects := m.sequencer.Flush(m.getTime())
+	for _, proposed := range effects.Commits {
+		m.schedule(m.now+commitLatency, func() {
+			for _, record := range must(proposed.Block.AppendRecords(nil, 0)) {
+				m.outcomes[record.Key()] = eventlog.Outcome{Seq: record.Seq}
+			}
+			for _, key := range proposed.Tombstones {
+				m.outcomes[key] = eventlog.Outcome{}
+			}
+			m.sequencer.Confirm()
+			m.flushSequencer()
+		})
+	}
+	if update := effects.Update; update != nil {
+		update.Changes = append(m.update.GetChanges(), update.Changes...)
+		m.update = update
+	}
+	for _, message := range effects.Messages {
+		if d := m.devices[message.To.NodeID]; d.origin == message.To {
+			d.outbox = append(d.outbox, message.Message)
+		}
+	}
+	m.scheduleDeadline(&m.wakeTime, m.sequencer.Deadline(), m.flushSequencer)
+}
+
+func (m *model) flushGateway() {
+	var shared []*wire.ServerMessage
+	m.compressed.Reset()
+	if m.update != nil {
+		m.log = must(m.queue.Apply(m.update, m.log))
+		shared, m.update = append(shared, newFrame(m.update)), nil
+		must(m.encoder.Write(shared[0].GetFrame().GetData()))
+		must(0, m.encoder.Flush())
+		m.frameSize += m.compressed.Len()
+	}
+	for _, d := range m.devices {
+		if d.isSubscribed {
+			const directMessageSize = 24
+			d.deliver(slices.Concat(shared, d.outbox), m.compressed.Len()+directMessageSize*len(d.outbox))
+		}
+		d.outbox = nil
+	}
+	m.schedule(m.now+m.flushInterval, m.flushGateway)
+}
+
+func newFrame(update *wire.Update) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: &wire.Frame{Data: must(proto.Marshal(update))}}}
+}
