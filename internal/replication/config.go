@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+)
+
+// MetadataGroup is the Raft group that holds membership and placement. Partition p is group p.
+const MetadataGroup uint64 = 1 << 32
+
+// formatVersion is the version of envelopes, replica records and metadata entries.
+const formatVersion = 1
+
+// Config configures a Host.
+type Config struct {
+	// NodeID is in the range 1 to MaxNodeID.
+	NodeID uint64
+	// Seed must differ on every start: it also yields the nonces that tell this
+	// start's probes from those of an earlier one.
+	Seed uint64
+	// InitialGroups lists the groups of which this node was a member when the
+	// cluster was created. It is the same on every start.
+	InitialGroups []Group
+	// Logger may be nil.
+	Logger *slog.Logger
+	Tuning Tuning
+}
+
+// Group names the nodes that hold a group's replicas.
+type Group struct {
+	ID    uint64
+	Nodes []uint64
+}
+
+// Tuning holds timeouts and limits. A zero field takes its default. No value affects safety.
+type Tuning struct {
+	// PingInterval is the longest silence towards a peer. Default 200 ms.
+	PingInterval time.Duration
+	// PeerTimeout is the silence after which a peer counts as failed. Default 1 s.
+	PeerTimeout time.Duration
+	// HeartbeatInterval is the retransmission timer of a group with unacknowledged work. Default 100 ms.
+	HeartbeatInterval time.Duration
+	// IdleHeartbeatInterval is the heartbeat interval of a quiescent group. Default 20 s.
+	IdleHeartbeatInterval time.Duration
+	// ElectionStagger separates the campaigns of a group's replicas. Default 50 ms.
+	ElectionStagger time.Duration
+	// DiskStallTimeout is the duration of one write after which leadership moves away. Default 1 s.
+	DiskStallTimeout time.Duration
+	// CheckpointInterval is the time between comparisons of a changing group's digests. Default 5 min.
+	CheckpointInterval time.Duration
+	// CacheSize bounds the bytes of applied entries in memory, for all groups. Default 64 MiB.
+	CacheSize int
+	// RetainedLogSize bounds the bytes of a group's log that stay on disk for a
+	// lagging replica. Four times as much stays during a snapshot. Default 256 MiB.
+	RetainedLogSize int
+	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 32.
+	TruncationEntryCount int
+	// SnapshotRate bounds the snapshot bytes that a node sends per second. Default 128 MiB.
+	SnapshotRate int
+}
+
+func (t Tuning) fillDefaults() Tuning {
+	return Tuning{
+		PingInterval:          cmp.Or(t.PingInterval, 200*time.Millisecond),
+		PeerTimeout:           cmp.Or(t.PeerTimeout, time.Second),
+		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
+		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),
+		ElectionStagger:       cmp.Or(t.ElectionStagger, 50*time.Millisecond),
+		DiskStallTimeout:      cmp.Or(t.DiskStallTimeout, time.Second),
+		CheckpointInterval:    cmp.Or(t.CheckpointInterval, 5*time.Minute),
+		CacheSize:             cmp.Or(t.CacheSize, 64<<20),
+		RetainedLogSize:       cmp.Or(t.RetainedLogSize, 256<<20),
+		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 32),
+		SnapshotRate:          cmp.Or(t.SnapshotRate, 128<<20),
+	}
+}
+
+const (
+	maxMessageSize          = 1 << 20
+	maxEnvelopeSize         = 2 << 20
+	maxInflightMessageCount = 512
+	maxInflightSize         = 8 << 20
+	maxApplyingSize         = 8 << 20
+	// maxGroupCacheSize bounds the applied entries in memory for one group.
+	maxGroupCacheSize = 8 << 20
+	// A leader reports congestion above these sizes of entries in memory.
+	congestedGroupSize = 24 << 20
+	congestedHostSize  = 192 << 20
+	// A follower whose disk is behind discards appends above this size of entries in memory.
+	maxHostBacklogSize = 256 << 20
+	// timerResolution coalesces the timers of different groups into one scan.
+	timerResolution = 10 * time.Millisecond
+)

@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// SetTarget names the nodes that should hold group. While this node leads the
+// group, it changes the membership one replica at a time until it matches. A
+// replica without a leader also probes these nodes. A nil target stops both.
+func (h *Host) SetTarget(group uint64, nodeIDs []uint64) {
+	if r := h.replicas.get(group); r != nil && !slices.Equal(r.target, nodeIDs) {
+		r.target = nodeIDs
+		h.markDirty(r)
+		h.scheduleScan(h.now)
+	}
+}
+
+// reconcileMembers proposes the next step from the membership towards the target.
+// A voter leaves only once its replacement has caught up.
+func (h *Host) reconcileMembers(r *replica) {
+	l := r.leader
+	if !l.isReady || r.applied.Index < l.changeIndex {
+		return
+	}
+	var surplusVoter, readyLearner *follower
+	isComplete := true
+	for _, f := range l.followers {
+		isTarget := slices.Contains(r.target, f.peer.nodeID)
+		switch {
+		case !isTarget && !f.isVoter:
+			h.proposeChange(r, raftpb.ConfChangeRemoveNode, f.id)
+			return
+		case !isTarget && (surplusVoter == nil || !f.isResponsive):
+			surplusVoter = f
+		case !f.isVoter && r.isCloseToLeader(f):
+			readyLearner = f
+		}
+		isComplete = isComplete && f.isVoter
+	}
+	for _, nodeID := range r.target {
+		if nodeID != h.nodeID && l.findFollower(nodeID) == nil {
+			h.proposeChange(r, raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
+			return
+		}
+	}
+	hasExtraVoter := len(r.members.voters) > len(r.target)
+	switch {
+	case surplusVoter != nil && (hasExtraVoter || (readyLearner != nil && !surplusVoter.isResponsive)) && r.canRemove(surplusVoter):
+		// A failed voter leaves before the promotion: in a group of four it would
+		// raise the majority to all three of the others.
+		h.proposeChange(r, raftpb.ConfChangeRemoveNode, surplusVoter.id)
+	case readyLearner != nil:
+		h.proposeChange(r, raftpb.ConfChangeAddNode, readyLearner.id)
+	case isComplete && !slices.Contains(r.target, h.nodeID):
+		// A leader never removes itself; its successor does.
+		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID) })
+	}
+}
+
+// canRemove reports whether a majority of the voters other than removed is up to date.
+func (r *replica) canRemove(removed *follower) bool {
+	healthyCount := 1
+	for _, f := range r.leader.followers {
+		if f != removed && f.isVoter && r.isCloseToLeader(f) {
+			healthyCount++
+		}
+	}
+	return healthyCount > (len(r.members.voters)-1)/2
+}
+
+// proposeChange must directly follow the processing of Raft's output, so that r.log.last is exact.
+func (h *Host) proposeChange(r *replica, changeType raftpb.ConfChangeType, id replicaID) {
+	change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: new(uint64(id))}}}
+	if r.raft.ProposeConfChange(change) == nil {
+		r.leader.changeIndex = r.log.last.Index + 1
+		h.expectResponses(r)
+		h.markDirty(r)
+	}
+}
+
+// applyMembershipChange applies a committed change and returns the new configuration.
+func (h *Host) applyMembershipChange(r *replica, entry *raftpb.Entry) *raftpb.ConfState {
+	state := r.raft.ApplyConfChange(decodeMembershipChange(entry))
+	r.log.confState = state
+	h.setMembers(r, makeMembership(getEntryID(entry), state))
+	if r.leader != nil {
+		h.counters.MembershipChangeCount++
+		h.updateFollowers(r)
+		h.expectResponses(r)
+	}
+	return state
+}

@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+)
+
+// Counters holds totals since the start of the Host.
+type Counters struct {
+	// ElectionCount counts the elections that this node won, and TransferCount the handovers that it began.
+	ElectionCount uint64 `json:"election_count"`
+	TransferCount uint64 `json:"transfer_count"`
+	// RollbackCount counts the followers that were found to have lost acknowledged entries.
+	RollbackCount         uint64 `json:"rollback_count"`
+	MembershipChangeCount uint64 `json:"membership_change_count"`
+	// SnapshotCount counts installed snapshots, and SnapshotByteCount the bytes sent.
+	SnapshotCount       uint64 `json:"snapshot_count"`
+	SnapshotByteCount   uint64 `json:"snapshot_byte_count"`
+	DamageCount         uint64 `json:"damage_count"`
+	DigestMismatchCount uint64 `json:"digest_mismatch_count"`
+}
+
+// ReplicaState summarizes what a replica is doing.
+type ReplicaState string
+
+// The states of a replica.
+const (
+	// StateComparing: it takes no part in Raft until the nodes in GroupStatus.AwaitedNodes answer.
+	StateComparing ReplicaState = "comparing"
+	// StateCatchingUp: it lacks entries or a snapshot, and cannot become the leader yet.
+	StateCatchingUp ReplicaState = "catching_up"
+	// StateDamaged: its data failed a check and has not been replaced yet.
+	StateDamaged  ReplicaState = "damaged"
+	StateElecting ReplicaState = "electing"
+	StateFollower ReplicaState = "follower"
+	StateLeader   ReplicaState = "leader"
+)
+
+// Status describes a Host for operators.
+type Status struct {
+	NodeID           uint64        `json:"node_id"`
+	IsDiskSlow       bool          `json:"is_disk_slow"`
+	AvoidsLeadership bool          `json:"avoids_leadership"`
+	CacheSize        int           `json:"cache_size"`
+	LivePeers        []uint64      `json:"live_peers"`
+	Counters         Counters      `json:"counters"`
+	Groups           []GroupStatus `json:"groups"`
+}
+
+// GroupStatus describes this node's replica of a group. Members are node IDs.
+type GroupStatus struct {
+	Group        uint64       `json:"group"`
+	State        ReplicaState `json:"state"`
+	Leader       uint64       `json:"leader"`
+	Term         uint64       `json:"term"`
+	LastIndex    uint64       `json:"last_index"`
+	AppliedIndex uint64       `json:"applied_index"`
+	Voters       []uint64     `json:"voters"`
+	Learners     []uint64     `json:"learners,omitempty"`
+	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
+	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
+	// AwaitedNodes and WaitSeconds explain StateComparing. CanAssert tells whether
+	// Host.AssertDiskIsCurrent would end the wait.
+	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
+	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
+	CanAssert    bool     `json:"can_assert,omitempty"`
+	Damage       string   `json:"damage,omitempty"`
+}
+
+// Load counts what a leader has proposed in its term.
+type Load struct {
+	EntryCount uint64
+	ByteCount  uint64
+}
+
+// LeaderReport describes a group that this node leads, for the placement layer.
+type LeaderReport struct {
+	GroupStatus
+	Load Load
+}
+
+// Counters returns the totals since the start of the Host.
+func (h *Host) Counters() Counters { return h.counters }
+
+// LeaderCount returns the number of groups that this node leads.
+func (h *Host) LeaderCount() int {
+	count := 0
+	for _, r := range h.replicas.values {
+		if r.leader != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// ListGroups returns the groups of which this node has a replica, in ascending order.
+func (h *Host) ListGroups() []uint64 { return slices.Clone(h.replicas.keys) }
+
+// ListLeaderReports describes the groups of which this node is the ready leader.
+func (h *Host) ListLeaderReports() []LeaderReport {
+	var reports []LeaderReport
+	for _, r := range h.replicas.values {
+		if r.leader != nil && r.leader.isReady {
+			reports = append(reports, LeaderReport{h.describeReplica(r), r.leader.load})
+		}
+	}
+	return reports
+}
+
+// Status describes the Host and each of its replicas.
+func (h *Host) Status() Status {
+	status := Status{
+		NodeID: h.nodeID, IsDiskSlow: h.isDiskSlow(), AvoidsLeadership: h.shouldAvoidLeadership(),
+		CacheSize: h.cacheSize, Counters: h.counters,
+	}
+	for _, p := range h.peers.values {
+		if p.isLive {
+			status.LivePeers = append(status.LivePeers, p.nodeID)
+		}
+	}
+	for _, r := range h.replicas.values {
+		status.Groups = append(status.Groups, h.describeReplica(r))
+	}
+	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
+		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil {
+			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, Damage: damage.Error()})
+		}
+	}
+	return status
+}
+
+func (h *Host) describeReplica(r *replica) GroupStatus {
+	members := r.getNewestMembership()
+	status := GroupStatus{
+		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
+		LastIndex: r.log.last.Index, AppliedIndex: r.applied.Index,
+		Voters: listNodes(members.voters), Learners: listNodes(members.learners),
+	}
+	if known := h.remnants[r.group]; known != nil && known.damage != nil {
+		status.Damage = known.damage.Error()
+	}
+	switch {
+	case r.recovery.isComparing:
+		status.State, status.AwaitedNodes, status.CanAssert = StateComparing, r.listAwaitedNodes(), r.canAssert()
+		status.WaitSeconds = (h.now - r.recovery.startTime).Seconds()
+	case status.Damage != "":
+		status.State = StateDamaged
+	case !r.isCaughtUp() || !r.hasData:
+		status.State = StateCatchingUp
+	case r.leader != nil:
+		status.State = StateLeader
+		for _, f := range r.leader.followers {
+			if !r.isCloseToLeader(f) {
+				status.LaggingNodes = append(status.LaggingNodes, f.peer.nodeID)
+			}
+		}
+	case r.leaderID != 0:
+		status.State = StateFollower
+	default:
+		status.State = StateElecting
+	}
+	return status
+}
+
+// CountUnreadyReplicas returns the number of local replicas that know no leader or
+// could not take over from it yet. A rolling restart waits for it to reach 0.
+func (h *Host) CountUnreadyReplicas() int {
+	count := 0
+	for _, r := range h.replicas.values {
+		if r.leaderID == 0 || !r.hasData || !r.isCaughtUp() || (r.leader != nil && !r.leader.isReady) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,309 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// Lane is a sequence of tasks. Different lanes may run concurrently.
+type Lane = int
+
+const (
+	// LogLane writes Raft logs. It is the only lane that waits for an fsync.
+	LogLane Lane = iota
+	// ApplyLane applies committed entries.
+	ApplyLane
+	// FetchLane reads old entries for lagging followers.
+	FetchLane
+	// SnapshotLane reads and stages snapshots.
+	SnapshotLane
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// Task is a batch of disk work for many groups. A lane has at most one outstanding
+// task; what arrives meanwhile forms the next, which is the group commit.
+type Task struct {
+	Lane Lane
+	// ShouldSync is set if the task ends with an fsync.
+	ShouldSync bool
+
+	writes    []writeItem
+	applies   []*applyItem
+	fetches   []*fetchItem
+	snapshots []snapshotOperation
+
+	startTime time.Duration
+	results   []storage.ApplyResult
+	err       error
+}
+
+// writeItem is a change to a replica's Raft state, and the messages that depend on it.
+type writeItem struct {
+	replica    *replica
+	update     storage.RaftUpdate
+	shouldSync bool
+	responses  []*raftpb.Message
+	// Set by Disk.Run: the values of an installed metadata snapshot, and damage that prevented the write.
+	values []storage.Value
+	damage error
+}
+
+// isBarrier reports whether the write replaces the applied state, so that no apply or snapshot may overlap it.
+func (w *writeItem) isBarrier() bool {
+	return w.update.Remove || w.update.Install != nil || w.update.Bootstrap != nil
+}
+
+func (w *writeItem) hasUpdate() bool {
+	u := &w.update
+	return w.isBarrier() || u.HardState != nil || len(u.Entries) > 0 || u.Truncate.Index > 0 || u.Metadata != nil
+}
+
+// applyItem is a run of committed entries, of which only the last may be a membership change or a checkpoint.
+type applyItem struct {
+	replica   *replica
+	group     uint64
+	entries   []*raftpb.Entry
+	confState *raftpb.ConfState
+	// Set by Disk.Run.
+	values []storage.Value
+	hash   uint64
+	damage error
+}
+
+func (a *applyItem) getLastEntry() *raftpb.Entry { return a.entries[len(a.entries)-1] }
+
+type fetchItem struct {
+	replica   *replica
+	group     uint64
+	low, high uint64
+	// Set by Disk.Run.
+	entries []*raftpb.Entry
+	err     error
+}
+
+// lanes holds the disk work that waits for a lane.
+type lanes struct {
+	running          [LaneCount]*Task
+	writes           []writeItem
+	applyingReplicas []*replica
+	fetches          []*fetchItem
+	snapshots        []snapshotOperation
+	// barrierCounts counts the unfinished barrier writes of each group.
+	barrierCounts map[uint64]int
+}
+
+func (l *lanes) isWriting() bool { return l.running[LogLane] != nil || l.running[ApplyLane] != nil }
+
+func (h *Host) queueWrite(write writeItem) {
+	r := write.replica
+	if r.isEmpty() {
+		write.shouldSync = write.isBarrier()
+	} else if write.shouldSync && r.isHardStateDirty && !r.isClosed {
+		write.update.HardState, r.isHardStateDirty = r.hardState, false
+	}
+	if !write.hasUpdate() && (r.pendingWriteCount == 0 || len(write.responses) == 0) {
+		h.sendResponses(r, write.responses)
+		return
+	}
+	if write.isBarrier() {
+		h.lanes.barrierCounts[r.group]++
+	}
+	r.pendingWriteCount++
+	h.lanes.writes = append(h.lanes.writes, write)
+}
+
+func (h *Host) sendResponses(r *replica, responses []*raftpb.Message) {
+	for _, response := range responses {
+		h.sendRaftMessage(r, response)
+	}
+}
+
+func (h *Host) queueApplies(r *replica, entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if len(r.pendingApplies) == 0 {
+		h.lanes.applyingReplicas = append(h.lanes.applyingReplicas, r)
+	}
+	for _, entry := range entries {
+		if count := len(r.pendingApplies); count == 0 || r.pendingApplies[count-1].getLastEntry().GetType() != raftpb.EntryNormal {
+			r.pendingApplies = append(r.pendingApplies, &applyItem{replica: r, group: r.group})
+		}
+		item := r.pendingApplies[len(r.pendingApplies)-1]
+		item.entries = append(item.entries, entry)
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			item.confState = h.applyMembershipChange(r, entry)
+		}
+		r.members.entry = getEntryID(entry)
+	}
+}
+
+func (h *Host) queueFetch(r *replica) {
+	if low, high := r.log.missingIndex, r.log.getFirstCachedIndex(); !r.isFetching && low < high {
+		r.isFetching = true
+		h.lanes.fetches = append(h.lanes.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
+	}
+	r.log.missingIndex = 0
+}
+
+// maxFetchCount bounds the reads in one task, each of which returns up to maxMessageSize bytes.
+const maxFetchCount = 16
+
+func (h *Host) startTasks() {
+	l := &h.lanes
+	if l.running[LogLane] == nil && len(l.writes) > 0 {
+		h.startLogTask()
+	}
+	if l.running[ApplyLane] == nil && len(l.applyingReplicas) > 0 {
+		h.startApplyTask()
+	}
+	if l.running[FetchLane] == nil && len(l.fetches) > 0 {
+		count := min(len(l.fetches), maxFetchCount)
+		h.startTask(&Task{Lane: FetchLane, fetches: slices.Clone(l.fetches[:count])})
+		l.fetches = slices.Delete(l.fetches, 0, count)
+	}
+	if l.running[SnapshotLane] == nil {
+		if h.queueSnapshotOperations(); len(l.snapshots) > 0 {
+			h.startTask(&Task{Lane: SnapshotLane, snapshots: l.snapshots})
+			l.snapshots = nil
+		}
+	}
+}
+
+func (h *Host) startTask(task *Task) {
+	task.startTime = h.now
+	h.lanes.running[task.Lane] = task
+	h.output.Tasks = append(h.output.Tasks, task)
+}
+
+func (h *Host) startLogTask() {
+	task := &Task{Lane: LogLane, writes: h.lanes.writes}
+	h.lanes.writes = nil
+	for index := range task.writes {
+		write := &task.writes[index]
+		if write.isBarrier() && h.isApplying(write.replica) {
+			task.writes, h.lanes.writes = task.writes[:index], slices.Clone(task.writes[index:])
+			break
+		}
+		task.ShouldSync = task.ShouldSync || write.shouldSync
+	}
+	if len(task.writes) > 0 {
+		h.startTask(task)
+	}
+}
+
+// isApplying reports whether entries of r's group, also of an earlier replica, are yet to be applied.
+func (h *Host) isApplying(r *replica) bool {
+	task := h.lanes.running[ApplyLane]
+	return len(r.pendingApplies) > 0 ||
+		(task != nil && slices.ContainsFunc(task.applies, func(item *applyItem) bool { return item.group == r.group }))
+}
+
+func (h *Host) startApplyTask() {
+	task := &Task{Lane: ApplyLane}
+	h.lanes.applyingReplicas = slices.DeleteFunc(h.lanes.applyingReplicas, func(r *replica) bool {
+		if len(r.pendingApplies) > 0 {
+			task.applies = append(task.applies, r.pendingApplies[0])
+			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
+		}
+		return len(r.pendingApplies) == 0
+	})
+	if len(task.applies) > 0 {
+		h.startTask(task)
+	}
+}
+
+// Complete reports that Disk.Run has returned for task. After an error nothing
+// that the task wrote was acknowledged, and the Host must not be used any more.
+func (h *Host) Complete(now time.Time, task *Task) error {
+	h.now = h.clock.Advance(now)
+	if task.err != nil {
+		return fmt.Errorf("run disk task of lane %d on node %d: %w", task.Lane, h.nodeID, task.err)
+	}
+	h.lanes.running[task.Lane] = nil
+	if task.ShouldSync {
+		h.recordWriteDuration(h.now - task.startTime)
+	}
+	for index := range task.writes {
+		h.completeWrite(&task.writes[index])
+	}
+	h.output.Applied = append(h.output.Applied, task.results...)
+	for _, item := range task.applies {
+		h.completeApply(item)
+	}
+	for _, item := range task.fetches {
+		h.completeFetch(item)
+	}
+	for _, operation := range task.snapshots {
+		operation.complete(h)
+	}
+	return nil
+}
+
+func (h *Host) completeWrite(write *writeItem) {
+	r := write.replica
+	r.pendingWriteCount--
+	if write.isBarrier() {
+		if h.lanes.barrierCounts[r.group]--; h.lanes.barrierCounts[r.group] == 0 {
+			delete(h.lanes.barrierCounts, r.group)
+		}
+	}
+	if write.damage != nil {
+		h.discardReplica(r, write.damage)
+	}
+	if r.isClosed {
+		return
+	}
+	r.hasData = r.hasData || write.isBarrier()
+	if write.update.Install != nil {
+		h.completeSnapshotWrite(r, write)
+	}
+	h.sendResponses(r, write.responses)
+}
+
+func (h *Host) completeApply(item *applyItem) {
+	r := item.replica
+	if item.damage != nil {
+		h.discardReplica(r, item.damage)
+	}
+	if r.isClosed {
+		return
+	}
+	r.applied = getEntryID(item.getLastEntry())
+	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: item.entries})
+	if len(item.values) > 0 {
+		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: item.values})
+	}
+	h.evictEntries(r, 0)
+	h.truncateLog(r, h.tuning.TruncationEntryCount)
+	if item.getLastEntry().GetType() == checkpointEntryType {
+		h.publishDigest(r, r.applied.Index, item.hash)
+	}
+}
+
+func (h *Host) completeFetch(item *fetchItem) {
+	r := item.replica
+	r.isFetching = false
+	if r.isClosed || r.leader == nil || item.low <= r.log.truncated.Index {
+		return
+	}
+	if item.err != nil {
+		h.ReportDamage(r.group, item.err)
+		return
+	}
+	r.log.fetched = item.entries
+	for _, f := range r.leader.followers {
+		if f.isResponsive && f.matchIndex < item.high {
+			// Raft answers this with an append.
+			h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(f.id)), Term: &r.leader.term})
+		}
+	}
+	r.log.fetched = nil
+}

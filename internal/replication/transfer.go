@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrNoTransferee means that no suitable voter is live and close to the end of the log.
+var ErrNoTransferee = errors.New("no replica can take over the leadership")
+
+const (
+	// maxCloseLag is the number of entries by which a replica that is promoted or made leader may lag.
+	maxCloseLag = 64
+	// A disk is slow after slowWriteLimit consecutive writes that each took a fifth of Tuning.DiskStallTimeout.
+	slowWriteLimit = 8
+	// diskSampleLifetime is how long the duration of a write says something about the disk.
+	diskSampleLifetime = 10 * time.Second
+)
+
+// diskHealth holds the measured speed of synced writes.
+type diskHealth struct {
+	lastDuration   time.Duration
+	lastTime       time.Duration
+	slowWriteCount int
+}
+
+func (h *Host) recordWriteDuration(duration time.Duration) {
+	h.disk.lastDuration, h.disk.lastTime = duration, h.now
+	if duration > h.tuning.DiskStallTimeout/5 {
+		h.disk.slowWriteCount++
+	} else {
+		h.disk.slowWriteCount = 0
+	}
+}
+
+// measureDiskDelay returns the duration of the last write, or of a longer one that is still running.
+func (h *Host) measureDiskDelay() time.Duration {
+	var delay time.Duration
+	if h.now-h.disk.lastTime < diskSampleLifetime {
+		delay = h.disk.lastDuration
+	}
+	for _, task := range []*Task{h.lanes.running[LogLane], h.lanes.running[ApplyLane]} {
+		if task != nil {
+			delay = max(delay, h.now-task.startTime)
+		}
+	}
+	return delay
+}
+
+func (h *Host) isDiskSlow() bool {
+	return h.measureDiskDelay() > h.tuning.DiskStallTimeout ||
+		(h.disk.slowWriteCount >= slowWriteLimit && h.now-h.disk.lastTime < diskSampleLifetime)
+}
+
+func (h *Host) shouldAvoidLeadership() bool { return h.avoidsLeadership || h.isDiskSlow() }
+
+// AvoidsLeadership reports whether this node hands over its groups, on request or because its disk is slow.
+func (h *Host) AvoidsLeadership() bool { return h.shouldAvoidLeadership() }
+
+// SetAvoidLeadership makes this node hand over the groups that it leads and campaign
+// last. It keeps leading a group that no other replica can take.
+func (h *Host) SetAvoidLeadership(shouldAvoid bool) {
+	if h.avoidsLeadership != shouldAvoid {
+		h.avoidsLeadership = shouldAvoid
+		h.scheduleScan(h.now)
+	}
+}
+
+// TransferLeadership hands group over to the replica on nodeID or, if that is 0, to the most complete one.
+func (h *Host) TransferLeadership(group, nodeID uint64) error {
+	r, err := h.findReadyLeader("transfer leadership", group)
+	if err == nil && !h.startTransfer(r, nodeID) {
+		err = fmt.Errorf("transfer leadership of group %d to node %d: %w", group, nodeID, ErrNoTransferee)
+	}
+	return err
+}
+
+// isCloseToLeader reports whether f is in contact and can reach the end of the log in about a round trip.
+func (r *replica) isCloseToLeader(f *follower) bool {
+	return f.isResponsive && f.matchIndex >= r.log.truncated.Index && f.matchIndex+maxCloseLag >= r.hardState.GetCommit()
+}
+
+func (h *Host) startTransfer(r *replica, nodeID uint64) bool {
+	var best *follower
+	for _, f := range r.leader.followers {
+		// If the other disks are slow too, the cause is load, and an election would add to it.
+		isHealthy := !f.peer.avoidsLeadership && f.peer.diskDelay < h.tuning.DiskStallTimeout/10
+		if !f.isVoter || !isHealthy || !r.isCloseToLeader(f) || (nodeID != 0 && nodeID != f.peer.nodeID) {
+			continue
+		}
+		if best == nil || f.matchIndex > best.matchIndex || (f.matchIndex == best.matchIndex &&
+			HashGroupAndNode(r.group, f.peer.nodeID) > HashGroupAndNode(r.group, best.peer.nodeID)) {
+			best = f
+		}
+	}
+	if best == nil {
+		return false
+	}
+	h.counters.TransferCount++
+	r.leader.isReady = false
+	r.leader.transferee = best.id
+	r.leader.transferDeadline = h.scheduleScan(h.now + h.tuning.PeerTimeout)
+	h.repeatTransfer(r)
+	h.expectResponses(r)
+	h.scheduleScan(h.now)
+	return true
+}
+
+// repeatTransfer makes Raft tell the transferee, if any, to campaign. Raft itself does so only once.
+func (h *Host) repeatTransfer(r *replica) {
+	if r.leader.transferee != 0 {
+		r.raft.TransferLeader(uint64(r.id))
+		r.raft.TransferLeader(uint64(r.leader.transferee))
+		h.markDirty(r)
+	}
+}
