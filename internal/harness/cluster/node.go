@@ -195,3 +195,10 @@ func (n *Node) ReadDiskSize() (size int64) {
 	})
 	return size
 }
+
+// IsRunning reports that the node is neither killed nor paused.
+func (n *Node) IsRunning() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process != nil && n.pauseCount == 0
+}

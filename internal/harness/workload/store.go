@@ -97,8 +97,13 @@ func (g *Generator) NewStore(groupIndex, storeIndex int) *Store {
 	}
 }
 
-// Name returns "<group name>-<store index>".
-func (s *Store) Name() string { return s.Group.Name + "-" + strconv.Itoa(s.Index) }
+// FormatStoreName returns "<group name>-<store index>".
+func FormatStoreName(group *Group, storeIndex int) string {
+	return group.Name + "-" + strconv.Itoa(storeIndex)
+}
+
+// Name returns the result of FormatStoreName.
+func (s *Store) Name() string { return FormatStoreName(s.Group, s.Index) }
 
 // NewStream returns the stream "<name>/<index>/…" of the store.
 func (s *Store) NewStream(name string, indexes ...int) Stream {

@@ -1,0 +1,84 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// maxSummaryViolationCount bounds the violations that a summary lists.
+const maxSummaryViolationCount = 10
+
+// FormatSummary calls Finish and returns the main figures as text for a terminal.
+func (r *Report) FormatSummary() string {
+	r.Finish()
+	var text strings.Builder
+	if len(r.Groups) > 0 {
+		r.writeMeasurements(&text)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(&text, "Note: %s\n", note)
+	}
+	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolationCount)] {
+		fmt.Fprintf(&text, "Violation of %v\n", violation)
+	}
+	var checkCount, violationCount int64
+	for _, verdict := range r.Verdicts {
+		checkCount, violationCount = checkCount+verdict.CheckCount, violationCount+verdict.ViolationCount
+	}
+	verdict := "PASSED"
+	if !r.OK {
+		verdict = "FAILED"
+	}
+	fmt.Fprintf(&text, "%s: %d checks, %d violations\n", verdict, checkCount, violationCount)
+	return text.String()
+}
+
+func (r *Report) writeMeasurements(text *strings.Builder) {
+	const mebibyte = 1 << 20
+	run := r.Run
+	fmt.Fprintf(text, "%s, scope %s, scale %v: %d servers, %d stores, %d devices; %v s of load, drained in %.2f s\n",
+		run.Workload, run.ConflictScope, run.Scale, run.ServerCount, run.StoreCount, run.DeviceCount, run.DurationS, run.DrainS)
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		r.Groups[name].writeSummary(text, name, run.ReportNetworks)
+	}
+	fmt.Fprintln(text)
+	for _, fault := range r.Faults {
+		fmt.Fprintf(text, "Fault at %.1f s for %.1f s: %s of %v (node indexes %v); longest acknowledgement gap %.0f ms\n",
+			fault.AtS, fault.ForS, fault.Action, fault.Targets, fault.Nodes, fault.LongestAckGapMs)
+	}
+	fmt.Fprintf(text, "Servers: %.2f cores, %d MiB peak memory (largest node %d MiB), %d MiB on disk\n",
+		r.Server.CPUCores, r.Server.PeakRSSBytes/mebibyte, r.Server.MaxNodeRSSBytes/mebibyte, r.Server.DiskBytes/mebibyte)
+	fmt.Fprintf(text, "Generator: %.2f cores, lag p99 %.1f ms, maximum %.1f ms; preload took %.1f s\n",
+		r.Generator.CPUCores, r.Generator.LagMs.Quantile(0.99), r.Generator.LagMs.Max(), run.PreloadS)
+}
+
+func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks []string) {
+	fmt.Fprintf(text, "\nGroup %s: %.0f events/s scheduled, %.0f confirmed, %.0f resolved; %d dropped, %d rewritten\n",
+		name, g.ScheduledPerS, g.ConfirmedPerS, g.ResolvedPerS, g.DroppedCount, g.RewrittenCount)
+	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, %.0f B per delivery\n",
+		g.StarvedWriterCount, g.LongestAckGapMs, g.BytesPerDelivery)
+	if catchUp := &g.CatchUpS; catchUp.Count() > 0 {
+		fmt.Fprintf(text, "  catch-up of %d devices: p50 %.2f s, p99 %.2f s, maximum %.2f s\n",
+			catchUp.Count(), catchUp.Quantile(0.5), catchUp.Quantile(0.99), catchUp.Max())
+	}
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	writeRow := func(label string, latencies *Latencies) {
+		fmt.Fprintf(table, "%s\t%d\t", label, latencies.LatencyMs.Count())
+		for _, distribution := range []*Distribution{&latencies.LatencyMs, &latencies.ExcessMs} {
+			fmt.Fprintf(table, "%.1f\t%.1f\t%.1f\t", distribution.Quantile(0.5), distribution.Quantile(0.99), distribution.Max())
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintln(table, "writer>receiver\tsamples\tp50 ms\tp99\tmax\texcess p50\tp99\tmax\t")
+	if len(reportNetworks) == 0 {
+		reportNetworks = []string{"all"}
+	}
+	writeRow(strings.Join(reportNetworks, ","), &g.Latencies)
+	for _, pair := range slices.Sorted(maps.Keys(g.Networks)) {
+		writeRow(pair, g.Networks[pair])
+	}
+}

@@ -1,0 +1,157 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/internal/harness/cluster"
+	"github.com/wistera/lineal/internal/harness/report"
+)
+
+// ChildCommandName is the subcommand of this program that must call RunChild.
+//
+// The parent writes a Config to the child's input. The child writes one byte when it
+// is ready, reads the start time, runs its share, writes its history and exits.
+const ChildCommandName = "generator"
+
+// childGroup runs all shares of a workload in child processes, since one process
+// has a limited number of descriptors.
+type childGroup struct {
+	parent   *run
+	children []*child
+}
+
+type child struct {
+	*exec.Cmd
+	input       *json.Encoder
+	output      io.Reader
+	historyPath string
+}
+
+func (g *childGroup) prepare(ctx context.Context) error {
+	for index := range g.parent.config.GeneratorCount {
+		if err := g.startChild(index); err != nil {
+			return fmt.Errorf("start generator %d: %w", index, err)
+		}
+	}
+	return g.waitForChildren(ctx, func(c *child) error {
+		if _, err := c.output.Read(make([]byte, 1)); err != nil {
+			return errors.Join(err, c.Wait())
+		}
+		return nil
+	})
+}
+
+func (g *childGroup) startChild(index int) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	config := *g.parent.config
+	config.GeneratorIndex, config.ExtraFaults = &index, nil
+	if config.HistoryPath == "" {
+		config.HistoryPath = filepath.Join(g.parent.directory, "history")
+	}
+	config.HistoryPath += fmt.Sprintf(".%d", index)
+
+	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName), historyPath: config.HistoryPath}
+	input, inputErr := c.StdinPipe()
+	output, outputErr := c.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return err
+	}
+	c.input, c.output, c.Stderr = json.NewEncoder(input), output, os.Stderr
+	if err := c.Start(); err != nil {
+		return err
+	}
+	g.children = append(g.children, c)
+	return c.input.Encode(config)
+}
+
+// waitForChildren kills all children if wait fails for one or ctx ends.
+func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) error) error {
+	defer context.AfterFunc(ctx, g.killChildren)()
+	var group errgroup.Group
+	for index, c := range g.children {
+		group.Go(func() error {
+			err := wait(c)
+			if err != nil {
+				g.parent.abort(fmt.Errorf("generator %d: %w", index, err))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (g *childGroup) run(ctx context.Context, startTime time.Time) error {
+	return g.waitForChildren(ctx, func(c *child) error { return errors.Join(c.input.Encode(startTime), c.Wait()) })
+}
+
+func (g *childGroup) finish(server *report.Report) (*report.Report, error) {
+	var paths []string
+	for _, c := range g.children {
+		paths = append(paths, c.historyPath)
+	}
+	result, err := Check(paths)
+	if err == nil {
+		result.Merge(server)
+	}
+	return result, err
+}
+
+func (g *childGroup) killChildren() {
+	for _, c := range g.children {
+		_ = c.Process.Kill() // It fails only if the child has already exited.
+	}
+}
+
+func (g *childGroup) close() {
+	g.killChildren()
+	for _, c := range g.children {
+		_ = c.Wait() // run has reported the exits that matter.
+	}
+}
+
+// RunChild is the child's side of a run with several local generator processes.
+func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Logger) (err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r, decoder := &run{abort: abort}, json.NewDecoder(input)
+	if err := decoder.Decode(&r.config); err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	if r.workload, err = r.config.loadWorkload(); err != nil {
+		return err
+	}
+	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {
+		return err
+	}
+	g := newGenerator(r)
+	g.logger = logger.With("generator_index", g.index)
+	defer g.close()
+	if err := g.prepare(ctx); err != nil {
+		return err
+	}
+	var startTime time.Time
+	if _, err := output.Write([]byte{'\n'}); err != nil || r.config.IsPreloadOnly {
+		return err
+	}
+	if err := decoder.Decode(&startTime); err != nil {
+		return fmt.Errorf("read start time: %w", err)
+	}
+	if err := g.run(ctx, startTime); err != nil {
+		return context.Cause(ctx)
+	}
+	return g.writeHistory()
+}

@@ -1,0 +1,277 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
+)
+
+// starvationTimeout is how long before the end of the load a writer's event must
+// have been able to reach the cluster for the writer to count as starved.
+const starvationTimeout = 5 * time.Second
+
+// device runs the SDK for one device of the workload, over its emulated link.
+type device struct {
+	workload.Device
+	store *storeRun
+	model *link.Model
+	link  *link.Link
+	app   *app.Device
+	actor *history.ActorRecorder
+	shard *statisticsShard
+	sdk   *client.Store
+
+	mutex sync.Mutex
+	// dueEvents wait for the goroutine that commits them, which runs if isCommitting.
+	dueEvents    []workload.Event
+	isCommitting bool
+	// unresolvedTimes holds the scheduled times of the events without an outcome.
+	unresolvedTimes []time.Duration
+	deliveredSeq    uint64
+	deliveryCount   int64
+	floors          link.FloorCache
+	catchUps        []catchUp
+	// hasWaited and hasOutcome describe the measured interval.
+	hasWaited, hasOutcome bool
+}
+
+// catchUp tracks the return of a device from one offline period.
+type catchUp struct {
+	period workload.Interval
+	// headSeq is the head at the end of the period. It is set with hasStarted.
+	headSeq    uint64
+	hasStarted bool
+	// endTime is link.Forever until the device has caught up.
+	endTime time.Duration
+}
+
+func newDevice(store *storeRun, index int) *device {
+	d := &device{Device: store.GetDevice(index), store: store, shard: store.statistics.getShard(store.Index + index)}
+	d.model = link.NewModel(store.Store.Store, &d.Device)
+	d.link, d.floors, d.deliveredSeq = link.New(d.model, store.clock), link.NewFloorCache(d.model), uint64(d.StartSeq)
+	d.actor = store.recorder.AddDevice("device "+strconv.Itoa(index), d.ID, d.deliveredSeq)
+	d.app = store.NewDevice(d.StartSeq, d.actor)
+	for _, period := range d.OfflinePeriods {
+		d.catchUps = append(d.catchUps, catchUp{period: period, endTime: link.Forever})
+	}
+	return d
+}
+
+// open starts the SDK. It returns once the device is live, unless it starts offline.
+func (d *device) open(ctx context.Context, hasReader bool) (err error) {
+	options := client.Options{
+		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
+		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
+		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq], View: d.app.NewStartView()}, StartOffline: d.StartsOffline,
+	}
+	if !hasReader {
+		options.RetainedSize = -1
+	}
+	if d.sdk, err = client.Open(options); err != nil {
+		return fmt.Errorf("open %v: %w", d, err)
+	}
+	for index := range d.PendingCount {
+		event := d.store.GetPendingEvent(&d.Device, index)
+		d.unresolvedTimes = append(d.unresolvedTimes, event.Time)
+		if err := d.commit(&event); err != nil {
+			return err
+		}
+	}
+	if !d.StartsOffline && !waitUntil(ctx, time.Now().Add(retryTimeout), func() bool { return d.sdk.Status().State == client.StateLive }) {
+		return fmt.Errorf("%v is not live after %v: %s", d, retryTimeout, d.describeStatus())
+	}
+	return nil
+}
+
+func (d *device) String() string { return fmt.Sprintf("device %d of store %q", d.Index, d.store.ID) }
+
+func (d *device) describeStatus() string {
+	status := d.sdk.Status()
+	return fmt.Sprintf("network %s, state %s, node %s, seq %d, %d pending, last error: %v",
+		d.Network.Name, status.State, status.URL, status.Cursor.Seq, status.PendingCount, status.LastError)
+}
+
+// endOfflinePeriod tells the client, at the end of a period, that the network is back.
+func (d *device) endOfflinePeriod(ctx context.Context, index int) {
+	if !d.store.clock.SleepUntil(ctx, d.OfflinePeriods[index].End) {
+		return
+	}
+	headSeq := d.store.timeline.getHeadSeq()
+	d.mutex.Lock()
+	d.catchUps[index].headSeq, d.catchUps[index].hasStarted = headSeq, true
+	d.updateCatchUps(d.store.clock.Now())
+	d.mutex.Unlock()
+	d.sdk.GoOnline()
+	d.sdk.NotifyNetworkAvailable()
+}
+
+// updateCatchUps requires the mutex.
+func (d *device) updateCatchUps(now time.Duration) {
+	for index := range d.catchUps {
+		c := &d.catchUps[index]
+		isResolved := len(d.unresolvedTimes) == 0 || d.unresolvedTimes[0] >= c.period.End
+		if c.hasStarted && c.endTime == link.Forever && d.deliveredSeq >= c.headSeq && isResolved {
+			c.endTime = now
+			d.shard.Lock()
+			d.shard.CatchUpS.Add((now - c.period.End).Seconds())
+			d.shard.Unlock()
+		}
+	}
+}
+
+// schedule commits event without blocking, so that a busy device delays no other.
+func (d *device) schedule(event workload.Event) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dueEvents, d.unresolvedTimes = append(d.dueEvents, event), append(d.unresolvedTimes, event.Time)
+	if !d.isCommitting {
+		d.isCommitting = true
+		d.store.tasks.Go(d.commitDueEvents)
+	}
+}
+
+func (d *device) commitDueEvents() {
+	for {
+		d.mutex.Lock()
+		events := d.dueEvents
+		d.dueEvents, d.isCommitting = nil, len(events) > 0
+		d.mutex.Unlock()
+		if len(events) == 0 {
+			return
+		}
+		for index := range events {
+			if err := d.commit(&events[index]); err != nil {
+				d.store.abort(err)
+				return
+			}
+		}
+	}
+}
+
+func (d *device) commit(source *workload.Event) error {
+	var event client.Event
+	if source.Type.IsConditional() {
+		d.sdk.Query(func(view client.View) { event = d.app.NewEvent(view, source) })
+	} else {
+		event = d.app.NewEvent(nil, source)
+	}
+	w, readyTime := d.store.Workload, max(0, source.Time)
+	d.mutex.Lock()
+	timed := timedEvent{
+		scheduledTime: source.Time, serverTime: d.floors.GetFloor(readyTime), writer: int32(d.Index), network: int16(d.Network.Index),
+		isSampled: source.Time >= 0 && !d.floors.IsDown(readyTime),
+	}
+	d.hasWaited = d.hasWaited || (source.Time >= w.Warmup && timed.serverTime+starvationTimeout < w.Duration)
+	d.mutex.Unlock()
+	d.store.timeline.addCommit(event.Data, timed)
+
+	receipt, err := d.sdk.Commit(event)
+	if err != nil {
+		return fmt.Errorf("commit on %v: %w", d, err)
+	}
+	event.ClientID, event.ID = d.ID, receipt.ID
+	d.actor.RecordCommit(source.Time, &event, string(source.Type.OnConflict))
+	return nil
+}
+
+func (d *device) recordOutcome(outcome client.Outcome) {
+	now := d.store.clock.Now()
+	d.actor.RecordOutcome(now, string(outcome.Kind), &outcome.Event)
+	counts := report.Counts{ConfirmedCount: 1}
+	switch {
+	case outcome.Kind != client.Confirmed:
+		counts = report.Counts{DroppedCount: 1}
+		d.store.timeline.removeCommit(outcome.Event.Data)
+	case outcome.IsReplaced && d.store.GetPolicy(outcome.Event.Type) == workload.Unconditional:
+		counts.RewrittenCount = 1
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// The checker reports a surplus outcome.
+	if len(d.unresolvedTimes) == 0 {
+		return
+	}
+	scheduledTime := d.unresolvedTimes[0]
+	d.unresolvedTimes = d.unresolvedTimes[1:]
+	d.hasOutcome = d.hasOutcome || (now >= d.store.Workload.Warmup && now < d.store.Workload.Duration)
+	d.updateCatchUps(now)
+
+	d.shard.Lock()
+	defer d.shard.Unlock()
+	d.shard.GetWindow(max(0, now)).AcknowledgedCount++
+	if scheduledTime >= 0 {
+		d.shard.addCounts(scheduledTime, counts)
+	}
+}
+
+// recordDeliveries is the hot path of a run: it sees every event on every device.
+func (d *device) recordDeliveries(records []client.Record) {
+	if len(records) == 0 {
+		return
+	}
+	now := d.store.clock.Now()
+	events := d.store.timeline.addDelivery(now, records)
+	for index := range records {
+		d.actor.RecordDelivery(now, &records[index].Event)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.deliveredSeq = records[len(records)-1].Seq; d.deliveredSeq > d.store.timeline.preloadCount {
+		d.addLatencies(now, records, events)
+	}
+	d.deliveryCount += int64(len(records))
+	d.updateCatchUps(now)
+}
+
+// addLatencies requires the mutex.
+func (d *device) addLatencies(now time.Duration, records []client.Record, events []timedEvent) {
+	pairs, firstSeq := d.shard.pairs[d.Network.Index], d.store.timeline.preloadCount+1
+	d.shard.Lock()
+	defer d.shard.Unlock()
+	for index := range records {
+		// The offset of a preloaded event wraps around.
+		offset := records[index].Seq - firstSeq
+		if offset >= uint64(len(events)) {
+			continue
+		}
+		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
+			d.shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
+		}
+	}
+}
+
+// isReceiving reports whether the device was online and caught up at the given time.
+func (d *device) isReceiving(at time.Duration) bool {
+	return !d.floors.IsDown(at) && !slices.ContainsFunc(d.catchUps, func(c catchUp) bool { return c.period.Start <= at && at < c.endTime })
+}
+
+// getProgress returns the device's position and its number of events without an outcome.
+func (d *device) getProgress() (deliveredSeq uint64, unresolvedCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.deliveredSeq, len(d.unresolvedTimes)
+}
+
+func (d *device) getDeliveryCount() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.deliveryCount
+}
+
+func (d *device) close() {
+	// Resetting the link first spares Close the round trip of a graceful shutdown.
+	d.link.Close()
+	if d.sdk != nil {
+		_ = d.sdk.Close() // In-memory storage has nothing to save.
+	}
+}

@@ -1,0 +1,252 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+)
+
+const (
+	// maxPreloadEventCount bounds the events of the stores that are preloaded at one
+	// time, and so the memory. One large store uses all cores by itself.
+	maxPreloadEventCount = 1_000_000
+	// maxConnectingCount bounds the devices that connect at one time before time 0.
+	maxConnectingCount = 2048
+	// A generator is the bottleneck above this share of its cores, or if its p99 lag
+	// exceeds both minSignificantLagMs and maxLagShare of a group's p99 excess latency.
+	maxCoreShare, minSignificantLagMs, maxLagShare = 0.85, 3, 0.25
+)
+
+// generator runs one share of a workload's stores in this process.
+type generator struct {
+	config   *Config
+	index    int
+	source   *workload.Generator
+	endpoint *endpoint
+	logger   *slog.Logger
+	// abort ends the run with an error that is not a finding about the cluster.
+	abort context.CancelCauseFunc
+
+	clock      *link.Clock
+	recorder   history.Recorder
+	statistics []*groupStatistics
+	stores     []*storeRun
+	// schedulers end with the load, and tasks after the drain.
+	schedulers, tasks sync.WaitGroup
+
+	reportMutex sync.Mutex
+	report      *report.Report
+}
+
+func newGenerator(r *run) *generator {
+	g := &generator{
+		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
+		clock: link.NewClock(), report: r.newReport(),
+	}
+	override(&g.index, r.config.GeneratorIndex)
+	g.report.Generator.Indexes, g.report.Generator.ProcessCount = []int{g.index}, r.config.GeneratorCount
+	for range r.workload.Groups {
+		g.statistics = append(g.statistics, newGroupStatistics(r.workload, r.config.ReportNetworks))
+	}
+	return g
+}
+
+// prepare preloads the stores and connects their devices.
+func (g *generator) prepare(ctx context.Context) error {
+	sources := selectStores(g.source, g.index, g.config.GeneratorCount)
+	if err := checkDescriptorLimit(sources, g.config.GeneratorCount); err != nil && !g.config.IsPreloadOnly {
+		return err
+	}
+	if err := g.preloadStores(ctx, sources); err != nil || g.config.IsPreloadOnly {
+		return err
+	}
+	g.endpoint.httpClient.CloseIdleConnections()
+
+	startTime := time.Now()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConnectingCount)
+	for _, s := range g.stores {
+		for _, d := range s.devices {
+			group.Go(func() error { return d.open(groupCtx, s.hasReader(d.Index)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, s := range g.stores {
+		if err := s.openReaders(); err != nil {
+			return err
+		}
+	}
+	// The garbage of the preload must not be collected during the load.
+	runtime.GC()
+	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
+	return nil
+}
+
+func (g *generator) preloadStores(ctx context.Context, sources []*workload.Store) error {
+	startTime, eventCount, stores := time.Now(), 0, make([]*storeRun, len(sources))
+	group, ctx := errgroup.WithContext(ctx)
+	budget := semaphore.NewWeighted(maxPreloadEventCount)
+	for index, source := range sources {
+		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/requestCount), maxPreloadEventCount))
+		if err := budget.Acquire(ctx, weight); err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() (err error) {
+			defer budget.Release(weight)
+			stores[index], err = g.preloadStore(ctx, source, g.selectNode(index))
+			return err
+		})
+		eventCount += source.PreloadCount
+		g.report.Run.DeviceCount += source.Group.DeviceCount
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	g.stores, g.report.Run.StoreCount, g.report.Run.PreloadS = stores, len(stores), time.Since(startTime).Seconds()
+	g.logger.Info("preloaded", "store_count", len(stores), "event_count", eventCount, "duration", time.Since(startTime).Round(time.Millisecond))
+	return nil
+}
+
+// selectNode spreads the requests of all processes over the nodes.
+func (g *generator) selectNode(storeIndex int) *apiclient.Client {
+	return g.endpoint.anyNodes[(g.index+storeIndex)%len(g.endpoint.anyNodes)]
+}
+
+// run applies the load from startTime, drains it and records the final logs.
+func (g *generator) run(ctx context.Context, startTime time.Time) error {
+	w := g.source.Workload
+	g.clock.SetOrigin(startTime)
+	g.report.Run.StartTime = startTime
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	for _, s := range g.stores {
+		s.start(loadCtx)
+	}
+	g.measureInterval(ctx)
+	g.schedulers.Wait()
+
+	deadline := time.Now().Add(w.Duration + w.DrainTimeout - g.clock.Now())
+	for _, s := range g.stores {
+		waitUntil(ctx, deadline, s.isDrained)
+	}
+	g.report.Run.DrainS = (g.clock.Now() - w.Duration).Seconds()
+	stopLoad()
+	g.tasks.Wait()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	g.logger.Info("stopped the devices", "drain_s", fmt.Sprintf("%.2f", g.report.Run.DrainS))
+	for _, s := range g.stores {
+		s.recordEnd()
+	}
+	g.close()
+
+	replicas := &replicaReader{
+		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},
+	}
+	g.forEachStore(requestCount, func(index int, s *storeRun) { replicas.recordLogs(ctx, s, g.selectNode(index)) })
+	g.addResults()
+	return ctx.Err()
+}
+
+func (g *generator) forEachStore(concurrency int, visit func(index int, s *storeRun)) {
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for index, s := range g.stores {
+		group.Go(func() error { visit(index, s); return nil })
+	}
+	_ = group.Wait() // The goroutines return no errors.
+}
+
+// measureInterval returns at the end of the load.
+func (g *generator) measureInterval(ctx context.Context) {
+	w := g.source.Workload
+	var cpuTime time.Duration
+	for index, at := range []time.Duration{w.Warmup, w.Duration} {
+		g.clock.SleepUntil(ctx, at)
+		// The counters at the start are subtracted from those at the end.
+		sign := int64(2*index - 1)
+		cpuTime += time.Duration(sign) * readProcessCPUTime()
+		for _, s := range g.stores {
+			s.addTraffic(g.report.GetGroup(s.Group.Name), sign)
+		}
+	}
+	g.report.Generator.CPUCores = cpuTime.Seconds() / (w.Duration - w.Warmup).Seconds()
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (g *generator) addResults() {
+	w, generator := g.source.Workload, &g.report.Generator
+	for _, s := range g.stores {
+		s.addResults(g.report.GetGroup(s.Group.Name))
+	}
+	var groups []*report.Group
+	for index, group := range w.Groups {
+		groups = append(groups, g.report.GetGroup(group.Name))
+		g.statistics[index].addTo(groups[index], &generator.LagMs, w.Networks)
+	}
+	lagMs, coreCount := generator.LagMs.Quantile(0.99), runtime.GOMAXPROCS(0)
+	isLagging := lagMs > minSignificantLagMs && slices.ContainsFunc(groups, func(group *report.Group) bool {
+		return group.ExcessMs.Count() > 0 && lagMs > maxLagShare*group.ExcessMs.Quantile(0.99)
+	})
+	if generator.IsBottleneck = isLagging || generator.CPUCores > maxCoreShare*float64(coreCount); generator.IsBottleneck {
+		g.report.Notes = append(g.report.Notes, fmt.Sprintf("Generator %d was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",
+			g.index, generator.CPUCores, coreCount, lagMs))
+	}
+}
+
+// finish adds the server's measurements, writes the history and checks it.
+func (g *generator) finish(server *report.Report) (*report.Report, error) {
+	g.report.Merge(server)
+	if g.config.HistoryPath != "" {
+		if err := g.writeHistory(); err != nil {
+			return nil, err
+		}
+	}
+	// A workload with fewer stores than processes leaves some without any.
+	if len(g.stores) > 0 {
+		result, err := checker.Check(g.recorder.Stores())
+		if err != nil {
+			return nil, err
+		}
+		g.report.Result.Merge(result)
+	}
+	return g.report, nil
+}
+
+// writeHistory attaches the report, which must not yet hold the checker's result.
+func (g *generator) writeHistory() (err error) {
+	if g.recorder.Attachment, err = json.Marshal(g.report); err != nil {
+		return fmt.Errorf("encode measurements: %w", err)
+	}
+	return g.recorder.WriteFile(g.config.HistoryPath)
+}
+
+// close stops the devices and readers. It may be called repeatedly.
+func (g *generator) close() {
+	g.forEachStore(maxConnectingCount, func(_ int, s *storeRun) { s.close() })
+}

@@ -1,0 +1,228 @@
+// Package runner runs a workload with the real SDK against a real cluster, measures
+// it, and has the checker judge the recorded history.
+//
+// A generator owns whole stores: their devices, readers, statistics and history. A
+// run has one generator in this process, or several in child processes; runs on
+// several machines each take one share, and Check merges their histories. Beside
+// the generators, one process injects the faults and measures the servers.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/harness/cluster"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
+)
+
+// startDelay lets every generator arm its timers before time 0.
+const startDelay = 250 * time.Millisecond
+
+// load is a generator, or a set of them in child processes.
+type load interface {
+	// prepare returns when the load can start.
+	prepare(ctx context.Context) error
+	// run returns when the load has ended and the final logs are recorded.
+	run(ctx context.Context, startTime time.Time) error
+	// finish returns the checked report, which includes server.
+	finish(server *report.Report) (*report.Report, error)
+	close()
+}
+
+// run holds what the parts of one run share.
+type run struct {
+	config   *Config
+	workload *workload.Workload
+	logger   *slog.Logger
+	abort    context.CancelCauseFunc
+	endpoint *endpoint
+	// directory holds the files of local nodes and child processes.
+	directory string
+	// cluster is nil if the run uses an existing cluster.
+	cluster *cluster.Cluster
+}
+
+// Run runs a workload and returns its report, which is nil after a preload alone. An
+// error means that the run could not be completed; a broken promise is in the report.
+func Run(ctx context.Context, config Config, logger *slog.Logger) (result *report.Report, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r := &run{config: &config, logger: logger, abort: abort}
+	if r.workload, err = config.loadWorkload(); err != nil {
+		return nil, err
+	}
+	if err := r.createDirectory(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		r.cleanUp(errors.Is(err, context.Canceled) || (err == nil && (result == nil || result.OK)))
+	}()
+	if len(config.URLs) == 0 {
+		if err := r.startCluster(); err != nil {
+			return nil, err
+		}
+	}
+	if r.endpoint, err = newEndpoint(&config.Target); err != nil {
+		return nil, err
+	}
+	defer r.endpoint.httpClient.CloseIdleConnections()
+	if r.cluster != nil {
+		if err := r.endpoint.waitUntilReady(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if config.GeneratorCount > 1 && config.GeneratorIndex == nil {
+		return r.runLoad(ctx, &childGroup{parent: r})
+	}
+	return r.runLoad(ctx, newGenerator(r))
+}
+
+func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
+	defer load.close()
+	if err := load.prepare(ctx); err != nil || r.config.IsPreloadOnly {
+		return nil, err
+	}
+	server, startTime := r.newReport(), time.Now().Add(startDelay)
+	if requested := r.config.StartTime; requested.After(startTime) {
+		startTime = requested
+	} else if !requested.IsZero() {
+		server.Notes = append(server.Notes, fmt.Sprintf("A generator started %v after --start-time.", startTime.Sub(requested).Round(time.Second)))
+	}
+	r.logger.Info("starting the load", "start_time", startTime.UTC(), "duration", r.workload.Duration)
+	server.Run.StartTime = startTime
+	clock := link.NewClock()
+	clock.SetOrigin(startTime)
+
+	var supervisors sync.WaitGroup
+	var usageErr error
+	if index := r.config.GeneratorIndex; index == nil || *index == 0 {
+		supervisors.Go(func() { server.Server, usageErr = r.measureServers(ctx, clock) })
+	}
+	if r.cluster != nil {
+		supervisors.Go(func() { server.Faults = r.injectFaults(ctx, clock) })
+	}
+	err := load.run(ctx, startTime)
+	if err != nil {
+		r.abort(err)
+	}
+	if supervisors.Wait(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	server.Notes = append(server.Notes, r.listNotes(usageErr)...)
+	result, err := load.finish(server)
+	if err != nil {
+		return nil, err
+	}
+	result.Finish()
+	return result, nil
+}
+
+func (r *run) listNotes(usageErr error) (notes []string) {
+	if usageErr != nil {
+		notes = append(notes, fmt.Sprintf("The server figures are incomplete: %v.", usageErr))
+	}
+	if r.cluster == nil && len(r.workload.Faults) > 0 {
+		notes = append(notes, "The workload's faults were skipped, because the harness did not start the cluster.")
+	} else if r.hasFault(workload.PowerLoss) {
+		notes = append(notes, "power_loss ran as kill: unsynced writes were not discarded.")
+	}
+	return notes
+}
+
+// hasFault reports whether a fault with one of actions starts during the load.
+func (r *run) hasFault(actions ...workload.Action) bool {
+	return slices.ContainsFunc(r.workload.Faults, func(fault workload.Fault) bool {
+		return fault.Start < r.workload.Duration && slices.Contains(actions, fault.Action)
+	})
+}
+
+func (r *run) newReport() *report.Report {
+	w, config := r.workload, r.config
+	return &report.Report{Run: report.Run{
+		Workload: w.Name, Seed: w.Seed, Scale: config.Scale, ConflictScope: string(config.ConflictScope), ReportNetworks: config.ReportNetworks,
+		DurationS: w.Duration.Seconds(), WarmupS: w.Warmup.Seconds(), ServerCount: len(config.URLs),
+	}}
+}
+
+func (r *run) createDirectory() (err error) {
+	if r.directory = r.config.Directory; r.directory == "" {
+		r.directory, err = os.MkdirTemp("", "lineal-harness-")
+		return err
+	}
+	if entries, _ := os.ReadDir(r.directory); len(entries) > 0 {
+		return fmt.Errorf("--data-dir %s is not empty", r.directory)
+	}
+	return os.MkdirAll(r.directory, 0o755)
+}
+
+// cleanUp keeps the nodes' logs of a run that did not pass.
+func (r *run) cleanUp(hasPassed bool) {
+	if r.cluster != nil {
+		r.cluster.Close()
+	}
+	if r.config.Directory != "" {
+		return
+	}
+	entries, _ := os.ReadDir(r.directory) // A leftover temporary file does not fail the run.
+	for _, entry := range entries {
+		if hasPassed || filepath.Ext(entry.Name()) != ".log" {
+			_ = os.RemoveAll(filepath.Join(r.directory, entry.Name()))
+		}
+	}
+	if os.Remove(r.directory) != nil {
+		r.logger.Warn("kept the nodes' logs; --data-dir keeps their data too", "directory", r.directory)
+	}
+}
+
+func (r *run) startCluster() (err error) {
+	config := cluster.Config{
+		Directory: r.directory, NodeCount: r.workload.ServerCount, ReplicaCount: r.workload.ReplicaCount, Flags: r.config.ServerFlags,
+		Cores: r.config.ServerCores, UsesProxies: r.hasFault(workload.Partition, workload.PartitionOutbound),
+	}
+	if config.Executable, err = findServerExecutable(r.config.ServerExecutable); err != nil {
+		return err
+	}
+	if r.config.IsSecure {
+		if config.Credentials, err = cluster.NewCredentials(r.directory); err != nil {
+			return err
+		}
+		r.config.AuthSecret, r.config.CertificatePath = config.Credentials.Secret, config.Credentials.CertificateFile
+	}
+	if r.cluster, err = cluster.Start(config, r.abort); err != nil {
+		return err
+	}
+	for _, node := range r.cluster.Nodes() {
+		r.config.URLs = append(r.config.URLs, node.URL)
+	}
+	r.logger.Info("started the cluster", "urls", r.config.URLs, "directory", r.directory)
+	return nil
+}
+
+func findServerExecutable(path string) (string, error) {
+	if path != "" {
+		return exec.LookPath(path)
+	}
+	if self, err := os.Executable(); err == nil {
+		if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), "lineal")); err == nil {
+			return path, nil
+		}
+	}
+	path, err := exec.LookPath("lineal")
+	if err != nil {
+		return "", fmt.Errorf(`find the server: run "make build" or set --lineal: %w`, err)
+	}
+	return path, nil
+}

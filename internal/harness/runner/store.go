@@ -1,0 +1,185 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+)
+
+// storeRun is one store of a run, with its devices and readers.
+type storeRun struct {
+	*generator
+	*app.Store
+	statistics *groupStatistics
+	recorder   *history.StoreRecorder
+	cursors    map[int]client.Cursor
+	timeline   timeline
+	devices    []*device
+	readers    []*reader
+}
+
+// preloadStore generates the preloaded events and imports those that the store lacks.
+func (g *generator) preloadStore(ctx context.Context, source *workload.Store, api *apiclient.Client) (*storeRun, error) {
+	store := app.NewStore(source, g.config.StorePrefix+source.Name(), g.config.ConflictScope)
+	importer, err := api.NewImporter(ctx, store.ID, 0)
+	if err != nil {
+		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
+	}
+	preload, err := store.Preload(ctx, importer.AddRecords)
+	if _, closeErr := importer.Close(); err == nil {
+		err = closeErr
+	}
+	if errors.Is(err, client.ErrHistoryMismatch) || importer.SkippedSeq() > uint64(store.PreloadCount) {
+		return nil, fmt.Errorf("store %q holds %d events of another run: choose a new --store-prefix", store.ID, importer.SkippedSeq())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
+	}
+	s := &storeRun{
+		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
+		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
+	}
+	for index := range source.Group.DeviceCount {
+		s.devices = append(s.devices, newDevice(s, index))
+	}
+	return s, nil
+}
+
+func (s *storeRun) hasReader(deviceIndex int) bool {
+	return slices.ContainsFunc(s.Group.ReaderRules, func(rule workload.ReaderRule) bool {
+		return rule.Network == nil && rule.FirstDevice <= deviceIndex && deviceIndex < rule.FirstDevice+rule.ReaderCount
+	})
+}
+
+func (s *storeRun) openReaders() error {
+	for index, description := range s.ListReaders() {
+		r, err := newReader(s, index, description)
+		if err != nil {
+			return err
+		}
+		s.readers = append(s.readers, r)
+	}
+	return nil
+}
+
+// start arms the links and starts the readers and the arrivals. Time 0 must be set.
+func (s *storeRun) start(ctx context.Context) {
+	for _, d := range s.devices {
+		d.link.Start()
+		for index := range d.OfflinePeriods {
+			s.tasks.Go(func() { d.endOfflinePeriod(ctx, index) })
+		}
+	}
+	for _, r := range s.readers {
+		if r.link != nil {
+			r.link.Start()
+		}
+		s.tasks.Go(func() { r.run(ctx) })
+	}
+	s.schedulers.Go(func() { s.scheduleEvents(ctx) })
+}
+
+func (s *storeRun) scheduleEvents(ctx context.Context) {
+	for _, event := range s.LiveEvents() {
+		if !s.clock.SleepUntil(ctx, event.Time) {
+			return
+		}
+		d, lag := s.devices[event.Writer], s.clock.Now()-event.Time
+		d.schedule(event)
+		d.shard.Lock()
+		d.shard.addCounts(event.Time, report.Counts{ScheduledCount: 1})
+		if event.Time >= s.Workload.Warmup {
+			d.shard.lagMs.Add(toMilliseconds(lag))
+		}
+		d.shard.Unlock()
+	}
+}
+
+// isDrained reports whether nothing is pending and all devices and live readers have
+// the last event that any device has. Once the author of every event has its
+// outcome, that is the head; the checker compares it with the replicas.
+func (s *storeRun) isDrained() bool {
+	for _, d := range s.devices {
+		if _, unresolvedCount := d.getProgress(); unresolvedCount > 0 {
+			return false
+		}
+	}
+	headSeq := s.timeline.getHeadSeq()
+	for _, d := range s.devices {
+		if deliveredSeq, _ := d.getProgress(); deliveredSeq < headSeq {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.readers, func(r *reader) bool { return !r.isDrained(headSeq) })
+}
+
+// recordEnd ends the records of the actors, and reports those that did not drain.
+func (s *storeRun) recordEnd() {
+	const format = "did not drain within %v; the head is %d; %s"
+	now, headSeq := s.clock.Now(), s.timeline.getHeadSeq()
+	for _, d := range s.devices {
+		d.actor.RecordEnd(now)
+		if deliveredSeq, unresolvedCount := d.getProgress(); deliveredSeq < headSeq || unresolvedCount > 0 {
+			s.addViolation(checker.Completeness, "device "+strconv.Itoa(d.Index), format, s.Workload.DrainTimeout, headSeq, d.describeStatus())
+		}
+	}
+	for _, r := range s.readers {
+		if !r.isPaged() {
+			r.actor.RecordEnd(now)
+		}
+		if !r.isDrained(headSeq) {
+			s.addViolation(checker.Completeness, r.name, format, s.Workload.DrainTimeout, headSeq, r.describeStatus())
+		}
+	}
+}
+
+func (s *storeRun) addViolation(rule, actor, format string, arguments ...any) {
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	s.report.AddViolation(checker.Violation{
+		Rule: rule, StoreID: s.ID, Actor: actor, TimeS: s.clock.Now().Seconds(), Message: fmt.Sprintf(format, arguments...),
+	})
+}
+
+// addTraffic adds the devices' counters, times sign, to group.
+func (s *storeRun) addTraffic(group *report.Group, sign int64) {
+	for _, d := range s.devices {
+		group.LinkBytes += sign * d.link.ByteCount()
+		group.DeliveryCount += sign * d.getDeliveryCount()
+	}
+}
+
+// addResults requires that the devices have stopped.
+func (s *storeRun) addResults(group *report.Group) {
+	for _, d := range s.devices {
+		if d.hasWaited && !d.hasOutcome {
+			group.StarvedWriterCount++
+		}
+	}
+	gaps := s.timeline.listAckGaps(s.Workload.Warmup)
+	for _, gap := range gaps {
+		group.LongestAckGapMs = max(group.LongestAckGapMs, gap.DurationMs)
+	}
+	if s.Index == 0 {
+		group.AckGaps = gaps
+	}
+}
+
+func (s *storeRun) close() {
+	for _, r := range s.readers {
+		r.close()
+	}
+	for _, d := range s.devices {
+		d.close()
+	}
+}

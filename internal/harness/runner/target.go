@@ -1,0 +1,152 @@
+package runner
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+)
+
+const (
+	// requestCount bounds the concurrent requests of a preload or of reading the logs.
+	requestCount = 64
+	// retryTimeout is how long a request outside the load may go without progress.
+	retryTimeout = 2 * time.Minute
+	// probeTimeout bounds a request to one node, which may be paused.
+	probeTimeout  = time.Second
+	tokenLifetime = 24 * time.Hour
+	pollInterval  = 10 * time.Millisecond
+)
+
+// endpoint is the harness's own access to a cluster, outside the emulated links.
+type endpoint struct {
+	*Target
+	tlsConfig  *tls.Config
+	httpClient *http.Client
+	// nodes has one client for each URL, which does not retry. Each of anyNodes
+	// starts at another URL and fails over to the rest.
+	nodes, anyNodes []*apiclient.Client
+}
+
+func newEndpoint(target *Target) (*endpoint, error) {
+	e := &endpoint{Target: target}
+	if target.CertificatePath != "" {
+		certificates, err := os.ReadFile(target.CertificatePath)
+		if err != nil {
+			return nil, fmt.Errorf("read --tls-ca: %w", err)
+		}
+		e.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !e.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", target.CertificatePath)
+		}
+	}
+	e.httpClient = &http.Client{Transport: &http.Transport{
+		TLSClientConfig: e.tlsConfig, MaxIdleConns: 4 * requestCount, MaxIdleConnsPerHost: requestCount,
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+	}}
+	config := apiclient.Config{HTTPClient: e.httpClient, GetToken: e.newTokenSource(auth.AllPermissions())}
+	for index := range target.URLs {
+		config.URLs, config.RetryTimeout = target.URLs[index:index+1], time.Nanosecond
+		node, err := apiclient.New(config)
+		if err != nil {
+			return nil, err
+		}
+		config.URLs, config.RetryTimeout = append(target.URLs[index:len(target.URLs):len(target.URLs)], target.URLs[:index]...), retryTimeout
+		anyNode, err := apiclient.New(config)
+		if err != nil {
+			return nil, err
+		}
+		e.nodes, e.anyNodes = append(e.nodes, node), append(e.anyNodes, anyNode)
+	}
+	return e, nil
+}
+
+// newTokenSource returns nil if the cluster has no authentication.
+func (e *endpoint) newTokenSource(permissions auth.Permissions) func(context.Context) (string, error) {
+	if e.AuthSecret == "" {
+		return nil
+	}
+	return func(context.Context) (string, error) {
+		return auth.Mint(auth.Config{Secret: []byte(e.AuthSecret)}, auth.Grant{Permissions: permissions, ExpiresAt: time.Now().Add(tokenLifetime)})
+	}
+}
+
+// newServer returns the SDK's settings for one device or reader.
+func (e *endpoint) newServer(storeID, clientID string, deviceLink *link.Link) client.Server {
+	permissions := auth.Permissions{Rules: []auth.Rule{{Right: auth.Write, Store: storeID}}, ClientIDs: []string{clientID}}
+	return client.Server{URLs: e.URLs, Token: e.newTokenSource(permissions), Dial: deviceLink.Dial, TLSConfig: e.tlsConfig}
+}
+
+func (e *endpoint) waitUntilReady(ctx context.Context) error {
+	for index, node := range e.nodes {
+		var err error
+		isReady := waitUntil(ctx, time.Now().Add(retryTimeout), func() bool {
+			err = node.CallJSON(ctx, http.MethodGet, "/readyz", nil, nil)
+			return err == nil
+		})
+		if !isReady {
+			return fmt.Errorf("node %s is not ready after %v: %w", e.URLs[index], retryTimeout, err)
+		}
+	}
+	return nil
+}
+
+// nodeStatus is the part of a node's status that the harness reads.
+type nodeStatus struct {
+	NodeID          uint64 `json:"node_id"`
+	ConnectionCount int    `json:"connection_count"`
+}
+
+// storeStatus is one node's knowledge of a store. Leader is 0 if it knows none.
+type storeStatus struct {
+	Leader   uint64   `json:"leader"`
+	Replicas []uint64 `json:"replicas"`
+}
+
+const nodeStatusPath = "/v1/admin/node"
+
+func formatStoreStatusPath(storeID string) string {
+	path := apiclient.FormatStorePath(storeID, "")
+	return "/v1/admin" + path[len("/v1"):len(path)-1]
+}
+
+// probeNodes requests path from the nodes for which isSkipped, if given, is false. A
+// node that does not answer leaves the zero value.
+func probeNodes[T any](ctx context.Context, e *endpoint, path string, isSkipped func(index int) bool) []T {
+	results := make([]T, len(e.nodes))
+	var group errgroup.Group
+	for index, node := range e.nodes {
+		if isSkipped == nil || !isSkipped(index) {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				defer cancel()
+				return node.CallJSON(ctx, http.MethodGet, path, nil, &results[index])
+			})
+		}
+	}
+	_ = group.Wait() // Nodes are expected to be down at times.
+	return results
+}
+
+// waitUntil polls isDone, more slowly over time. It returns false if the deadline
+// passes or ctx ends first.
+func waitUntil(ctx context.Context, deadline time.Time, isDone func() bool) bool {
+	for start := time.Now(); !isDone(); {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+		time.Sleep(min(max(pollInterval, time.Since(start)/20), 25*pollInterval))
+	}
+	return true
+}

@@ -1,0 +1,117 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/harness/cluster"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
+)
+
+const (
+	localSampleInterval, remoteSampleInterval = 100 * time.Millisecond, 2 * time.Second
+	diskSizeMetric                            = "lineal_storage_disk_bytes"
+)
+
+// nodeUsage is one node's resource use in the measured interval.
+type nodeUsage struct {
+	cpuTime                    time.Duration
+	peakResidentSize, diskSize int64
+	sampleCount                int
+	err                        error
+}
+
+// measureServers samples every node during the measured interval: from the OS if it
+// is local, and else from its metrics. An error names a node without samples.
+func (r *run) measureServers(ctx context.Context, clock *link.Clock) (server report.Server, err error) {
+	usages := make([]nodeUsage, len(r.config.URLs))
+	var group sync.WaitGroup
+	for index := range usages {
+		group.Go(func() { usages[index] = r.measureNode(ctx, clock, index) })
+	}
+	group.Wait()
+	for index, usage := range usages {
+		if usage.sampleCount < 2 {
+			err = fmt.Errorf("node %s gave %d samples: %w", r.config.URLs[index], usage.sampleCount, usage.err)
+		}
+		server.CPUSeconds += usage.cpuTime.Seconds()
+		server.PeakRSSBytes += usage.peakResidentSize
+		server.MaxNodeRSSBytes = max(server.MaxNodeRSSBytes, usage.peakResidentSize)
+		server.DiskBytes += usage.diskSize
+	}
+	server.CPUCores = server.CPUSeconds / (r.workload.Duration - r.workload.Warmup).Seconds()
+	return server, err
+}
+
+func (r *run) measureNode(ctx context.Context, clock *link.Clock, index int) (usage nodeUsage) {
+	interval, readUsage := remoteSampleInterval, func() (cluster.Usage, error) { return r.scrapeUsage(ctx, index, &usage.diskSize) }
+	if r.cluster != nil && runtime.GOOS == "linux" {
+		interval, readUsage = localSampleInterval, r.cluster.Nodes()[index].ReadUsage
+	}
+	var lastCPUTime time.Duration
+	for at, end := r.workload.Warmup, r.workload.Duration; clock.SleepUntil(ctx, at); at = min(end, max(at+interval, clock.Now())) {
+		if sample, err := readUsage(); err != nil {
+			usage.err = err
+		} else {
+			if sample.CPUTime < lastCPUTime && interval == remoteSampleInterval {
+				// The node has restarted.
+				lastCPUTime = 0
+			}
+			if usage.sampleCount++; usage.sampleCount > 1 {
+				usage.cpuTime += sample.CPUTime - lastCPUTime
+			}
+			lastCPUTime, usage.peakResidentSize = sample.CPUTime, max(usage.peakResidentSize, sample.ResidentSize)
+		}
+		if at == end {
+			break
+		}
+	}
+	if r.cluster != nil {
+		usage.diskSize = r.cluster.Nodes()[index].ReadDiskSize()
+	}
+	return usage
+}
+
+func (r *run) scrapeUsage(ctx context.Context, index int, diskSize *int64) (usage cluster.Usage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, remoteSampleInterval)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.config.URLs[index]+"/metrics", nil)
+	if err != nil {
+		return usage, err
+	}
+	if getToken := r.endpoint.newTokenSource(auth.AllPermissions()); getToken != nil {
+		token, err := getToken(ctx)
+		if err != nil {
+			return usage, err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := r.endpoint.httpClient.Do(request)
+	if err != nil {
+		return usage, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	const cpuMetric = "process_cpu_seconds_total"
+	if err != nil || families[cpuMetric] == nil {
+		return usage, fmt.Errorf("/metrics (%s) has no %s", response.Status, cpuMetric)
+	}
+	sumMetric := func(name string) (sum float64) {
+		for _, metric := range families[name].GetMetric() {
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+		return sum
+	}
+	*diskSize = int64(sumMetric(diskSizeMetric))
+	return cluster.Usage{CPUTime: time.Duration(sumMetric(cpuMetric) * 1e9), ResidentSize: int64(sumMetric("process_resident_memory_bytes"))}, nil
+}
