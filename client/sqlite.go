@@ -39,26 +39,22 @@ CREATE TABLE pending (
 CREATE TABLE confirmed (end_seq INTEGER PRIMARY KEY, start_cursor TEXT NOT NULL, records BLOB NOT NULL);
 CREATE TABLE drops (position INTEGER PRIMARY KEY, event_id TEXT NOT NULL, kind TEXT NOT NULL, reason TEXT NOT NULL);`
 
-// SQLite keeps the state in the database file at path, which Open creates along
-// with its directory. The file survives a crash or a power loss at any instant.
-// One Store at a time can have it open; others get ErrLocked.
-func SQLite(path string) Storage {
-	return Storage{open: func(initial *storedState) (database, *storedState, error) {
-		database := &sqliteDatabase{path: path}
-		state, err := database.open(initial)
-		if err == nil {
-			return database, state, nil
-		}
-		_ = database.close() // The first error is the useful one.
-		if sqliteErr, ok := errors.AsType[*sqlite.Error](err); ok && sqliteErr.Code()&0xff == sqlitecodes.SQLITE_BUSY {
-			err = ErrLocked
-		} else if !errors.Is(err, ErrInvalid) {
-			err = fmt.Errorf("%w: %w", ErrStorage, err)
-		}
-		return nil, nil, fmt.Errorf("file %q: %w", path, err)
-	}}
+func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedState, error) {
+	database := &sqliteDatabase{path: path}
+	state, err := database.open(initial)
+	if err == nil {
+		return database, state, nil
+	}
+	_ = database.close() // The first error is the useful one.
+	if sqliteErr, ok := errors.AsType[*sqlite.Error](err); ok && sqliteErr.Code()&0xff == sqlitecodes.SQLITE_BUSY {
+		err = ErrLocked
+	} else if !errors.Is(err, ErrInvalid) {
+		err = fmt.Errorf("%w: %w", ErrStorage, err)
+	}
+	return nil, nil, fmt.Errorf("file %q: %w", path, err)
 }
 
+// sqliteDatabase is an open storage file. Calls must be sequential.
 type sqliteDatabase struct {
 	path string
 	pool *sql.DB
@@ -99,9 +95,6 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 }
 
 func (d *sqliteDatabase) connect() error {
-	if d.path == "" {
-		return fmt.Errorf("path is empty: %w", ErrInvalid)
-	}
 	path, err := filepath.Abs(d.path)
 	if err != nil {
 		return err
@@ -136,6 +129,7 @@ func (d *sqliteDatabase) close() (err error) {
 	return err
 }
 
+// save applies change atomically and durably.
 func (d *sqliteDatabase) save(change *storageChange) error {
 	err := d.runTransaction(func(t *sqliteTransaction) {
 		for _, receipt := range change.commits {

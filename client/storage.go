@@ -12,21 +12,29 @@ import (
 
 // Storage says where a Store keeps its state: SQLite or InMemory.
 type Storage struct {
-	// open returns the stored state, which for a new storage is initial.
-	open func(initial *storedState) (database, *storedState, error)
+	isInMemory bool
+	path       string
 }
+
+// SQLite keeps the state in the database file at path, which Open creates along
+// with its directory. The file survives a crash or a power loss at any instant.
+// One Store at a time can have it open; others get ErrLocked.
+func SQLite(path string) Storage { return Storage{path: path} }
 
 // InMemory stores nothing: pending events are lost with the Store. It suits tests
 // and devices that only read.
-func InMemory() Storage {
-	return Storage{open: func(initial *storedState) (database, *storedState, error) { return nil, initial, nil }}
-}
+func InMemory() Storage { return Storage{isInMemory: true} }
 
-// database is an open, durable Storage. Calls are sequential.
-type database interface {
-	// save applies change atomically and durably.
-	save(change *storageChange) error
-	close() error
+// open returns the stored state, which for a new storage is initial. The database
+// is nil for InMemory.
+func (s Storage) open(initial *storedState) (*sqliteDatabase, *storedState, error) {
+	switch {
+	case s.isInMemory:
+		return nil, initial, nil
+	case s.path == "":
+		return nil, nil, fmt.Errorf("the option Storage must be InMemory() or SQLite with a path: %w", ErrInvalid)
+	}
+	return openSQLite(s.path, initial)
 }
 
 type storedState struct {

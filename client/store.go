@@ -30,7 +30,7 @@ type Store struct {
 	options  Options
 	endpoint *endpoint
 	// database is nil for InMemory.
-	database database
+	database *sqliteDatabase
 	idPrefix string
 	// ctx ends when sync stops for good. Its cause is the reason.
 	ctx       context.Context
@@ -80,9 +80,6 @@ func Open(options Options) (*Store, error) {
 }
 
 func openStore(options Options) (*Store, error) {
-	if options.Storage.open == nil {
-		return nil, fmt.Errorf("the option Storage is not set, expected SQLite(path) or InMemory(): %w", ErrInvalid)
-	}
 	endpoint, err := newEndpoint(options.StoreID, options.Server)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/eventstream"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
 )
@@ -260,7 +261,7 @@ func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, e
 
 func (s *Store) readBackwardPage(ctx context.Context, before Cursor, options PageOptions, scanCount int) (page Page, err error) {
 	if before.Seq == 0 {
-		return Page{Cursor: before.String(), IsEnd: true}, nil
+		return Page{Cursor: before.String(), IsEnd: true}, checkCursor(before, eventlog.StartCursor(s.options.StoreID))
 	}
 	s.mutex.Lock()
 	afterSeq := max(before.Seq-min(before.Seq, uint64(scanCount)), s.retained.getStartSeq())
