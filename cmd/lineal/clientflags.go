@@ -19,7 +19,7 @@ type clientFlags struct {
 	Token        string        `xor:"token" help:"JWT to send. Prefer the variable or --token-file: other users can see flags."`
 	TokenFile    string        `xor:"token" type:"existingfile" help:"File with the JWT. It is read for every request, so that it can be renewed."`
 	CAFile       string        `name:"ca-file" type:"existingfile" help:"PEM file with the certificate authorities to trust, instead of the system's."`
-	RetryTimeout time.Duration `default:"30s" help:"Fail after this long without progress. A negative value retries for ever."`
+	RetryTimeout time.Duration `default:"${retry_timeout=30s}" help:"Fail after this long without progress. A negative value retries for ever."`
 }
 
 func (f *clientFlags) newClient() (*apiclient.Client, error) {

@@ -28,6 +28,8 @@ type Cluster interface {
 	// StartRead leads to a call of CompleteRead once every entry that was committed
 	// before this call is applied, unless the term ends first.
 	StartRead(partition, readID uint64)
+	// IsCongested reports whether a partition's replication cannot keep up.
+	IsCongested(partition uint64) bool
 	// Resign ends this node's term, in which err has occurred.
 	Resign(partition uint64, err error)
 	// FindLeader returns this node's knowledge of a partition's leader.

@@ -29,7 +29,9 @@ type readBatch struct {
 	requests []*request
 }
 
-func (l *Leader) isOverloaded() bool { return l.unappliedSize >= l.config.MaxUnappliedSize }
+func (l *Leader) isOverloaded(target *partition) bool {
+	return l.unappliedSize >= l.config.MaxUnappliedSize || l.config.Cluster.IsCongested(target.id)
+}
 
 func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
 	owner := attached.partition
@@ -52,7 +54,7 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 }
 
 func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.Append) {
-	if l.isOverloaded() {
+	if l.isOverloaded(added.attachment.partition) {
 		l.config.Sequencer.Counters.RefusalCount++
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
 		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})

@@ -119,7 +119,7 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 	if target.partition.isDraining {
 		return
 	}
-	if input.GetMessage().GetPush() != nil && l.isOverloaded() {
+	if input.GetMessage().GetPush() != nil && l.isOverloaded(target.partition) {
 		l.config.Sequencer.Counters.RefusalCount++
 		l.disconnectOrigin(target, origin)
 		delay := overloadRetryDelay + time.Duration(l.config.Random.Int64N(int64(overloadRetryDelay)))

@@ -28,7 +28,7 @@ var ErrRefused = errors.New("refused by peer")
 // that a version mismatch can always be explained.
 type handshake struct {
 	Version   int    `json:"version"`
-	ClusterID uint64 `json:"cluster_id"`
+	ClusterID string `json:"cluster_id"`
 	From      uint64 `json:"from"`
 	To        uint64 `json:"to"`
 	Lane      Lane   `json:"lane"`
@@ -49,7 +49,7 @@ func (h handshake) validate(config *Config) error {
 	case h.Lane == laneJoin:
 		return nil
 	case h.ClusterID != config.ClusterID:
-		return fmt.Errorf("node %d belongs to cluster %016x, node %d to cluster %016x", h.From, h.ClusterID, config.NodeID, config.ClusterID)
+		return fmt.Errorf("node %d belongs to cluster %.64q, node %d to cluster %.64q", h.From, h.ClusterID, config.NodeID, config.ClusterID)
 	case h.To != config.NodeID:
 		return fmt.Errorf("the address that node %d dials for node %d belongs to node %d", h.From, h.To, config.NodeID)
 	case h.From == 0 || h.From == config.NodeID || h.Lane > laneJoin:

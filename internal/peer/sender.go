@@ -65,7 +65,7 @@ func (s *sender) enqueue(message proto.Message) bool {
 	s.queue = queue
 	if !s.isRunning {
 		s.isRunning = true
-		s.transport.goroutines.Go(s.run)
+		s.transport.startUnlessClosed(s.run)
 	}
 	signal(s.queued)
 	return true
@@ -138,9 +138,7 @@ func (s *sender) reportFailure(err error) {
 		s.isFailing = true
 		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.lane, "error", err)
 	}
-	if s.lane == LaneLive {
-		s.transport.config.Handler.OnUnreachable(s.nodeID)
-	}
+	s.transport.config.Handler.OnUnreachable(s.nodeID, s.lane)
 }
 
 // writeFrames sends the queue until connection fails or, with a nil result, is idle.

@@ -34,16 +34,16 @@ type Handler interface {
 	// OnMessage must not retain data. It may block, which slows the sender down.
 	// An error closes the connection.
 	OnMessage(from uint64, lane Lane, data []byte) error
-	// OnUnreachable reports that the live connection to a node failed or could not
+	// OnUnreachable reports that a connection to a node failed or could not
 	// be opened.
-	OnUnreachable(nodeID uint64)
+	OnUnreachable(nodeID uint64, lane Lane)
 	// OnJoin answers a request from RequestJoin.
 	OnJoin(ctx context.Context, request []byte) ([]byte, error)
 }
 
 // Config holds the settings of a Transport.
 type Config struct {
-	ClusterID uint64
+	ClusterID string
 	NodeID    uint64
 	// AdvertisedAddress lets a peer answer before it has learned of this node.
 	AdvertisedAddress string
@@ -111,10 +111,20 @@ func (t *Transport) Send(nodeID uint64, lane Lane, message proto.Message) bool {
 }
 
 // Close closes all connections and waits until no call to the Handler is running.
-// Send must not be called concurrently with Close or after it.
+// Later messages are discarded.
 func (t *Transport) Close() {
+	t.mutex.Lock()
 	t.cancel()
+	t.mutex.Unlock()
 	t.goroutines.Wait()
+}
+
+func (t *Transport) startUnlessClosed(run func()) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(run)
+	}
 }
 
 func (t *Transport) getSender(key senderKey) *sender {

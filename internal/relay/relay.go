@@ -90,6 +90,9 @@ func (r *Relay) Flush(now time.Time) {
 	r.dirtyLinks = r.dirtyLinks[:0]
 }
 
+// HasOutput reports whether messages wait for Flush.
+func (r *Relay) HasOutput() bool { return len(r.dirtyLinks) > 0 }
+
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (r *Relay) Deadline() time.Time { return deadline.Earliest(r.linkCheckTime, r.searchTime) }
 

@@ -75,11 +75,15 @@ func New(config Config) (*Client, error) {
 
 // FormatStorePath returns the URL path of a store's resource, such as "events".
 func FormatStorePath(storeID, resource string) string {
-	segment := url.PathEscape(storeID)
+	return "/v1/stores/" + EscapeStoreID(storeID) + "/" + resource
+}
+
+// EscapeStoreID returns storeID as one segment of a URL path.
+func EscapeStoreID(storeID string) string {
 	if storeID == "." || storeID == ".." {
-		segment = strings.ReplaceAll(storeID, ".", "%2E")
+		return strings.ReplaceAll(storeID, ".", "%2E")
 	}
-	return "/v1/stores/" + segment + "/" + resource
+	return url.PathEscape(storeID)
 }
 
 // call describes one HTTP request.

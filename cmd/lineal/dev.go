@@ -1,0 +1,223 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// Node i listens on PORT+i for clients and on PORT+maxDevNodeCount+i for peers.
+	maxDevNodeCount = 50
+	devStartTimeout = 2 * time.Minute
+	devStopTimeout  = 10 * time.Second
+	devPollInterval = 20 * time.Millisecond
+)
+
+type devCommand struct {
+	Nodes          int      `default:"3" help:"Number of node processes, at most 50."`
+	DataDirectory  string   `name:"data-dir" default:"lineal-dev" type:"path" help:"Directory for the nodes' data and logs, and for cluster.json. Existing data is reused."`
+	Port           int      `default:"7400" help:"Port of the first node. The cluster uses ports up to PORT+99."`
+	ServeArguments []string `arg:"" optional:"" help:"Further flags for every node, after --; see lineal serve --help."`
+}
+
+// devNode is one entry of cluster.json.
+type devNode struct {
+	URL           string   `json:"url"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Command       []string `json:"command"`
+
+	logPath string
+	process *os.Process
+	exited  chan struct{}
+}
+
+func (c *devCommand) Run(ctx context.Context) error {
+	nodes, err := c.planNodes()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.DataDirectory, 0o750); err != nil {
+		return err
+	}
+	unlock, err := lockDirectory(c.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	// Scripts wait for this file, so one from an earlier run must not be visible.
+	descriptionPath := filepath.Join(c.DataDirectory, "cluster.json")
+	if err := os.Remove(descriptionPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	defer stopDevNodes(nodes)
+	for _, planned := range nodes {
+		if err := planned.start(); err != nil {
+			return err
+		}
+	}
+	if err := waitForDevNodes(ctx, nodes); err != nil || ctx.Err() != nil {
+		return err
+	}
+	if err := writeDescription(descriptionPath, nodes); err != nil {
+		return err
+	}
+	for index, started := range nodes {
+		fmt.Printf("node %d: %s (pid %d, log %s)\n", index+1, started.URL, started.PID, started.logPath)
+		go func() {
+			if <-started.exited; ctx.Err() == nil {
+				fmt.Printf("node %d exited; %s has the command that restarts it\n", index+1, descriptionPath)
+			}
+		}()
+	}
+	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
+	<-ctx.Done()
+	return nil
+}
+
+func (c *devCommand) planNodes() ([]*devNode, error) {
+	if c.Nodes < 1 || c.Nodes > maxDevNodeCount {
+		return nil, fmt.Errorf("--nodes is %d, expected 1 to %d", c.Nodes, maxDevNodeCount)
+	}
+	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
+		return nil, fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	var peers []string
+	for index := range c.Nodes {
+		peers = append(peers, fmt.Sprintf("%d=127.0.0.1:%d", index+1, c.Port+maxDevNodeCount+index))
+	}
+	var nodes []*devNode
+	for index := range c.Nodes {
+		address, directory := fmt.Sprintf("127.0.0.1:%d", c.Port+index), filepath.Join(c.DataDirectory, fmt.Sprintf("node%d", index+1))
+		command := []string{executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address, "--peers", strings.Join(peers, ",")}
+		nodes = append(nodes, &devNode{
+			URL: "http://" + address, DataDirectory: directory, Command: append(command, c.ServeArguments...), logPath: directory + ".log",
+		})
+	}
+	return nodes, nil
+}
+
+// lockDirectory keeps a second dev command from replacing the first one's cluster.json.
+func lockDirectory(path string) (unlock func() error, err error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("--data-dir %s is in use by another lineal dev: %w", path, err)
+	}
+	return directory.Close, nil
+}
+
+func (n *devNode) start() error {
+	logFile, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	// The command alone describes the node, so that it restarts the same one from any shell.
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "LINEAL_") })
+	if err := command.Start(); err != nil {
+		return err
+	}
+	n.process, n.PID, n.exited = command.Process, command.Process.Pid, make(chan struct{})
+	go func() {
+		defer close(n.exited)
+		_ = command.Wait() // The node's log has the reason.
+	}()
+	return nil
+}
+
+func (n *devNode) isReady(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func (n *devNode) readLastLogLine() string {
+	log, _ := os.ReadFile(n.logPath) // The error of the node matters, not this one.
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return lines[len(lines)-1]
+}
+
+// waitForDevNodes returns nil once all nodes are ready or ctx has ended.
+func waitForDevNodes(ctx context.Context, nodes []*devNode) error {
+	for start, readyCount := time.Now(), 0; readyCount < len(nodes) && ctx.Err() == nil; {
+		if nodes[readyCount].isReady(ctx) {
+			readyCount++
+		} else {
+			time.Sleep(devPollInterval)
+		}
+		for index, started := range nodes {
+			select {
+			case <-started.exited:
+				if ctx.Err() == nil {
+					return fmt.Errorf("node %d exited (see %s): %s", index+1, started.logPath, started.readLastLogLine())
+				}
+			default:
+			}
+		}
+		if readyCount < len(nodes) && time.Since(start) > devStartTimeout {
+			return fmt.Errorf("node %d is not ready after %v; see %s", readyCount+1, devStartTimeout, nodes[readyCount].logPath)
+		}
+	}
+	return nil
+}
+
+// writeDescription replaces the file atomically, because scripts poll for it.
+func writeDescription(path string, nodes []*devNode) error {
+	data, err := json.MarshalIndent(map[string]any{"nodes": nodes}, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o640); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+func stopDevNodes(nodes []*devNode) {
+	var stops sync.WaitGroup
+	for _, started := range nodes {
+		if started.process == nil {
+			continue
+		}
+		stops.Go(func() {
+			// These signals fail only if the process has already exited.
+			_ = started.process.Signal(syscall.SIGTERM)
+			_ = started.process.Signal(syscall.SIGCONT)
+			defer time.AfterFunc(devStopTimeout, func() { _ = started.process.Kill() }).Stop()
+			<-started.exited
+		})
+	}
+	stops.Wait()
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/certificates"
+	"github.com/wistera/lineal/internal/gateway"
+	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/sequencer"
+)
+
+type serveCommand struct {
+	DataDirectory string        `name:"data-dir" default:"lineal-data" type:"path" help:"Directory for this node's data. It is created if necessary."`
+	Listen        string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients: HTTP and WebSocket (default: ${default})."`
+	AdvertiseURL  string        `name:"advertise-url" placeholder:"URL" help:"URL under which clients reach this node (default: from --listen)."`
+	MemoryBudget  byteSize      `default:"2GiB" help:"Memory for the whole process. Caches and limits are shares of it."`
+	DrainPeriod   time.Duration `default:"20s" help:"Longest time over which devices are moved to other nodes on SIGTERM."`
+	LogLevel      slog.Level    `default:"info" help:"Least level that is logged: debug, info, warn or error."`
+	LogFormat     string        `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
+
+	Cluster  clusterFlags  `embed:"" group:"Cluster"`
+	Security securityFlags `embed:"" group:"Security"`
+
+	MaxConnections  int     `group:"Limits" placeholder:"COUNT" help:"Most connected devices (default: from --memory-budget and the limit on open files)."`
+	ClientEventRate float64 `group:"Limits" default:"10000" help:"Most events per second that this node accepts from one client."`
+	StoreEventRate  float64 `group:"Limits" default:"200000" help:"Most events per second that this node accepts for one store."`
+
+	// These switches reproduce the measurements in journal/; their types explain them.
+	ContentionPolicy sequencer.Policy `hidden:"" default:"queue" enum:"queue,turns,retry,backoff" help:"Experimental: handling of a push that the server is ahead of."`
+	GatewayTuning    gateway.Tuning   `hidden:"" embed:"" prefix:"gateway-"`
+}
+
+type clusterFlags struct {
+	NodeID         uint64            `default:"1" help:"This node's number in the cluster, from 1."`
+	Peers          peerList          `placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"All initial nodes with their peer addresses and, optionally, failure domains. It must be the same on each of them, for ever (default: this node alone)."`
+	PeerListen     string            `placeholder:"HOST:PORT" help:"Address for other nodes (default: this node's address in --peers)."`
+	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
+	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
+	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
+}
+
+type securityFlags struct {
+	Auth                        jwtFlags `embed:""`
+	JWKSURL                     string   `name:"jwks-url" placeholder:"URL" help:"URL of the public keys that verify tokens."`
+	AllowedOrigins              []string `placeholder:"ORIGIN" help:"Web origins, such as https://app.example.com, whose pages may use this node; * allows all."`
+	AllowedHosts                []string `placeholder:"NAME" help:"Host names, besides localhost, under which a node without authentication answers."`
+	PublicMetrics               bool     `help:"Serve /metrics without a token."`
+	TLSCert                     string   `name:"tls-cert" and:"tls" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain for clients. It is reloaded when it changes."`
+	TLSKey                      string   `name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"PEM key of --tls-cert."`
+	PeerTLSCert                 string   `name:"peer-tls-cert" and:"peer-tls" type:"existingfile" placeholder:"FILE" help:"PEM certificate with the DNS name lineal-node, for both directions between nodes. It is reloaded when it changes."`
+	PeerTLSKey                  string   `name:"peer-tls-key" and:"peer-tls" type:"existingfile" placeholder:"FILE" help:"PEM key of --peer-tls-cert."`
+	PeerTLSCA                   string   `name:"peer-tls-ca" and:"peer-tls" type:"existingfile" placeholder:"FILE" help:"PEM certificates of the authorities that issue peer certificates."`
+	AllowUnauthenticatedClients bool     `help:"Listen beyond loopback without tokens: anyone who reaches --listen can read, write and delete every store."`
+	AllowUnauthenticatedPeers   bool     `help:"Listen beyond loopback without peer certificates: anyone who reaches --peer-listen controls the cluster."`
+}
+
+func (c *serveCommand) Run(ctx context.Context) error {
+	config, err := c.buildConfig()
+	if err != nil {
+		return err
+	}
+	if err := c.openListeners(&config); err != nil {
+		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		// The rest is for the program's code and for overshoot during a collection.
+		debug.SetMemoryLimit(config.MemoryBudget / 8 * 7)
+	}
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-running.Done():
+		return running.Close()
+	case <-ctx.Done():
+		return running.Shutdown(context.WithoutCancel(ctx), c.DrainPeriod)
+	}
+}
+
+func (c *serveCommand) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func (c *serveCommand) buildConfig() (config node.Config, err error) {
+	cluster, security := &c.Cluster, &c.Security
+	switch {
+	case c.MemoryBudget < node.MinMemoryBudget:
+		return config, fmt.Errorf("--memory-budget is %v, minimum %v", c.MemoryBudget, byteSize(node.MinMemoryBudget))
+	case cluster.NodeID == 0 || cluster.PartitionCount < 1 || cluster.ReplicaCount < 1:
+		return config, fmt.Errorf("--node-id is %d, --partition-count %d and --replica-count %d, but each must be at least 1",
+			cluster.NodeID, cluster.PartitionCount, cluster.ReplicaCount)
+	case c.MaxConnections < 0 || c.ClientEventRate <= 0 || c.StoreEventRate <= 0:
+		return config, fmt.Errorf("--max-connections is %d, --client-event-rate %v and --store-event-rate %v, but each must be positive",
+			c.MaxConnections, c.ClientEventRate, c.StoreEventRate)
+	case len(cluster.Peers) > 0 && cluster.Peers.findAddress(cluster.NodeID) == "":
+		return config, fmt.Errorf("--node-id is %d, but --peers has no such node", cluster.NodeID)
+	}
+	config = node.Config{
+		NodeID: cluster.NodeID, DataDirectory: c.DataDirectory, URL: c.AdvertiseURL,
+		InitialNodes: cluster.Peers, PartitionCount: cluster.PartitionCount, ReplicaCount: cluster.ReplicaCount, DialAddresses: cluster.PeerDial,
+		Origins:          auth.OriginConfig{AllowedOrigins: security.AllowedOrigins, AllowedHosts: security.AllowedHosts},
+		HasPublicMetrics: security.PublicMetrics, MemoryBudget: int64(c.MemoryBudget), Logger: c.newLogger(), Sequencer: sequencer.DefaultConfig(),
+		Gateway: gateway.Config{
+			MaxConnectionCount: c.MaxConnections, ClientEventRate: c.ClientEventRate, StoreEventRate: c.StoreEventRate, Tuning: c.GatewayTuning,
+		},
+	}
+	config.Sequencer.Policy = c.ContentionPolicy
+	if config.Auth, err = security.Auth.loadAuthConfig(); err != nil {
+		return config, err
+	}
+	config.Auth.JWKSURL = security.JWKSURL
+	if security.TLSCert != "" {
+		if config.TLS, err = certificates.NewServerConfig(security.TLSCert, security.TLSKey, config.Logger); err != nil {
+			return config, fmt.Errorf("--tls-cert: %w", err)
+		}
+	}
+	if security.PeerTLSCert != "" {
+		if config.PeerTLS, err = certificates.NewPeerConfig(security.PeerTLSCert, security.PeerTLSKey, security.PeerTLSCA, config.Logger); err != nil {
+			return config, fmt.Errorf("--peer-tls-cert: %w", err)
+		}
+	}
+	return config, nil
+}
+
+func (c *serveCommand) openListeners(config *node.Config) (err error) {
+	var clientRefusal, peerRefusal error
+	if len(config.Auth.Secret) == 0 && config.Auth.JWKSURL == "" && !c.Security.AllowUnauthenticatedClients {
+		clientRefusal = errors.New("set --jwt-secret-file or --jwks-url, or accept the risk with --allow-unauthenticated-clients")
+	}
+	if config.PeerTLS == nil && !c.Security.AllowUnauthenticatedPeers {
+		peerRefusal = errors.New("set --peer-tls-cert, --peer-tls-key and --peer-tls-ca, or accept the risk with --allow-unauthenticated-peers")
+	}
+	if config.Listener, err = listen("--listen", c.Listen, clientRefusal); err != nil {
+		return err
+	}
+	if address := cmp.Or(c.Cluster.PeerListen, c.Cluster.Peers.findAddress(c.Cluster.NodeID)); address != "" {
+		if config.PeerListener, err = listen("--peer-listen", address, peerRefusal); err != nil {
+			config.Listener.Close()
+		}
+	}
+	return err
+}
+
+// listen binds address. If exposureRefusal is set, the address must be on loopback.
+func listen(flagName, address string, exposureRefusal error) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	if exposureRefusal != nil && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s %s is reachable from other machines, but nothing authenticates them: %w", flagName, address, exposureRefusal)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	return listener, nil
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/node"
+)
+
+type statusCommand struct {
+	Client clientFlags `embed:"" set:"retry_timeout=3s"`
+	Store  string      `arg:"" optional:"" help:"Show this store's leader, replicas and rebase queue instead of the cluster."`
+	JSON   bool        `name:"json" env:"-" help:"Print JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	if c.Store != "" {
+		return printStatus(ctx, c, "stores/"+apiclient.EscapeStoreID(c.Store), printStoreStatus)
+	}
+	return printStatus(ctx, c, "cluster", printClusterStatus)
+}
+
+func printStatus[S any](ctx context.Context, command *statusCommand, path string, printText func(io.Writer, *S)) error {
+	var status S
+	if err := command.Client.callAdmin(ctx, http.MethodGet, path, nil, &status); err != nil {
+		return err
+	}
+	if command.JSON {
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(status)
+	}
+	output := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	printText(output, &status)
+	return output.Flush()
+}
+
+func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
+	fmt.Fprintf(output, "Cluster %s: %d nodes, %d partitions, %d unavailable, %d at risk\n\n",
+		status.ClusterID, len(status.Nodes), status.PartitionCount, len(status.UnavailablePartitions), len(status.PartitionsAtRisk))
+	fmt.Fprintln(output, "NODE\tSTATE\tURL\tDOMAIN\tDEVICES\tLEADERS\tREPLICAS\tDISK\tFREE\tUPTIME")
+	for _, member := range status.Nodes {
+		domain := cmp.Or(member.FailureDomain, "-")
+		if member.Status == nil {
+			fmt.Fprintf(output, "%d\t%s\t-\t%s\t-\t-\t-\t-\t-\t-\n", member.NodeID, describeNodeState(member), domain)
+			continue
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%v\n", member.NodeID, describeNodeState(member), member.URL, domain,
+			member.ConnectionCount, len(member.LedPartitions), member.Replicas.Total,
+			humanize.IBytes(member.Disk.UsedBytes), humanize.IBytes(member.Disk.FreeBytes), time.Duration(member.UptimeSeconds)*time.Second)
+	}
+	if len(status.BusiestStores) > 0 {
+		fmt.Fprintln(output, "\nBUSIEST STORES\tEVENTS/S\tHEAD\tQUEUED")
+	}
+	for _, store := range status.BusiestStores {
+		fmt.Fprintf(output, "%s\t%.1f\t%d\t%d\n", store.StoreID, store.EventsPerSecond, store.HeadSeq, store.QueueDepth)
+	}
+	if len(status.Problems) > 0 {
+		fmt.Fprintln(output, "\nPROBLEMS")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(output, "-", problem)
+	}
+}
+
+func describeNodeState(member node.MemberStatus) string {
+	switch {
+	case member.Status == nil:
+		return "unreachable"
+	case member.IsStopping:
+		return "stopping"
+	case !member.IsReady:
+		return "not ready"
+	}
+	return "ready"
+}
+
+func printStoreStatus(output io.Writer, status *node.StoreStatus) {
+	leader := "none"
+	if status.Leader != 0 {
+		leader = "node " + strconv.FormatUint(status.Leader, 10)
+	}
+	fmt.Fprintf(output, "Store %q: partition %d, head %d, leader %s\n\n", status.StoreID, status.Partition, status.HeadSeq, leader)
+	fmt.Fprintln(output, "NODE\tTERM\tHEAD\tSIZE\tSTATE")
+	for _, replica := range status.Copies {
+		state := "follower"
+		switch {
+		case replica.Error != "":
+			fmt.Fprintf(output, "%d\t-\t-\t-\t%s\n", replica.NodeID, replica.Error)
+			continue
+		case replica.IsDeleted:
+			state = "deleted"
+		case replica.Queue != nil:
+			state = fmt.Sprintf("leader; %d events in the rebase queue, %d waiting", replica.Queue.QueuedEventCount, replica.Queue.WaitingEventCount)
+		}
+		fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%s\n", replica.NodeID, replica.Term, replica.HeadSeq, humanize.IBytes(replica.SizeBytes), state)
+	}
+}

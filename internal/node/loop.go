@@ -1,0 +1,194 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/engine"
+	"github.com/wistera/lineal/internal/peer"
+)
+
+const (
+	// maxInboxSize bounds the bytes from peers and devices that wait for the loop.
+	maxInboxSize = 64 << 20
+	// inputOverhead is charged for each such input besides its payload.
+	inputOverhead = 256
+)
+
+var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
+
+// input runs on the loop's goroutine, which owns the engine.
+type input func(now time.Time)
+
+// inbox is the queue of the loop. The loop takes all inputs at once, so batches
+// grow with the load and no timer delays an input.
+type inbox struct {
+	wake chan struct{}
+
+	mutex    sync.Mutex
+	hasRoom  sync.Cond
+	inputs   []input
+	size     int
+	isClosed bool
+	// lossyStores holds the stores for which inputs has a marker of a discarded message.
+	lossyStores map[string]struct{}
+}
+
+func newInbox() *inbox {
+	created := &inbox{wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
+	created.hasRoom.L = &created.mutex
+	return created
+}
+
+// add queues an input whose number is bounded by its callers, such as one for each
+// connection or request.
+func (i *inbox) add(added input) {
+	i.mutex.Lock()
+	i.appendAndUnlock(added, 0)
+}
+
+// addBlocking waits while the inbox is full.
+func (i *inbox) addBlocking(added input, size int) {
+	i.mutex.Lock()
+	for i.size >= maxInboxSize && !i.isClosed {
+		i.hasRoom.Wait()
+	}
+	i.appendAndUnlock(added, size+inputOverhead)
+}
+
+// addOrMarkLoss queues the result of newMarker in the place of added if the inbox is
+// full. One marker covers the store's further losses until the loop takes the batch.
+func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
+	i.mutex.Lock()
+	if i.size < maxInboxSize {
+		i.appendAndUnlock(added, size+inputOverhead)
+	} else if _, isMarked := i.lossyStores[storeID]; !isMarked {
+		i.lossyStores[storeID] = struct{}{}
+		i.appendAndUnlock(newMarker(), 0)
+	} else {
+		i.mutex.Unlock()
+	}
+}
+
+func (i *inbox) appendAndUnlock(added input, size int) {
+	wasEmpty := len(i.inputs) == 0
+	if !i.isClosed {
+		i.inputs, i.size = append(i.inputs, added), i.size+size
+	}
+	i.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case i.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take returns the queued inputs and continues with the memory of spare.
+func (i *inbox) take(spare []input) []input {
+	clear(spare)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	inputs := i.inputs
+	i.inputs, i.size = spare[:0], 0
+	clear(i.lossyStores)
+	i.hasRoom.Broadcast()
+	return inputs
+}
+
+func (i *inbox) close() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.inputs, i.isClosed = nil, true
+	i.hasRoom.Broadcast()
+}
+
+// runLoop drives the engine until the node stops.
+func (n *Node) runLoop() {
+	defer n.inbox.close()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var inputs []input
+	var timerDeadline time.Time
+	for {
+		select {
+		case <-n.inbox.wake:
+		case <-timer.C:
+			timerDeadline = time.Time{}
+		case <-n.ctx.Done():
+			return
+		}
+		now := time.Now()
+		inputs = n.inbox.take(inputs)
+		for _, next := range inputs {
+			next(now)
+		}
+		// After a disk failure nothing more may be acknowledged.
+		if n.ctx.Err() != nil {
+			return
+		}
+		n.dispatchOutput(n.engine.Flush(now))
+		// An early wake-up is harmless, so the timer is only ever moved forward.
+		if next := n.engine.Deadline(); timerDeadline.IsZero() || next.Before(timerDeadline) {
+			timerDeadline = next
+			timer.Reset(time.Until(next))
+		}
+		n.metrics.loopTurnDuration.Observe(time.Since(now).Seconds())
+	}
+}
+
+func (n *Node) dispatchOutput(output engine.Output) {
+	for _, message := range output.Messages {
+		lane := peer.LaneLive
+		if message.IsBulk {
+			lane = peer.LaneBulk
+		}
+		n.transport.Send(message.To, lane, message.Envelope)
+	}
+	for _, task := range output.Tasks {
+		n.diskLanes[task.Lane] <- task
+	}
+}
+
+// runDiskLane runs the tasks of one lane. The engine issues the next one only after
+// the last is complete, and puts everything that accumulated meanwhile into it.
+func (n *Node) runDiskLane(lane int) {
+	durations := n.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(lane))
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case task := <-n.diskLanes[lane]:
+			start := time.Now()
+			n.engine.Disk.Run(task)
+			durations.Observe(time.Since(start).Seconds())
+			n.inbox.add(func(now time.Time) {
+				if err := n.engine.Complete(now, task); err != nil {
+					n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
+				}
+			})
+		}
+	}
+}
+
+// runOnLoop returns the result of query, which may use the engine.
+func runOnLoop[T any](ctx context.Context, n *Node, query func(now time.Time) T) (T, error) {
+	results := make(chan T, 1)
+	n.inbox.add(func(now time.Time) { results <- query(now) })
+	return receiveResult(ctx, n, results)
+}
+
+func receiveResult[T any](ctx context.Context, n *Node, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.ctx.Done():
+		err = errStopped
+	}
+	return result, err
+}

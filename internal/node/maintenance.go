@@ -1,0 +1,97 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	diskCheckInterval   = time.Second
+	// minFreeDiskSize is the free space, in bytes, below which a node gives up its leaderships.
+	minFreeDiskSize = 256 << 20
+
+	// The scrubber starts after the load of a restart has passed, and then reads for
+	// at most one part in scrubPauseFactor of the time.
+	firstScrubDelay  = time.Minute
+	scrubInterval    = 24 * time.Hour
+	scrubPauseFactor = 50
+	minScrubPause    = 50 * time.Millisecond
+)
+
+// sleep reports whether the node is still running after duration.
+func (n *Node) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-n.ctx.Done():
+		return false
+	}
+}
+
+// runMaintenance seals blocks and releases the memory of idle stores.
+func (n *Node) runMaintenance() {
+	for n.sleep(maintenanceInterval) {
+		for hasMore := true; hasMore && n.ctx.Err() == nil; {
+			var err error
+			var groupErr *storage.GroupError
+			if hasMore, err = n.db.Maintain(time.Now()); errors.As(err, &groupErr) {
+				n.reportDamage(groupErr.Group, err)
+			} else if err != nil {
+				n.logger.Error("storage maintenance failed", "error", err)
+				break
+			}
+		}
+	}
+}
+
+// reportDamage has a replica rebuilt from its peers if err shows that it is damaged.
+func (n *Node) reportDamage(group uint64, err error) {
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		n.metrics.damageCount.Inc()
+		n.inbox.add(func(time.Time) { n.engine.Host.ReportDamage(group, err) })
+	}
+}
+
+// monitorDisk stops the node when its disk fails, and moves leaderships away
+// before the disk is full, so that the stop causes no election.
+func (n *Node) monitorDisk() {
+	ticker := time.NewTicker(diskCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.pebble.Failed():
+			n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, n.pebble.Err()))
+			return
+		case <-ticker.C:
+		}
+		usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory)
+		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; n.isDiskFull.Swap(isFull) != isFull {
+			n.logger.Warn("free disk space crossed the minimum for leadership", "free_bytes", usage.AvailBytes, "minimum_bytes", minFreeDiskSize, "is_below", isFull)
+			n.inbox.add(n.updateLeadershipPolicy)
+		}
+	}
+}
+
+// runScrubber finds damage in data that nobody reads, while its other replicas are intact.
+func (n *Node) runScrubber() {
+	for delay := firstScrubDelay; n.sleep(delay); delay = scrubInterval {
+		for partition := range uint64(n.placement.Load().PartitionCount()) {
+			if !slices.Contains(n.placement.Load().Replicas(partition), n.config.NodeID) {
+				continue
+			}
+			start := time.Now()
+			n.reportDamage(partition, n.db.Verify(n.ctx, partition))
+			if !n.sleep(max(time.Since(start)*scrubPauseFactor, minScrubPause)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics holds what is measured as it happens. The rest is read when it is scraped.
+type metrics struct {
+	registry         *prometheus.Registry
+	commitLatency    prometheus.Histogram
+	loopTurnDuration prometheus.Histogram
+	diskTaskDuration *prometheus.HistogramVec
+	damageCount      prometheus.Counter
+}
+
+func newMetrics(n *Node) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n})
+	factory, buckets := promauto.With(registry), prometheus.ExponentialBuckets(0.000125, 2, 17)
+	return &metrics{
+		registry: registry,
+		commitLatency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lineal_commit_latency_seconds", Help: "Time from sequencing a Raft entry's first event until the entry is durable on a majority and applied.", Buckets: buckets,
+		}),
+		loopTurnDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lineal_loop_turn_seconds", Help: "Duration of the node loop's turns. The rate of the sum is the loop's utilization.", Buckets: buckets,
+		}),
+		diskTaskDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "lineal_disk_task_seconds", Help: "Duration of replication's disk tasks, including fsync, by lane.", Buckets: buckets,
+		}, []string{"lane"}),
+		damageCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lineal_damaged_reads_total", Help: "Reads that found damaged data on this node's disk.",
+		}),
+	}
+}
+
+// stateCollector exports the counts that the loop and the transport keep anyway.
+type stateCollector struct{ node *Node }
+
+// Describe declares nothing, so that registration does not need a running node.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c stateCollector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(c.node.ctx, probeTimeout)
+	defer cancel()
+	collected, _ := runOnLoop(ctx, c.node, func(time.Time) []prometheus.Metric { return c.collectEngine() }) // /healthz reports a stalled loop.
+	counters, disk := &c.node.transport.Counters, c.node.measureDisk()
+	for _, metric := range append(collected,
+		newCounter("peer_sent_bytes", "Bytes sent to other nodes.", counters.SentBytes.Load()),
+		newCounter("peer_received_bytes", "Bytes received from other nodes.", counters.ReceivedBytes.Load()),
+		newCounter("peer_dropped_messages", "Messages for other nodes that found their queue full.", counters.DroppedMessages.Load()),
+		newCounter("peer_refused_connections", "Connections to the peer port that failed the handshake.", counters.RefusedConnections.Load()),
+		newGauge("peer_connections", "Open connections to and from other nodes.", counters.OpenConnections.Load()),
+		newGauge("disk_used_bytes", "Size of the data directory's files.", disk.UsedBytes),
+		newGauge("disk_free_bytes", "Free space on the data directory's file system.", disk.FreeBytes),
+		newGauge("memory_budget_bytes", "The configured memory budget.", c.node.config.MemoryBudget),
+	) {
+		output <- metric
+	}
+}
+
+func (c stateCollector) collectEngine() []prometheus.Metric {
+	events, replicas := c.node.config.Sequencer.Counters, c.node.countReplicas()
+	leader, relay := c.node.engine.Leader.Stats(), c.node.engine.Relay.Stats()
+	return []prometheus.Metric{
+		newCounter("events_confirmed", "Events that this node has confirmed as their leader.", events.ConfirmedEventCount),
+		newCounter("events_dropped", "Tombstones that this node has committed as their leader.", events.DroppedEventCount),
+		newCounter("events_duplicate", "Pushed events that already had an outcome.", events.DuplicateEventCount),
+		newCounter("push_rejections", "Pushes that the server was ahead of.", events.RejectionCount),
+		newCounter("push_refusals", "Pushes that a leader refused for overload.", events.RefusalCount),
+		newCounter("queue_offers", "Offers sent from rebase queues.", events.OfferCount),
+		newCounter("queue_replacements", "Queued events that their author changed on replay.", events.ReplacementCount),
+		newCounter("queue_evictions", "Evictions from rebase queues after a missed timeout.", events.EvictionCount),
+		newCounter("queue_turns", "Exclusive turns that were granted.", events.TurnCount),
+		newCounter("relay_link_failures", "Links to leaders that ended by a lost message, a timeout or a failed connection.", relay.LinkFailureCount),
+		newGauge("queue_depth_events", "Events that are pushed but not proposed.", leader.QueueDepth),
+		newGauge("unapplied_bytes", "Size of the commits that are sequenced but not applied.", leader.UnappliedSize),
+		newGauge("led_partitions", "Partitions that this node leads.", leader.PartitionCount),
+		newGauge("active_stores", "Stores of the led partitions that had recent pushes.", leader.SequencerCount),
+		newGauge("subscribed_stores", "Stores with a client on this node.", relay.SubscriptionCount),
+		newGauge("waiting_requests", "Appends and reads that wait for a leader's answer.", relay.RequestCount),
+		newGauge("replicas", "Replicas on this node.", replicas.Total),
+		newGauge("leaderless_replicas", "Replicas on this node that know no leader.", replicas.Leaderless),
+		newGauge("recovering_replicas", "Replicas on this node that may not vote yet.", replicas.Recovering),
+		newGauge("degraded_partitions", "Led partitions with a replica that is missing, unreachable or recovering.", replicas.Degraded),
+		newGauge("replication_lag_entries", "Largest number of Raft entries that a replica on this node holds but has not applied.", replicas.MaxLag),
+	}
+}
+
+func newCounter(name, help string, value uint64) prometheus.Metric {
+	return prometheus.MustNewConstMetric(prometheus.NewDesc("lineal_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func newGauge[T int | int64 | uint64](name, help string, value T) prometheus.Metric {
+	return prometheus.MustNewConstMetric(prometheus.NewDesc("lineal_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
