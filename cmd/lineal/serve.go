@@ -75,7 +75,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		// The rest is for the program's code and for overshoot during a collection.
 		debug.SetMemoryLimit(config.MemoryBudget / 8 * 7)
 	}
-	running, err := node.Start(config)
+	running, err := node.Start(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,6 +56,8 @@ type Config struct {
 	// HasPublicMetrics serves /metrics without a token.
 	HasPublicMetrics bool
 
+	// StartTimeout bounds how long a start waits for other nodes, if it needs them. The default is a minute.
+	StartTimeout time.Duration
 	// MemoryBudget is in bytes.
 	MemoryBudget int64
 	Logger       *slog.Logger
@@ -73,6 +76,7 @@ func (c Config) applyDefaults() (Config, error) {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, gateway.DefaultMemoryBudget)
 	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, int(c.MemoryBudget/raftCacheDivisor))
+	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
 	c.Auth.Logger = c.Logger
 	if c.Sequencer.Counters == nil {
 		c.Sequencer = sequencer.DefaultConfig()

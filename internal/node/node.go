@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/engine"
+	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/peer"
 	"github.com/wistera/lineal/internal/placement"
 	"github.com/wistera/lineal/internal/replication"
@@ -64,8 +65,8 @@ type Node struct {
 	isDiskFull atomic.Bool
 }
 
-// Start opens the data directory and serves until Close or a failure.
-func Start(config Config) (started *Node, err error) {
+// Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n := &Node{
 		startTime: time.Now(), inbox: newInbox(), calls: callTable{callees: map[uint64]*callee{}},
 		procedures: map[string]func(context.Context, []byte) ([]byte, error){},
@@ -88,7 +89,7 @@ func Start(config Config) (started *Node, err error) {
 	if n.clients, err = newClientServer(n); err != nil {
 		return nil, err
 	}
-	if err := n.openEngine(); err != nil {
+	if err := n.openEngine(ctx); err != nil {
 		return nil, err
 	}
 	n.startGoroutines()
@@ -96,7 +97,7 @@ func Start(config Config) (started *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) openEngine() error {
+func (n *Node) openEngine(ctx context.Context) error {
 	config := &n.config
 	initial, err := placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount)
 	if err != nil {
@@ -105,7 +106,7 @@ func (n *Node) openEngine() error {
 	if _, isMember := initial.FindNode(config.NodeID); !isMember {
 		return fmt.Errorf("node ID %d is not among the %d initial nodes", config.NodeID, len(config.InitialNodes))
 	}
-	if err := n.openStorage(initial); err != nil {
+	if err := n.openStorage(ctx, initial); err != nil {
 		return err
 	}
 	n.engine, err = engine.New(time.Now(), engine.Config{
@@ -176,7 +177,10 @@ func (n *Node) close() error {
 		err = n.pebble.Err()
 	}
 	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {
-		return cause
+		err = cause
+	}
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		return errors.Join(err, n.writeDamageMarker(err))
 	}
 	return err
 }

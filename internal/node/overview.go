@@ -121,12 +121,17 @@ func (n *Node) DescribeStore(ctx context.Context, storeID string) StoreStatus {
 
 // DescribeCluster asks every node. Those that do not answer are reported as such.
 func (n *Node) DescribeCluster(ctx context.Context) ClusterStatus {
+	return n.describeClusterWithout(ctx, 0)
+}
+
+func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) ClusterStatus {
 	current := n.placement.Load()
 	status := ClusterStatus{
 		ClusterID: current.ClusterID, PartitionCount: current.PartitionCount(),
 		UnavailablePartitions: []uint64{}, PartitionsAtRisk: []uint64{}, BusiestStores: []leader.StoreActivity{}, Problems: []string{},
 	}
-	status.Nodes = mapConcurrently(current.Nodes(), func(member placement.Node) MemberStatus {
+	members := slices.DeleteFunc(current.Nodes(), func(member placement.Node) bool { return member.ID == omittedID })
+	status.Nodes = mapConcurrently(members, func(member placement.Node) MemberStatus {
 		described := MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain}
 		if own, err := n.operations.describeNode(ctx, member.ID, struct{}{}); err != nil {
 			described.Error = err.Error()

@@ -17,7 +17,7 @@ const (
 
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
-	joinTimeout      = 15 * time.Second
+	requestTimeout   = 15 * time.Second
 	maxHandshakeSize = 16 << 10
 )
 
@@ -33,7 +33,7 @@ type handshake struct {
 	To        uint64 `json:"to"`
 	Lane      Lane   `json:"lane"`
 	Address   string `json:"address"`
-	// Request is set on laneJoin.
+	// Request is set on laneRequest.
 	Request []byte `json:"request,omitempty"`
 }
 
@@ -46,21 +46,21 @@ func (h handshake) validate(config *Config) error {
 	switch {
 	case h.Version != protocolVersion:
 		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, protocolVersion)
-	case h.Lane == laneJoin:
+	case h.Lane == laneRequest:
 		return nil
 	case h.ClusterID != config.ClusterID:
 		return fmt.Errorf("node %d belongs to cluster %.64q, node %d to cluster %.64q", h.From, h.ClusterID, config.NodeID, config.ClusterID)
 	case h.To != config.NodeID:
 		return fmt.Errorf("the address that node %d dials for node %d belongs to node %d", h.From, h.To, config.NodeID)
-	case h.From == 0 || h.From == config.NodeID || h.Lane > laneJoin:
+	case h.From == 0 || h.From == config.NodeID || h.Lane > laneRequest:
 		return fmt.Errorf("handshake has the invalid node ID %d or lane %d", h.From, h.Lane)
 	}
 	return nil
 }
 
-// RequestJoin sends request to the Handler.OnJoin of the node at address.
-func RequestJoin(ctx context.Context, address string, tlsConfig *tls.Config, request []byte) ([]byte, error) {
-	connection, response, err := dial(ctx, address, tlsConfig, handshake{Lane: laneJoin, Request: request}, joinTimeout)
+// SendRequest sends request to the Handler.OnRequest of the node at address.
+func SendRequest(ctx context.Context, address string, tlsConfig *tls.Config, request []byte) ([]byte, error) {
+	connection, response, err := dial(ctx, address, tlsConfig, handshake{Lane: laneRequest, Request: request}, requestTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				logLimiter.Do(func() {
 					t.config.Logger.Warn("refused a peer connection", "remote_address", socket.RemoteAddr().String(), "error", err)
 				})
-			} else if hello.Lane != laneJoin {
+			} else if hello.Lane != laneRequest {
 				t.recordContact(hello)
 				err = t.receiveMessages(hello, connection, reader)
 				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Lane, "error", err)
@@ -66,10 +66,10 @@ func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader) (
 	}
 	var reply handshakeReply
 	err := hello.validate(&t.config)
-	if err == nil && hello.Lane == laneJoin {
-		ctx, cancel := context.WithTimeout(t.ctx, joinTimeout-handshakeTimeout)
+	if err == nil && hello.Lane == laneRequest {
+		ctx, cancel := context.WithTimeout(t.ctx, requestTimeout-handshakeTimeout)
 		defer cancel()
-		reply.Response, err = t.config.Handler.OnJoin(ctx, hello.Request)
+		reply.Response, err = t.config.Handler.OnRequest(ctx, hello.Request)
 	}
 	if err != nil {
 		reply.Error = err.Error()

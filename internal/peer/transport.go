@@ -25,8 +25,8 @@ const (
 	LaneLive Lane = iota
 	// LaneBulk carries snapshots and history, which must not delay LaneLive.
 	LaneBulk
-	// laneJoin carries one request from a node that is not a member yet.
-	laneJoin
+	// laneRequest carries one request from a node that is starting, and may not be a member.
+	laneRequest
 )
 
 // Handler receives a Transport's input. Its methods are called concurrently.
@@ -37,8 +37,8 @@ type Handler interface {
 	// OnUnreachable reports that a connection to a node failed or could not
 	// be opened.
 	OnUnreachable(nodeID uint64, lane Lane)
-	// OnJoin answers a request from RequestJoin.
-	OnJoin(ctx context.Context, request []byte) ([]byte, error)
+	// OnRequest answers a request from SendRequest.
+	OnRequest(ctx context.Context, request []byte) ([]byte, error)
 }
 
 // Config holds the settings of a Transport.

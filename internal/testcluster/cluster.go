@@ -170,7 +170,7 @@ func (c *Cluster) TryRestart(index int) (err error) {
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
 	}
-	started.running, err = node.Start(config)
+	started.running, err = node.Start(c.t.Context(), config)
 	return err
 }
 
