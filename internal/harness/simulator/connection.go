@@ -1,0 +1,241 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/gateway/delivery"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+const (
+	// handshakeTimeout and readFailureTimeout are the gateway's, shortened.
+	handshakeTimeout   = 4 * time.Second
+	readFailureTimeout = 4 * time.Second
+	readRetryInterval  = 100 * time.Millisecond
+)
+
+// connection is an ordered byte stream between a device and a node, and the
+// gateway's state for it. It implements delivery.Sink.
+type connection struct {
+	world         *world
+	device        *device
+	deviceProcess *process
+	node          *nodeProcess
+	// isBroken discards everything in transit, in both directions.
+	isBroken bool
+	// These are the arrival times of the latest message in each direction.
+	upTime, downTime time.Duration
+	inFlightCount    int
+
+	id                 uint64
+	feed               *feed
+	isJoined, isClosed bool
+	roundTrip          time.Duration
+	// catchUp is nil while the session is live.
+	catchUp *catchUp
+}
+
+type catchUp struct {
+	cursor    eventlog.Cursor
+	window    delivery.Window
+	isReading bool
+}
+
+func (w *world) connect(d *device, target *node) *connection {
+	c := &connection{world: w, device: d, deviceProcess: &d.process, node: target.nodeProcess}
+	w.log("%s connects to %s", d.name, target.name)
+	if c.node.isStopped {
+		c.reset()
+	} else {
+		c.node.connections = append(c.node.connections, c)
+	}
+	return c
+}
+
+// transmit runs receive after the link's delay, in order with earlier messages.
+func (c *connection) transmit(arrivalTime *time.Duration, receiver *process, receive func()) {
+	w := c.world
+	*arrivalTime = max(*arrivalTime, w.now+c.device.roundTrip/2+w.drawDuration(0, c.device.roundTrip/4))
+	receiver.schedule(*arrivalTime-w.now, func() {
+		if !c.isBroken {
+			receive()
+		}
+	})
+}
+
+// stall delays everything that is sent during the next duration.
+func (c *connection) stall(duration time.Duration) {
+	c.upTime, c.downTime = max(c.upTime, c.world.now+duration), max(c.downTime, c.world.now+duration)
+}
+
+// cut loses the data in transit. The ends notice after the given delays.
+func (c *connection) cut(deviceDelay, nodeDelay time.Duration) {
+	c.isBroken = true
+	c.deviceProcess.schedule(deviceDelay, func() { c.device.disconnect(c, "connection cut") })
+	c.node.schedule(nodeDelay, c.release)
+}
+
+func (c *connection) reset() { c.cut(c.device.roundTrip/2, 0) }
+
+// closeFromDevice lets the data in transit arrive first.
+func (c *connection) closeFromDevice() { c.transmit(&c.upTime, &c.node.process, c.release) }
+
+func (c *connection) closeFromNode(reason string) {
+	c.release()
+	c.transmit(&c.downTime, c.deviceProcess, func() { c.device.disconnect(c, reason) })
+}
+
+func (c *connection) release() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed, c.catchUp = true, nil
+	c.node.connections = slices.DeleteFunc(c.node.connections, func(other *connection) bool { return other == c })
+	if c.feed != nil {
+		c.feed.removeConnection(c)
+	}
+}
+
+func (c *connection) sendToNode(messages []*wire.ClientMessage) {
+	w := c.world
+	data, err := proto.Marshal(&wire.ClientEnvelope{Messages: messages})
+	w.require(err)
+	w.addToTrace(data)
+	c.transmit(&c.upTime, &c.node.process, func() {
+		envelope := new(wire.ClientEnvelope)
+		w.require(proto.Unmarshal(data, envelope))
+		for _, message := range envelope.GetMessages() {
+			if !c.isClosed {
+				w.log("%s receives from %s: %v", c.node.name, c.device.name, message)
+				c.handleMessage(message)
+			}
+		}
+	})
+}
+
+func (c *connection) handleMessage(message *wire.ClientMessage) {
+	switch body := message.GetBody().(type) {
+	case *wire.ClientMessage_Hello:
+		c.handleHello(body.Hello)
+	case *wire.ClientMessage_Pong:
+		if roundTrip, isValid := delivery.MeasureRoundTrip(c.node.readClock(), body.Pong.GetPingId()); isValid {
+			c.roundTrip = roundTrip
+		}
+	case *wire.ClientMessage_Progress:
+		if c.catchUp != nil {
+			c.catchUp.window.RecordProgress(c.node.readClock(), body.Progress.GetSeq())
+			c.advanceCatchUp()
+		}
+	default:
+		c.world.require(wire.ValidateMessage(c.device.clientID, message))
+		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
+		c.node.requestFlush()
+	}
+}
+
+func (c *connection) handleHello(hello *wire.Hello) {
+	c.id, c.feed = c.world.newID(), c.node.acquireFeed(c.device.store)
+	c.catchUp = &catchUp{cursor: eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}}
+	c.feed.connections = append(c.feed.connections, c)
+	c.node.schedule(handshakeTimeout, func() {
+		if !c.isJoined {
+			c.closeFromNode("handshake timeout")
+		}
+	})
+	c.advanceCatchUp()
+}
+
+// verifyCursor reads a fresh head if the device is ahead of the feed.
+func (c *connection) verifyCursor() {
+	state := c.catchUp
+	join := func() {
+		c.isJoined, state.isReading = true, false
+		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, 0)
+		c.advanceCatchUp()
+	}
+	if state.cursor.Seq <= c.feed.state.Head().Seq {
+		join()
+		return
+	}
+	c.world.cover("gateway: device ahead of the feed")
+	state.isReading = true
+	c.node.readHead(c.feed.store, func(_ eventlog.Cursor, err error) {
+		switch {
+		case c.isClosed:
+		case err != nil:
+			c.closeFromNode(err.Error())
+		default:
+			join()
+		}
+	})
+}
+
+// advanceCatchUp sends blocks until the session is live or must wait.
+func (c *connection) advanceCatchUp() {
+	for state := c.catchUp; state != nil && !state.isReading && c.feed.state.IsReady() && state.window.IsOpen(c.roundTrip); {
+		if !c.isJoined {
+			c.verifyCursor()
+			return
+		}
+		switch action, block := c.feed.state.Resume(c.id, state.cursor); action {
+		case delivery.ActionLive:
+			c.catchUp = nil
+			return
+		case delivery.ActionWait:
+			return
+		case delivery.ActionSendBlock:
+			c.sendBlock(block)
+		case delivery.ActionReadLog:
+			state.isReading = true
+			c.node.readBlock(c.feed.store, state.cursor.Seq, c.world.now+readFailureTimeout, func(block eventlog.Block, isFound bool) {
+				if state.isReading = false; c.isClosed {
+					return
+				}
+				if !isFound {
+					c.closeFromNode("no replica is readable")
+					return
+				}
+				c.sendBlock(block)
+				c.advanceCatchUp()
+			})
+		}
+	}
+}
+
+func (c *connection) sendBlock(block eventlog.Block) {
+	state := c.catchUp
+	if block.End.Seq <= state.cursor.Seq {
+		c.world.fail(checker.P2, c.feed.store, c.node.name, "the block after seq %d ends at seq %d", state.cursor.Seq, block.End.Seq)
+	}
+	state.cursor = block.End
+	state.window.RecordSend(c.node.readClock(), block.End.Seq, len(block.Data))
+	c.Send(delivery.EncodeBlock(block))
+}
+
+// Send implements delivery.Sink.
+func (c *connection) Send(prefix, suffix []byte) {
+	data := slices.Concat(prefix, suffix)
+	c.world.addToTrace(data)
+	c.inFlightCount++
+	c.transmit(&c.downTime, c.deviceProcess, func() {
+		c.inFlightCount--
+		c.device.receive(c, data)
+	})
+}
+
+// IsCongested implements delivery.Sink.
+func (c *connection) IsCongested() bool {
+	return !c.world.isCalm && c.inFlightCount > c.world.scenario.maxInFlightCount
+}
+
+// OnLag implements delivery.Sink. The feed advances the catch-up after its flush.
+func (c *connection) OnLag(cursor eventlog.Cursor) {
+	c.world.cover("gateway: live session falls back to blocks")
+	c.catchUp = &catchUp{cursor: cursor}
+}

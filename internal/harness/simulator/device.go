@@ -1,0 +1,265 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+// silenceTimeout stands for the SDK's heartbeat timeout. It is shorter than the
+// heartbeat interval of an idle store, so it applies only to a broken connection.
+const silenceTimeout = 3 * time.Second
+
+var deviceTypes = []string{history.OnConflictDrop, history.OnConflictDrop, history.OnConflictRewrite, history.OnConflictRetry, typeRefuse}
+
+// deviceDisk is the durable state of a device.
+type deviceDisk struct {
+	syncstate.State
+	log   []eventlog.Record
+	drops []eventstream.Drop
+}
+
+func newDeviceDisk(store *store) deviceDisk {
+	return deviceDisk{State: syncstate.State{Cursor: eventlog.StartCursor(store.id), View: map[string][]byte{}}}
+}
+
+func (d deviceDisk) clone() deviceDisk {
+	d.View, d.Pending, d.log, d.drops = maps.Clone(d.View), slices.Clone(d.Pending), slices.Clip(d.log), slices.Clip(d.drops)
+	return d
+}
+
+// device runs a syncstate.Machine as the SDK does, with storage and a connection.
+type device struct {
+	world          *world
+	store          *store
+	name, clientID string
+	recorder       *history.ActorRecorder
+	roundTrip      time.Duration
+	isOffline      bool
+	disk           deviceDisk
+	streams        []*stream
+	// commitCount counts the events of this copy; the first resolvedCount have outcomes.
+	commitCount, resolvedCount int
+
+	*deviceProcess
+}
+
+// deviceProcess is the state that a crash loses.
+type deviceProcess struct {
+	process
+	machine    *syncstate.Machine
+	flushTimer timer
+	connection *connection
+	log        []eventlog.Record
+	unstored   []*syncstate.Checkpoint
+	idPrefix   string
+	idCount    int
+	// isReading is set while the app reads its view. Those replays never reach the
+	// server, so they are no evidence for P6.
+	isReading bool
+}
+
+// addDevice starts a device from disk, which may be the copy of another device's.
+func (w *world) addDevice(store *store, clientID string, disk deviceDisk) *device {
+	d := &device{world: w, store: store, name: fmt.Sprintf("device%d", len(w.devices)), clientID: clientID, disk: disk.clone()}
+	d.recorder = store.recorder.AddDevice(d.name, clientID, disk.Cursor.Seq)
+	d.roundTrip = drawItem(&w.scheduler, w.scenario.roundTrips...)
+	for _, pending := range disk.Pending {
+		d.recorder.RecordCommit(w.now, &pending.Event, getOnConflict(&pending.Event))
+		d.commitCount++
+	}
+	for w.drawChance(w.scenario.streamShare) && len(d.streams) < 2 {
+		d.streams = append(d.streams, newStream(d))
+	}
+	w.devices, w.writers = append(w.devices, d), append(w.writers, d)
+	d.start()
+	return d
+}
+
+func (d *device) start() {
+	w := d.world
+	d.deviceProcess = &deviceProcess{process: process{scheduler: &w.scheduler}, log: slices.Clip(d.disk.log), idPrefix: w.newIDPrefix()}
+	d.flushTimer = timer{owner: &d.process, fire: d.flush}
+	d.machine = syncstate.New(syncstate.Config{
+		StoreID: d.store.id, ClientID: d.clientID, Rebase: d.rebase,
+		Reduce: func(transaction syncstate.Transaction, event *eventlog.Event) error {
+			reduce(transaction, event)
+			return nil
+		},
+	}, d.disk.clone().State)
+	d.flushTimer.fireWithin(0)
+	d.scheduleConnect()
+}
+
+func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
+	result := d.world.scenario.rebase(view, event)
+	if !d.isReading {
+		d.recorder.RecordReplay(view, event, result)
+	}
+	return toDecision(event, result)
+}
+
+// crash loses the checkpoints that are not stored yet.
+func (d *device) crash() {
+	if len(d.unstored) > 0 {
+		d.world.cover("device: checkpoint lost in a crash")
+	}
+	if d.connection != nil {
+		d.connection.closeFromDevice()
+	}
+	d.isStopped = true
+	d.recorder.RecordRestart(d.world.now, d.disk.Cursor.Seq)
+	for _, stream := range d.streams {
+		stream.reopen()
+	}
+}
+
+func (d *device) commit() {
+	if d.isStopped || d.isPaused {
+		return
+	}
+	d.idCount++
+	d.isReading = true
+	event, onConflict := d.world.drawEvent(d.machine.View(), d.clientID, fmt.Sprintf("%s.%d", d.idPrefix, d.idCount), deviceTypes)
+	d.isReading = false
+	d.world.log("%s commits %s %s %s %q", d.name, event.ID, event.Type, event.Data, event.ConflictKeys)
+	d.recorder.RecordCommit(d.world.now, &event, onConflict)
+	d.disk.Pending = append(d.disk.Pending, syncstate.Pending{Event: event})
+	d.commitCount++
+	d.machine.Commit(event)
+	d.requestFlush()
+}
+
+func (d *device) getProgress() progress {
+	return progress{d.name, d.store, d.commitCount, d.resolvedCount, d.roundTrip}
+}
+
+func (d *device) requestFlush() {
+	d.flushTimer.fireWithin(d.world.drawDuration(0, d.world.scenario.maxDeviceDelay))
+}
+
+func (d *device) scheduleConnect() {
+	w := d.world
+	d.schedule(w.drawDuration(time.Millisecond, 300*time.Millisecond)+d.roundTrip, func() {
+		if d.isOffline {
+			d.scheduleConnect()
+			return
+		}
+		d.connection = w.connect(d, drawItem(&w.scheduler, w.nodes...))
+		d.machine.Connect(d.readClock(), "")
+		d.requestFlush()
+	})
+}
+
+// disconnect ends the current connection, if it is closed.
+func (d *device) disconnect(closed *connection, reason any) {
+	if d.connection != closed || closed == nil {
+		return
+	}
+	d.world.log("%s disconnects: %v", d.name, reason)
+	closed.closeFromDevice()
+	d.connection = nil
+	d.machine.Disconnect()
+	d.requestFlush()
+	d.scheduleConnect()
+}
+
+func (d *device) receive(source *connection, data []byte) {
+	w, envelope := d.world, new(wire.ServerEnvelope)
+	w.require(proto.Unmarshal(data, envelope))
+	for _, message := range envelope.GetMessages() {
+		if d.connection != source {
+			return
+		}
+		w.observeServerMessage(d, message)
+		// No fault damages a message, so the client must accept each one.
+		if err := d.machine.Receive(d.readClock(), message); err != nil {
+			w.fail(checker.P2, d.store, d.name, "the client rejected a message: %v", err)
+			d.disconnect(source, err)
+		}
+	}
+	d.requestFlush()
+}
+
+func (d *device) flush() {
+	w := d.world
+	effects := d.machine.Flush(d.readClock())
+	for index := range effects.Confirmed {
+		event := &effects.Confirmed[index].Event
+		d.recorder.RecordDelivery(w.now, event)
+		w.observeEvent(d.store, d.name, event)
+	}
+	d.log = append(d.log, effects.Confirmed...)
+	if effects.Checkpoint != nil {
+		d.unstored = append(d.unstored, effects.Checkpoint)
+		d.schedule(w.drawDuration(0, w.scenario.maxCheckpointDelay), d.storeCheckpoint)
+	}
+	if len(effects.Messages) > 0 && d.connection != nil {
+		d.connection.sendToNode(effects.Messages)
+	}
+	if err := effects.Err; errors.Is(err, os.ErrDeadlineExceeded) {
+		w.cover("device: delivery timeout")
+		d.disconnect(d.connection, err)
+	} else {
+		w.require(err)
+	}
+	d.flushTimer.setDeadline(d.machine.Deadline())
+	d.wakeStreams()
+}
+
+func (d *device) storeCheckpoint() {
+	checkpoint, disk := d.unstored[0], &d.disk
+	d.unstored = d.unstored[1:]
+	disk.Cursor, disk.log = checkpoint.Cursor, d.log[:checkpoint.Cursor.Seq]
+	maps.Copy(disk.View, checkpoint.ViewChanges)
+	findPending := func(id string) int {
+		return slices.IndexFunc(disk.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == id })
+	}
+	for _, outcome := range checkpoint.DeferredOutcomes {
+		d.world.cover("device: outcome deferred")
+		disk.Pending[findPending(outcome.Event.ID)].Outcome = &outcome
+	}
+	for _, outcome := range checkpoint.Outcomes {
+		d.world.log("%s resolves %s: %s at seq %d", d.name, outcome.Event.ID, outcome.Kind, outcome.Event.Seq)
+		d.recorder.RecordOutcome(d.world.now, string(outcome.Kind), &outcome.Event)
+		d.resolvedCount++
+		if index := findPending(outcome.Event.ID); index >= 0 {
+			disk.Pending = slices.Delete(disk.Pending, index, index+1)
+		}
+		if outcome.Kind != syncstate.Confirmed {
+			d.world.cover("device: event " + string(outcome.Kind))
+			disk.drops = append(disk.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
+		}
+	}
+	d.wakeStreams()
+}
+
+func (d *device) wakeStreams() {
+	for _, stream := range d.streams {
+		stream.wake()
+	}
+}
+
+// isSettled reports whether the device and its streams have everything up to headSeq.
+func (d *device) isSettled(headSeq uint64) bool {
+	return d.disk.Cursor.Seq >= headSeq && !slices.ContainsFunc(d.streams, func(s *stream) bool { return s.timer.isSet })
+}
+
+func (d *device) recordEnd() {
+	d.recorder.RecordEnd(d.world.now)
+	for _, stream := range d.streams {
+		stream.recorder.RecordEnd(d.world.now)
+	}
+}

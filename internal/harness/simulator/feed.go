@@ -1,0 +1,84 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/gateway/delivery"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+// feed runs a delivery.Feed as the gateway does. It implements backend.Listener.
+type feed struct {
+	node        *nodeProcess
+	store       *store
+	state       *delivery.Feed
+	input       delivery.Input
+	flushTimer  timer
+	connections []*connection
+}
+
+func (n *nodeProcess) acquireFeed(store *store) *feed {
+	if n.feeds[store] == nil {
+		f := &feed{node: n, store: store, state: delivery.NewFeed(n.readClock(), nil)}
+		f.flushTimer = timer{owner: &n.process, fire: f.flush}
+		n.feeds[store] = f
+		n.relay.Subscribe(n.readClock(), store.id, f)
+		n.requestFlush()
+	}
+	return n.feeds[store]
+}
+
+func (f *feed) removeConnection(removed *connection) {
+	f.state.Remove(removed.id)
+	f.connections = slices.DeleteFunc(f.connections, func(other *connection) bool { return other == removed })
+	f.node.relay.Disconnect(f.store.id, removed.id)
+	if len(f.connections) == 0 {
+		delete(f.node.feeds, f.store)
+		f.node.relay.Unsubscribe(f.store.id)
+	}
+	f.node.requestFlush()
+}
+
+// OnUpdate implements backend.Listener.
+func (f *feed) OnUpdate(update *wire.Update) {
+	f.node.world.log("%s receives for %s: %v", f.node.name, f.store.id, update)
+	f.input.Updates = append(f.input.Updates, update)
+	f.requestFlush()
+}
+
+// OnMessage implements backend.Listener.
+func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
+	f.input.Messages = append(f.input.Messages, delivery.Message{ConnectionID: connectionID, Message: message})
+	f.requestFlush()
+}
+
+// OnStatus implements backend.Listener.
+func (f *feed) OnStatus(err error) {
+	f.input.IsStale = err != nil
+	f.requestFlush()
+}
+
+func (f *feed) requestFlush() {
+	w := f.node.world
+	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay))
+}
+
+func (f *feed) flush() {
+	if len(f.connections) == 0 {
+		return
+	}
+	w, input, previousHead := f.node.world, f.input, f.state.Head()
+	f.input = delivery.Input{IsStale: input.IsStale}
+	if err := f.state.Flush(f.node.readClock(), input); err != nil {
+		w.fail(checker.P2, f.store, f.node.name, "the feed rejected an update: %v", err)
+		return
+	}
+	if head := f.state.Head(); head.Seq < previousHead.Seq {
+		w.fail(checker.P2, f.store, f.node.name, "the feed's head went from seq %d back to seq %d", previousHead.Seq, head.Seq)
+	}
+	for _, c := range slices.Clone(f.connections) {
+		c.advanceCatchUp()
+	}
+	f.flushTimer.setDeadline(f.state.Deadline())
+}

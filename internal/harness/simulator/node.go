@@ -1,0 +1,195 @@
+package simulator
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wistera/lineal/internal/engine"
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/relay"
+	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+const maintenanceInterval = 300 * time.Millisecond
+
+// node is a machine: a disk, and the process that runs on it or ran last.
+type node struct {
+	id             uint64
+	engine, backup *kv.Memory
+	diskDelay      time.Duration
+	// hasLostData is set from the loss of synced data until the node has recovered.
+	hasLostData bool
+	// refusesConnections tells peers of a stopped node, as after a kill. After a
+	// power loss they hear nothing.
+	refusesConnections bool
+
+	*nodeProcess
+}
+
+// nodeProcess runs an engine.Engine as the node's loop does.
+type nodeProcess struct {
+	process
+	world         *world
+	node          *node
+	name          string
+	db            *storage.DB
+	state         *engine.Engine
+	relay         *relay.Relay
+	flushTimer    timer
+	hasFailedDisk bool
+	feeds         map[*store]*feed
+	connections   []*connection
+}
+
+func (w *world) addNode() {
+	added := &node{id: uint64(len(w.nodes) + 1), engine: kv.NewMemory()}
+	added.nodeProcess = &nodeProcess{world: w, name: fmt.Sprintf("node%d", added.id)}
+	w.nodes = append(w.nodes, added)
+	added.start()
+}
+
+func (n *node) start() {
+	w := n.world
+	w.log("%s starts", n.name)
+	p := &nodeProcess{process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, feeds: map[*store]*feed{}}
+	n.nodeProcess, p.flushTimer = p, timer{owner: &p.process, fire: p.flush}
+	var err error
+	p.db, err = storage.Open(n.engine, w.scenario.storage)
+	w.require(err)
+	config := w.scenario.sequencer
+	config.Counters = w.newCounters()
+	p.state, err = engine.New(p.readClock(), engine.Config{
+		NodeID: n.id, Seed: w.random.Uint64(), Placement: w.initialMap, DB: p.db, Sequencer: config, Tuning: w.scenario.replication,
+		Logger: slog.New(logHandler{world: w, name: n.name}), MaxUnappliedSize: w.scenario.maxUnappliedSize,
+	})
+	w.require(err)
+	p.relay = p.state.Relay
+	p.requestFlush()
+	p.scheduleMaintenance()
+}
+
+func (n *node) stop() {
+	w := n.world
+	w.log("%s stops", n.name)
+	n.isStopped, n.refusesConnections = true, w.drawChance(0.6)
+	if n.hasFailedDisk {
+		n.engine = w.dropUnsyncedWrites(n.engine)
+	}
+	for _, c := range n.connections {
+		if n.refusesConnections {
+			c.reset()
+		} else {
+			c.cut(w.drawDuration(0, silenceTimeout), 0)
+		}
+	}
+	for _, peer := range w.nodes {
+		if n.refusesConnections && w.getRoute(n, peer).blockCount == 0 {
+			w.reportUnreachable(peer, n)
+		}
+	}
+}
+
+// exitAfterDiskFailure restarts the node on what had reached its disk.
+func (n *nodeProcess) exitAfterDiskFailure() {
+	if w := n.world; !n.isStopped {
+		n.node.stop()
+		w.schedule(nil, w.drawDuration(0, 200*time.Millisecond), n.node.start)
+	}
+}
+
+// handleDiskError requires err to come from a simulated disk failure.
+func (n *nodeProcess) handleDiskError(err error) {
+	if err != nil && n.hasFailedDisk {
+		n.exitAfterDiskFailure()
+	} else {
+		n.world.require(err)
+	}
+}
+
+func (n *nodeProcess) requestFlush() {
+	n.flushTimer.fireWithin(n.world.drawDuration(0, n.world.scenario.maxLoopDelay))
+}
+
+func (n *nodeProcess) flush() {
+	w := n.world
+	output := n.state.Flush(n.readClock())
+	for _, message := range output.Messages {
+		w.sendMessage(n.node, message)
+	}
+	for _, task := range output.Tasks {
+		n.scheduleTask(task)
+	}
+	n.flushTimer.setDeadline(n.state.Deadline())
+}
+
+// scheduleTask leaves time for a crash both before the write and before its completion.
+func (n *nodeProcess) scheduleTask(task *replication.Task) {
+	w := n.world
+	n.schedule(w.drawDuration(0, w.scenario.maxDiskDelay+n.node.diskDelay), func() {
+		replication.NewDisk(n.db).Run(task)
+		n.schedule(w.drawDuration(0, w.scenario.maxDiskDelay+n.node.diskDelay), func() {
+			n.handleDiskError(n.state.Complete(n.readClock(), task))
+			n.requestFlush()
+		})
+	})
+}
+
+func (n *nodeProcess) scheduleMaintenance() {
+	n.schedule(n.world.drawDuration(0, 3*maintenanceInterval), func() {
+		_, err := n.db.Maintain(n.readClock())
+		n.handleDiskError(err)
+		n.scheduleMaintenance()
+	})
+}
+
+func (n *nodeProcess) submit(request *peerwire.Request, callback relay.Callback) (requestID uint64) {
+	n.requestFlush()
+	// A callback must not call the relay, so it runs as an action of its own.
+	return n.relay.Submit(n.readClock(), request, func(response *peerwire.Response, err error) {
+		n.schedule(0, func() { callback(response, err) })
+	})
+}
+
+// readHead requires the head to include everything that a client saw before the call.
+func (n *nodeProcess) readHead(store *store, callback func(eventlog.Cursor, error)) {
+	minSeq := store.getHeadSeq()
+	n.submit(peerwire.NewReadHeadRequest(store.id), func(response *peerwire.Response, err error) {
+		if err == nil && response.GetHeadSeq() < minSeq {
+			n.world.fail(checker.P5, store, n.name, "a read returned head %d, but seq %d was confirmed before it began", response.GetHeadSeq(), minSeq)
+		}
+		callback(response.Head(), err)
+	})
+}
+
+// readBlock reads the block with event afterSeq+1 from any reachable node, until
+// endTime. Like the node, it also reads from replicas that are recovering.
+func (n *nodeProcess) readBlock(store *store, afterSeq uint64, endTime time.Duration, callback func(block eventlog.Block, isFound bool)) {
+	w := n.world
+	n.schedule(w.drawDuration(0, 4*w.scenario.maxPeerDelay), func() {
+		for _, index := range w.random.Perm(len(w.nodes)) {
+			source := w.nodes[index]
+			if source.isStopped || source.isPaused || (source != n.node && w.getRoute(source, n.node).blockCount > 0) {
+				continue
+			}
+			blocks, err := source.db.ReadBlocks(w.initialMap.FindPartition(store.id), store.id, afterSeq, 0)
+			w.require(err)
+			if len(blocks) > 0 {
+				if blocks[0].IsCompressed {
+					w.cover("storage: sealed block read")
+				}
+				callback(blocks[0], true)
+				return
+			}
+		}
+		if w.now >= endTime {
+			callback(eventlog.Block{}, false)
+			return
+		}
+		n.schedule(readRetryInterval, func() { n.readBlock(store, afterSeq, endTime, callback) })
+	})
+}

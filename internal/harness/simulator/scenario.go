@@ -1,0 +1,108 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+type scopeKind int
+
+const (
+	scopeWholeStore scopeKind = iota
+	scopeEmpty
+	scopeOneKey
+	scopeTwoKeys
+)
+
+// scenario holds what a seed fixes for the whole run. Limits are often tiny, so
+// that a few dozen events reach the paths that production needs millions for.
+type scenario struct {
+	nodeCount, replicaCount, partitionCount int
+	storeCount, deviceCount, appenderCount  int
+
+	// scopeKinds lists the scopes to draw from, with repetition as the weight.
+	scopeKinds                                 []scopeKind
+	jobCount, maxPaddingSize                   int
+	conditionalShare, streamShare, importShare float64
+	commitInterval                             time.Duration
+
+	// faultIndexes lists the faults to draw from, with repetition as the weight.
+	faultIndexes                                   []int
+	faultDuration, faultInterval, maxFaultDuration time.Duration
+
+	roundTrips                                       []time.Duration
+	maxPeerDelay, maxDiskDelay, maxLoopDelay         time.Duration
+	maxFeedDelay, maxDeviceDelay, maxCheckpointDelay time.Duration
+	// maxInFlightCount is the number of messages above which a connection is congested.
+	maxInFlightCount int
+
+	sequencer        sequencer.Config
+	replication      replication.Tuning
+	storage          storage.Options
+	maxUnappliedSize int
+}
+
+func (w *world) drawScenario() scenario {
+	const ms = time.Millisecond
+	random := &w.scheduler
+	size := drawItem(random, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{4, 3}, [2]int{4, 3}, [2]int{5, 3}, [2]int{5, 5}, [2]int{1, 1})
+	s := scenario{
+		nodeCount: size[0], replicaCount: size[1], partitionCount: drawItem(random, 1, 1, 2, 3),
+		storeCount: drawItem(random, 1, 1, 2, 3), deviceCount: w.drawInt(2, 7), appenderCount: drawItem(random, 0, 0, 1, 2),
+		jobCount: drawItem(random, 1, 2, 3, 6), maxPaddingSize: drawItem(random, 0, 20, 20, 300),
+		conditionalShare: drawItem(random, 0.2, 0.6, 0.9), streamShare: drawItem(random, 0, 0.2, 0.4), importShare: drawItem(random, 0, 0.3),
+		faultInterval: drawItem(random, 60*ms, 200*ms, 500*ms), maxFaultDuration: drawItem(random, 300*ms, 2000*ms, 5000*ms),
+		faultDuration: w.drawDuration(1500*ms, 10*time.Second),
+		roundTrips:    drawItem(random, []time.Duration{2 * ms}, []time.Duration{15 * ms, 60 * ms}, []time.Duration{15 * ms, 60 * ms, 60 * ms, 400 * ms}, []time.Duration{15 * ms, 15 * ms, 60 * ms, 1200 * ms}),
+		maxPeerDelay:  drawItem(random, ms, 5*ms, 30*ms), maxDiskDelay: drawItem(random, ms/2, 4*ms, 25*ms), maxLoopDelay: drawItem(random, 0, ms, 6*ms),
+		maxFeedDelay: drawItem(random, 0, 5*ms, 40*ms), maxDeviceDelay: drawItem(random, 0, 3*ms, 20*ms), maxCheckpointDelay: drawItem(random, ms, 200*ms),
+		maxInFlightCount: drawItem(random, 2, 8, 1000, 1000),
+		sequencer:        w.drawSequencerConfig(),
+		replication: replication.Tuning{
+			IdleHeartbeatInterval: drawItem(random, 0, time.Second), CheckpointInterval: drawItem(random, 0, time.Second),
+			CacheSize: drawItem(random, 0, 1), RetainedLogSize: drawItem(random, 0, 256, 2048), TruncationEntryCount: drawItem(random, 0, 1, 4),
+		},
+		storage: storage.Options{
+			BlockSize: drawItem(random, 300, 2000, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),
+			ActivePeriod: drawItem(random, 200*ms, 2000*ms, 0), ChunkSize: drawItem(random, 200, 0),
+		},
+		maxUnappliedSize: drawItem(random, 0, 0, 0, 2000),
+	}
+	// Some runs have dense commits, for long queues, and the others span more faults.
+	if w.drawChance(0.3) {
+		s.faultDuration /= 4
+	}
+	s.commitInterval = s.faultDuration / time.Duration(w.drawInt(15, 70))
+	for len(s.scopeKinds) == 0 {
+		for kind := range scopeTwoKeys + 1 {
+			for range drawItem(random, 0, 0, 1, 4) {
+				s.scopeKinds = append(s.scopeKinds, kind)
+			}
+		}
+	}
+	faultShare := drawItem(random, 0.1, 0.25, 0.5, 1)
+	for index := range faults {
+		if w.drawChance(faultShare) {
+			for range drawItem(random, 1, 1, 4) {
+				s.faultIndexes = append(s.faultIndexes, index)
+			}
+		}
+	}
+	return s
+}
+
+func (w *world) drawSequencerConfig() sequencer.Config {
+	random, config := &w.scheduler, sequencer.DefaultConfig()
+	config.WindowEntryCount = drawItem(random, config.WindowEntryCount, config.WindowEntryCount, 1, 3)
+	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
+	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
+	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
+	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 3)
+	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)
+	config.StarvationTimeout = drawItem(random, time.Second, 3*time.Second)
+	config.Counters = nil
+	return config
+}

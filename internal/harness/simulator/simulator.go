@@ -1,0 +1,239 @@
+// Package simulator runs the production server and client logic on a virtual
+// clock, network and disk, under random faults, and checks the promises.
+//
+// One seed fixes the cluster, the load and the faults, and always gives the same
+// trace. A run has three phases: load with faults; load without faults, until every
+// event of the first phase has its outcome; and a drain. The checker then judges
+// the recorded history. A run uses one goroutine, and runs share no state.
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/sequencer"
+)
+
+const (
+	// progressTimeout bounds the time to an outcome once the faults have ended.
+	progressTimeout = 2 * time.Minute
+	pollInterval    = 100 * time.Millisecond
+	// maxStepCount ends a run that makes no progress in virtual time.
+	maxStepCount = 20_000_000
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed       uint64
+	Violations []checker.Violation
+	// TraceDigest covers every message and its time.
+	TraceDigest uint64
+	// Paths lists the rare paths that the run reached.
+	Paths      map[string]bool
+	EventCount int
+	Duration   time.Duration
+}
+
+// writer is a device or an appender.
+type writer interface {
+	commit()
+	getProgress() progress
+}
+
+type progress struct {
+	name                       string
+	store                      *store
+	commitCount, resolvedCount int
+	roundTrip                  time.Duration
+}
+
+type world struct {
+	scheduler
+	scenario scenario
+	cluster
+	stores  []*store
+	devices []*device
+	writers []writer
+	// isCalm is set once the faults have ended.
+	isCalm bool
+	// savedDevices holds earlier copies of devices' disks.
+	savedDevices []savedDevice
+	// repairs ends the faults that are in effect. Each may be called twice.
+	repairs []func()
+	lastID  uint64
+
+	counters    []*sequencer.Counters
+	trace       io.Writer
+	traceDigest history.Digest
+	result      Result
+}
+
+// Run simulates one seed. If trace is not nil, it receives a line for each step of interest.
+func Run(seed uint64, trace io.Writer) Result {
+	w := &world{trace: trace, result: Result{Seed: seed, Paths: map[string]bool{}}}
+	w.random = rand.New(rand.NewPCG(seed, xxhash.Sum64String("lineal simulator")))
+	w.runPhases()
+	w.coverCounters()
+	w.result.TraceDigest, w.result.Duration = uint64(w.traceDigest), w.now
+	return w.result
+}
+
+// errViolation ends a run at its first violation.
+var errViolation = errors.New("violation")
+
+func (w *world) runPhases() {
+	defer func() {
+		if cause := recover(); cause != nil && cause != errViolation { //nolint:errorlint // fail panics with the sentinel itself.
+			w.addViolation(checker.Completeness, nil, "", fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	w.setUp()
+	w.scheduleCommits(w.scenario.faultDuration)
+	w.scheduleFault()
+	w.runFor(w.scenario.faultDuration)
+
+	w.endFaults()
+	w.runCalmPhase()
+	if !w.runUntil(progressTimeout, w.isDrained) {
+		w.logStatus()
+		w.checkHistory()
+		w.fail(checker.Completeness, nil, "", "the cluster did not settle within %v: %s", progressTimeout, w.findUnsettledReplica())
+	}
+	w.checkHistory()
+}
+
+func (w *world) setUp() {
+	w.scenario = w.drawScenario()
+	w.log("scenario %+v", w.scenario)
+	w.startCluster()
+	var recorder history.Recorder
+	for index := range w.scenario.storeCount {
+		id := fmt.Sprintf("store%d", index)
+		w.stores = append(w.stores, &store{id: id, recorder: recorder.OpenStore(id, history.Preload{})})
+	}
+	for index := range w.scenario.deviceCount {
+		store := w.drawStore()
+		w.addDevice(store, fmt.Sprintf("client%d", index), newDeviceDisk(store))
+	}
+	for range w.scenario.appenderCount {
+		w.addAppender(w.drawStore())
+	}
+}
+
+// drawStore favors the first store, so that it has contention.
+func (w *world) drawStore() *store {
+	if w.drawChance(0.5) {
+		return w.stores[0]
+	}
+	return drawItem(&w.scheduler, w.stores...)
+}
+
+// scheduleCommits makes random writers commit, sometimes in bursts, until endTime.
+func (w *world) scheduleCommits(endTime time.Duration) {
+	w.schedule(nil, w.drawDuration(0, 3*w.scenario.commitInterval), func() {
+		if w.now >= endTime {
+			return
+		}
+		author := drawItem(&w.scheduler, w.writers...)
+		for range drawItem(&w.scheduler, 1, 1, 1, 1, 1, 1, 2, w.drawInt(1, 8)) {
+			author.commit()
+		}
+		w.scheduleCommits(endTime)
+	})
+}
+
+// runCalmPhase requires the earlier events to be resolved while the two fastest
+// writers of the first store keep it contended, so that starvation cannot hide.
+func (w *world) runCalmPhase() {
+	var goals []progress
+	var rivals []writer
+	for _, current := range w.writers {
+		if goals = append(goals, current.getProgress()); current.getProgress().store == w.stores[0] {
+			rivals = append(rivals, current)
+		}
+	}
+	slices.SortStableFunc(rivals, func(a, b writer) int { return int(a.getProgress().roundTrip - b.getProgress().roundTrip) })
+	findStarved := func() int {
+		for index, goal := range goals {
+			if w.writers[index].getProgress().resolvedCount < goal.commitCount {
+				return index
+			}
+		}
+		return -1
+	}
+	isResolved := w.runUntil(progressTimeout, func() bool {
+		for _, rival := range rivals[:min(len(rivals), 2)] {
+			if state := rival.getProgress(); state.commitCount-state.resolvedCount < 2 && w.drawChance(0.5) {
+				rival.commit()
+			}
+		}
+		return findStarved() < 0
+	})
+	if !isResolved {
+		w.logStatus()
+		goal, state := goals[findStarved()], w.writers[findStarved()].getProgress()
+		w.fail(checker.P7, goal.store, goal.name, "%d of %d events had no outcome %v after the faults ended (%s)",
+			goal.commitCount-state.resolvedCount, goal.commitCount, progressTimeout, w.findUnsettledReplica())
+	}
+}
+
+func (w *world) isDrained() bool {
+	for _, current := range w.writers {
+		if state := current.getProgress(); state.resolvedCount < state.commitCount {
+			return false
+		}
+	}
+	for _, d := range w.devices {
+		if !d.isSettled(d.store.getHeadSeq()) {
+			return false
+		}
+	}
+	return w.findUnsettledReplica() == ""
+}
+
+func (w *world) runFor(duration time.Duration) {
+	isOver := false
+	w.schedule(nil, duration, func() { isOver = true })
+	for !isOver {
+		if w.step(); w.stepCount > maxStepCount {
+			w.fail(checker.Completeness, nil, "", "the run exceeded %d steps", maxStepCount)
+		}
+	}
+}
+
+// runUntil reports whether isDone became true within timeout.
+func (w *world) runUntil(timeout time.Duration, isDone func() bool) bool {
+	for endTime := w.now + timeout; w.now < endTime; w.runFor(pollInterval) {
+		if isDone() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) checkHistory() {
+	for _, d := range w.devices {
+		d.recordEnd()
+	}
+	for _, store := range w.stores {
+		w.recordLogs(store)
+		w.result.EventCount += int(store.getHeadSeq())
+		w.result.Violations = append(w.result.Violations, checker.CheckStore(store.recorder.Snapshot()).Violations...)
+	}
+}
+
+func (w *world) newID() uint64 {
+	w.lastID++
+	return w.lastID
+}
+
+func (w *world) newIDPrefix() string { return fmt.Sprintf("p%d", w.newID()) }

@@ -1,0 +1,22 @@
+// Package planted switches on deliberate bugs, to prove that the harness catches them.
+//
+// Without the build tag "planted", IsActive is the constant false, so the compiler
+// removes every hook. With it, the variable LINEAL_PLANTED_BUG or Activate selects one bug.
+package planted
+
+// Bug names a deliberate bug.
+type Bug string
+
+// The bugs. docs/simulator.md lists the hook and the detection of each.
+const (
+	AcknowledgeBeforeSync        Bug = "acknowledge_before_sync"
+	AcknowledgeOnOneReplica      Bug = "acknowledge_on_one_replica"
+	NoDeduplicationAfterFailover Bug = "no_deduplication_after_failover"
+	CommitUnderStaleOffer        Bug = "commit_under_stale_offer"
+	IgnoreConflictKey            Bug = "ignore_conflict_key"
+	VoteWithWipedDisk            Bug = "vote_with_wiped_disk"
+	VoteWithOldDisk              Bug = "vote_with_old_disk"
+	SkipEventAtLiveSwitch        Bug = "skip_event_at_live_switch"
+	OmitRollback                 Bug = "omit_rollback"
+	StarveSlowWriter             Bug = "starve_slow_writer"
+)
