@@ -21,8 +21,8 @@ type storeKey struct {
 	storeID string
 }
 
-// activeStore is the memory of a store that was used recently. All of it can be
-// rebuilt from the engine, so it may be discarded whenever no batch is in progress.
+// activeStore is the memory of a store that was used recently. It may be
+// discarded after a checkpoint of its group.
 type activeStore struct {
 	id    string
 	space space
@@ -32,13 +32,15 @@ type activeStore struct {
 	isLoaded bool
 	head     headRecord
 	index    memoryIndex
+	// buffered holds the segments that follow those in the engine.
+	buffered []segment
 
-	// DB.stateMutex guards isInBatch.
-	isInBatch bool
+	// DB.stateMutex guards isBuffered.
+	isBuffered bool
 
 	// activeStores.mutex guards the following fields.
 	activationTime time.Time
-	isSealQueued   bool
+	isQueued       bool
 	accountedSize  int64
 
 	isRemoved atomic.Bool
@@ -51,7 +53,7 @@ type activeStores struct {
 	stores map[storeKey]*activeStore
 	// byAge is ordered by activationTime.
 	byAge     []*activeStore
-	sealQueue []*activeStore
+	workQueue []*activeStore
 	size      int64
 	// now is the time of the latest DB.Maintain.
 	now time.Time
@@ -72,8 +74,20 @@ func (a *activeStores) activate(space space, storeID string) *activeStore {
 	return store
 }
 
+func (a *activeStores) find(group uint64, storeID string) *activeStore {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.stores[storeKey{group, storeID}]
+}
+
+func (a *activeStores) getTime() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.now
+}
+
 // update accounts for a change to store, whose mutex must be held.
-func (a *activeStores) update(store *activeStore, blockSize int) {
+func (a *activeStores) update(store *activeStore, options *Options) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if store.isRemoved.Load() {
@@ -81,9 +95,9 @@ func (a *activeStores) update(store *activeStore, blockSize int) {
 	}
 	size := activeStoreSize + store.index.estimateSize()
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
-	if store.head.tailSize >= uint64(blockSize) && !store.isSealQueued {
-		store.isSealQueued = true
-		a.sealQueue = append(a.sealQueue, store)
+	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options)) && !store.isQueued {
+		store.isQueued = true
+		a.workQueue = append(a.workQueue, store)
 	}
 }
 
@@ -124,15 +138,15 @@ func (a *activeStores) setTime(now time.Time) {
 	a.now = now
 }
 
-// popSealable returns a store whose tail fills a block, or nil.
-func (a *activeStores) popSealable() *activeStore {
+// popQueued returns a store whose tail fills a block or whose index is due, or nil.
+func (a *activeStores) popQueued() *activeStore {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.sealQueue) == 0 {
+	if len(a.workQueue) == 0 {
 		return nil
 	}
-	store := popFront(&a.sealQueue)
-	store.isSealQueued = false
+	store := popFront(&a.workQueue)
+	store.isQueued = false
 	return store
 }
 
@@ -197,23 +211,29 @@ func (s *activeStore) load(db *DB) error {
 		}
 		for _, block := range blocks {
 			events, err := appendIndexedEvents(nil, block)
+			if err == nil {
+				err = s.index.resolveSources(events)
+			}
 			if err != nil {
 				return err
 			}
 			for _, event := range events {
 				// Apply has stored the events whose IDs have no counter.
 				if event.hasCounter && event.seq > head.indexedSeq {
-					if err := s.index.addPending(&event); err != nil {
-						return err
-					}
+					s.index.addPending(&event)
 				}
 			}
 			seq = block.End.Seq
 		}
 	}
 	s.isLoaded = true
-	db.active.update(s, db.options.BlockSize)
+	db.active.update(s, &db.options)
 	return nil
+}
+
+// isIndexDue requires s.mutex.
+func (s *activeStore) isIndexDue(options *Options) bool {
+	return s.head.Seq-s.head.indexedSeq >= uint64(options.IndexFlushEventCount)
 }
 
 // writeHead keeps the key in tableDirty equal to isDirty. It requires s.mutex.

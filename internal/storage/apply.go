@@ -55,165 +55,146 @@ type ApplyResult struct {
 	Head eventlog.Cursor
 }
 
-// Apply applies requests in order and atomically, without a sync. It returns one
-// result for each commit and deletion, in order. After an error nothing was applied.
+// Apply applies requests in order. It returns one result for each commit and deletion,
+// in order, and may retain the data of the entries. After a *GroupError nothing was applied.
+//
+// The changes are visible on return. They survive a crash once a checkpoint and a sync
+// have followed; a request with ConfState or Values takes the checkpoint at once.
 func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
-	application := application{stateWrite: db.newStateWrite()}
-	defer application.release()
+	application := &db.application
+	application.db, application.batch = db, acquireBatch()
+	defer application.reset()
+	// Everything that can fail precedes the first change, so nothing needs to be undone.
 	for index := range requests {
-		if err := application.addRequest(&requests[index]); err != nil {
+		if err := application.prepareRequest(&requests[index]); err != nil {
 			return nil, wrapGroupError(requests[index].Group, err)
 		}
 	}
-	for _, store := range application.stores {
-		if err := application.finishStore(store); err != nil {
-			return nil, wrapGroupError(store.space.group, fmt.Errorf("index store %q: %w", store.id, err))
+	results := make([]ApplyResult, len(application.operations))
+	for index := range application.operations {
+		results[index] = application.applyOperation(&application.operations[index])
+	}
+	for index := range requests {
+		application.finishRequest(&requests[index])
+	}
+	if len(application.dueGroups) > 0 {
+		slices.Sort(application.dueGroups)
+		if err := db.writeCheckpoints(application.batch, slices.Compact(application.dueGroups)); err != nil {
+			return nil, err
 		}
 	}
-	if err := application.commit(); err != nil {
-		return nil, fmt.Errorf("apply entries of %d groups: %w", len(requests), err)
-	}
-	return application.results, nil
+	return results, nil
 }
 
-// stateWrite is a batch together with the active stores that it has changed in
-// memory. DB.stateMutex must be held from newStateWrite to release.
-type stateWrite struct {
-	batch  *batch
-	db     *DB
-	stores []*activeStore
+// maxRetainedEventCount bounds the working memory that is kept between calls of Apply.
+const maxRetainedEventCount = 1 << 16
+
+// operation is a decoded commit or deletion.
+type operation struct {
+	// result has the status that the operation gets unless the store's head refuses it.
+	result ApplyResult
+	// store is loaded, or nil if its name is invalid.
+	store  *activeStore
+	commit *eventlog.Commit
+	// The operation's events and tombstones are application.events[eventStart:eventEnd].
+	eventStart, eventEnd int
 }
 
-func (db *DB) newStateWrite() stateWrite { return stateWrite{batch: acquireBatch(), db: db} }
-
-// addStore must precede the first change to store.
-func (w *stateWrite) addStore(store *activeStore) {
-	if !store.isInBatch {
-		store.isInBatch = true
-		w.stores = append(w.stores, store)
-	}
-}
-
-func (w *stateWrite) commit() error {
-	if err := w.db.engine.Write(&w.batch.Batch, false); err != nil {
-		return err
-	}
-	for _, store := range w.stores {
-		store.mutex.Lock()
-		if store.isInBatch = false; store.head.indexedSeq == store.head.Seq {
-			store.index.clearPending()
-		}
-		w.db.active.update(store, w.db.options.BlockSize)
-		store.mutex.Unlock()
-	}
-	w.stores = nil
-	return nil
-}
-
-// release undoes the changes in memory unless commit succeeded.
-func (w *stateWrite) release() {
-	for _, store := range w.stores {
-		store.mutex.Lock()
-		store.isInBatch, store.isLoaded = false, false
-		store.mutex.Unlock()
-	}
-	w.batch.release()
-}
-
-// flushIndex requires store.mutex.
-func (w *stateWrite) flushIndex(store *activeStore) error {
-	store.head.indexedSeq = store.head.Seq
-	return store.index.writePending(w.batch)
-}
-
+// application is the working memory of Apply.
 type application struct {
-	stateWrite
-	results []ApplyResult
-	events  []indexedEvent
+	db *DB
+	// batch holds the changes that cannot be buffered. Their groups are in dueGroups.
+	batch      *batch
+	dueGroups  []uint64
+	operations []operation
+	events     []indexedEvent
 }
 
-func (a *application) addRequest(request *ApplyRequest) error {
-	space, applied := a.db.getSpace(request.Group), EntryID{}
+func (a *application) reset() {
+	a.batch.release()
+	if cap(a.events) > maxRetainedEventCount {
+		a.events = nil
+	}
+	clear(a.operations)
+	clear(a.events)
+	*a = application{dueGroups: a.dueGroups[:0], operations: a.operations[:0], events: a.events[:0]}
+}
+
+func (a *application) prepareRequest(request *ApplyRequest) error {
+	space := a.db.getSpace(request.Group)
 	for _, entry := range request.Entries {
-		applied = EntryID{entry.GetIndex(), entry.GetTerm()}
 		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			if err := a.addCommand(space, applied, entry.GetData()); err != nil {
-				return fmt.Errorf("apply entry %d: %w", applied.Index, err)
+			if err := a.prepareCommand(space, EntryID{entry.GetIndex(), entry.GetTerm()}, entry.GetData()); err != nil {
+				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
 	}
-	if request.Applied.Index > 0 {
-		applied = request.Applied
-	}
-	return writeGroupState(a.batch, space, applied, request.ConfState, request.Values)
+	return writeGroupState(a.batch, space, request.ConfState, request.Values)
 }
 
-func (a *application) addCommand(space space, entry EntryID, data []byte) error {
+func (a *application) prepareCommand(space space, entry EntryID, data []byte) error {
 	command, err := DecodeCommand(data)
 	if err != nil {
 		return err
 	}
-	a.results = slices.Grow(a.results, len(command.Commits))
-	for index := range command.Commits {
-		commit := &command.Commits[index]
-		// Decompression precedes the store's mutex, which FindOutcome needs.
-		isValid := a.decodeCommit(&commit.Commit)
-		err := a.addOperation(space, entry, command.Term, commit.StoreID, func(store *activeStore) (Status, error) {
-			if !isValid {
-				return StatusInvalid, nil
+	prepare := func(storeID string, commit *eventlog.Commit, status Status) error {
+		current := operation{commit: commit, eventStart: len(a.events)}
+		if command.Term != entry.Term {
+			status = StatusTermMismatch
+		} else if !isStorableName(storeID) || commit != nil && !a.decodeCommit(commit) {
+			status, a.events = StatusInvalid, a.events[:current.eventStart]
+		}
+		current.result, current.eventEnd = ApplyResult{Group: space.group, Entry: entry, StoreID: storeID, Status: status}, len(a.events)
+		if isStorableName(storeID) {
+			current.store = a.db.lockStore(space, storeID)
+			defer current.store.mutex.Unlock()
+			if err := a.loadOperation(&current); err != nil {
+				return fmt.Errorf("store %q: %w", storeID, err)
 			}
-			return a.addCommit(store, &commit.Commit)
-		})
-		if err != nil {
+		}
+		a.operations = append(a.operations, current)
+		return nil
+	}
+	for index := range command.Commits {
+		if err := prepare(command.Commits[index].StoreID, &command.Commits[index].Commit, StatusCommitted); err != nil {
 			return err
 		}
 	}
 	for _, storeID := range command.DeletedStores {
-		if err := a.addOperation(space, entry, command.Term, storeID, a.deleteStore); err != nil {
+		if err := prepare(storeID, nil, StatusDeleted); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addOperation calls change with the loaded and locked store, and records the result.
-func (a *application) addOperation(space space, entry EntryID, term uint64, storeID string, change func(*activeStore) (Status, error)) error {
-	result := ApplyResult{Group: space.group, Entry: entry, StoreID: storeID, Status: StatusInvalid}
-	if isStorableName(storeID) {
-		store := a.db.lockStore(space, storeID)
-		defer store.mutex.Unlock()
-		err := store.load(a.db)
-		if result.Status = StatusTermMismatch; err == nil && term == entry.Term {
-			result.Status, err = change(store)
-		}
-		if err != nil {
-			return fmt.Errorf("store %q: %w", storeID, err)
-		}
-		result.Head = store.head.Cursor
+func (a *application) loadOperation(current *operation) error {
+	if err := current.store.load(a.db); err != nil {
+		return err
 	}
-	a.results = append(a.results, result)
-	return nil
+	return current.store.index.resolveSources(a.events[current.eventStart:current.eventEnd])
 }
 
 // isStorableName checks only what keys require; the leader validates names in full.
 func isStorableName(name string) bool { return name != "" && strings.IndexByte(name, 0) < 0 }
 
-// decodeCommit sets a.events. The command's checksum was right, so an invalid commit
-// is the proposer's fault and every replica refuses it.
+// decodeCommit appends to a.events. The command's checksum was right, so an invalid
+// commit is the proposer's fault and every replica refuses it.
 func (a *application) decodeCommit(commit *eventlog.Commit) (isValid bool) {
 	if !hasValidPlainSize(&commit.Block) {
 		return false
 	}
+	startIndex := len(a.events)
 	var err error
-	if a.events, err = appendIndexedEvents(a.events[:0], commit.Block); err != nil {
+	if a.events, err = appendIndexedEvents(a.events, commit.Block); err != nil {
 		return false
 	}
 	for _, key := range commit.Tombstones {
 		a.events = append(a.events, newIndexedEvent(key, 0))
 	}
-	for index := range a.events {
+	for index := startIndex; index < len(a.events); index++ {
 		if key := &a.events[index].key; !isStorableName(key.ClientID) || !isStorableName(key.ID) {
 			return false
 		}
@@ -221,58 +202,69 @@ func (a *application) decodeCommit(commit *eventlog.Commit) (isValid bool) {
 	return true
 }
 
-func (a *application) addCommit(store *activeStore, commit *eventlog.Commit) (Status, error) {
-	head, block := &store.head, &commit.Block
+func (a *application) applyOperation(current *operation) ApplyResult {
+	result, store := current.result, current.store
+	if store == nil {
+		return result
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
 	switch {
-	case head.IsDeleted:
-		return StatusRefusedDeleted, nil
-	case block.Start != head.Cursor:
-		return StatusHeadMismatch, nil
-	case len(a.events) == 0:
-		return StatusCommitted, nil
+	case result.Status == StatusDeleted && !store.head.IsDeleted:
+		a.deleteStore(store)
+	case result.Status != StatusCommitted:
+	case store.head.IsDeleted:
+		result.Status = StatusRefusedDeleted
+	case current.commit.Block.Start != store.head.Cursor:
+		result.Status = StatusHeadMismatch
+	case current.eventStart < current.eventEnd:
+		a.applyCommit(store, current.commit, a.events[current.eventStart:current.eventEnd])
 	}
-	a.addStore(store)
-	for index := range a.events {
-		if err := store.index.add(a.batch, &a.events[index]); err != nil {
-			return 0, err
-		}
-	}
-	head.TombstoneCount += uint64(len(commit.Tombstones))
-	if block.EventCount() == 0 {
-		return StatusCommitted, nil
-	}
-	writeSegment(a.batch, store.space, store.id, &segment{Block: *block, isSealed: block.IsCompressed})
-	if block.IsCompressed && head.sealedSeq == head.Seq {
-		head.sealedSeq = block.End.Seq
-	} else {
-		head.tailSize += uint64(block.PlainSize)
-	}
-	head.Cursor, head.LogSize = block.End, head.LogSize+uint64(block.PlainSize)
-	return StatusCommitted, nil
+	result.Head = store.head.Cursor
+	return result
 }
 
-func (a *application) deleteStore(store *activeStore) (Status, error) {
-	if store.head.IsDeleted {
-		return StatusDeleted, nil
+func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, events []indexedEvent) {
+	buffer, isDue := a.db.getBuffer(store.space.group), false
+	buffer.addStore(store)
+	for index := range events {
+		if event := &events[index]; event.hasCounter && event.seq > 0 {
+			store.index.addPending(event)
+		} else {
+			store.index.writeOutcome(a.batch, event)
+			isDue = true
+		}
 	}
-	a.addStore(store)
+	if isDue {
+		a.dueGroups = append(a.dueGroups, store.space.group)
+	}
+	store.head.TombstoneCount += uint64(len(commit.Tombstones))
+	if block := &commit.Block; block.EventCount() > 0 {
+		store.appendBlock(block, uint64(a.db.options.BlockSize))
+		buffer.size += block.PlainSize
+		a.db.bufferSize += block.PlainSize
+	}
+}
+
+func (a *application) deleteStore(store *activeStore) {
+	a.db.getBuffer(store.space.group).addStore(store)
+	a.dueGroups = append(a.dueGroups, store.space.group)
 	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark} {
 		a.batch.deletePrefix(store.space.buildKey(table, store.id))
 	}
 	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty}
-	store.index = memoryIndex{}
-	return StatusDeleted, nil
+	store.index, store.buffered = memoryIndex{reader: store.index.reader, storeID: store.id}, nil
 }
 
-// finishStore writes the head once for all commits of the batch.
-func (a *application) finishStore(store *activeStore) error {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	if store.head.Seq-store.head.indexedSeq >= uint64(a.db.options.IndexFlushEventCount) {
-		if err := a.flushIndex(store); err != nil {
-			return err
-		}
+func (a *application) finishRequest(request *ApplyRequest) {
+	buffer := a.db.getBuffer(request.Group)
+	if request.Applied.Index > 0 {
+		buffer.applied = request.Applied
+	} else if len(request.Entries) > 0 {
+		last := request.Entries[len(request.Entries)-1]
+		buffer.applied = EntryID{last.GetIndex(), last.GetTerm()}
 	}
-	store.writeHead(a.batch, !store.head.IsDeleted)
-	return nil
+	if request.ConfState != nil || len(request.Values) > 0 || buffer.size >= maxGroupBufferSize || a.db.bufferSize >= maxBufferSize {
+		a.dueGroups = append(a.dueGroups, request.Group)
+	}
 }

@@ -70,7 +70,24 @@ func TestFailedApplyChangesNothing(t *testing.T) {
 	engine.FailWrites(syscall.ENOSPC)
 	_, err = db.Apply([]ApplyRequest{{Group: testGroup, Entries: []*raftpb.Entry{newEntry(3, testTerm, EncodeCommand(Command{Term: testTerm, DeletedStores: []string{"store"}}))}}})
 	require.ErrorIs(t, err, kv.ErrFailed)
-	requireEventCount(3)
+	require.ErrorIs(t, db.Sync(), kv.ErrFailed)
+	require.EqualValues(t, 3, computeDigest(t, openDB(t, engine.Clone(), smallOptions), testGroup).EventCount)
+}
+
+func TestTruncationNeverPassesDurableState(t *testing.T) {
+	engine := kv.NewMemory()
+	db := openDB(t, engine, smallOptions)
+	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Entries: []*raftpb.Entry{newEntry(1, testTerm, nil)}}}, true))
+	appendEvents(t, db, "store", 3)
+	require.Zero(t, engine.UnsyncedWriteCount(), "a small commit must stay in memory")
+	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Truncate: EntryID{1, testTerm}}}, false))
+	for keptCount := range engine.UnsyncedWriteCount() + 1 {
+		recovered := openDB(t, engine.Crash(keptCount), smallOptions)
+		state, err := recovered.LoadGroup(testGroup)
+		require.NoError(t, err)
+		require.LessOrEqual(t, state.Truncated.Index, state.Applied.Index)
+		require.Equal(t, 3*state.Applied.Index, computeDigest(t, recovered, testGroup).EventCount)
+	}
 }
 
 func TestDeletedStoreKeepsOnlyItsHead(t *testing.T) {

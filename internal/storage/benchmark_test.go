@@ -133,6 +133,7 @@ func BenchmarkImport(b *testing.B) {
 			if commits = append(commits, StoreCommit{"depot", eventlog.Commit{Block: block}}); len(commits) == blocksPerEntry || index == len(blocks)-1 {
 				node.replicate(commits)
 				commits = nil
+				maintainFully(b, node.DB, startTime)
 			}
 		}
 	})
@@ -177,7 +178,7 @@ func BenchmarkImport(b *testing.B) {
 // BenchmarkSmallCommits offers 40,000 single-event commits for each second of simulated
 // time. The CPU time includes the leader's lookup, the Raft log and all maintenance.
 func BenchmarkSmallCommits(b *testing.B) {
-	const eventCount, groupCount, commitsPerBatch, batchInterval = 2_400_000, 32, 200, 5 * time.Millisecond
+	const eventCount, groupCount, commitsPerBatch, batchInterval = 1_600_000, 32, 200, 5 * time.Millisecond
 	var samples []eventlog.Record
 	for _, block := range generateDepotBlocks(b, 50_000) {
 		var err error

@@ -2,11 +2,12 @@
 // the Raft logs of its groups and their state machines, which hold the stores.
 // docs/storage-format.md describes the keys and values.
 //
-// Only WriteRaft, Sync and the node values wait for the disk. Everything else is
-// derived from the Raft log and written without a sync, atomically with the
-// applied index. A crash keeps a prefix of all writes, so the log is never
-// truncated beyond the surviving state. Every value has a checksum that covers its
-// key; damage gives an error that wraps eventlog.ErrCorrupt.
+// Only WriteRaft, Sync and the node values wait for the disk. The state machines are
+// derived from the Raft log: Apply changes memory, and a checkpoint writes a group's
+// changes atomically with its applied index. A checkpoint precedes every truncation
+// and a crash keeps a prefix of all writes, so the log always covers what was lost.
+// Every value has a checksum that covers its key; damage gives an error that wraps
+// eventlog.ErrCorrupt.
 //
 // The package starts no goroutine and reads no clock, so the simulator runs it on
 // kv.Memory. A DB is safe for concurrent use. The caller must not apply entries
@@ -66,6 +67,9 @@ type Options struct {
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
 	// which Maintain releases them early. The default is 64 MiB.
 	MaxActiveSize int64
+	// CheckpointInterval is the time after which Maintain writes applied commits to the
+	// engine. The default is 2 s.
+	CheckpointInterval time.Duration
 	// ChunkSize is the size at which a snapshot chunk ends. The default is 1 MiB.
 	ChunkSize int
 }
@@ -82,8 +86,11 @@ type DB struct {
 	logBounds map[uint64]logBounds
 
 	// stateMutex serializes changes to the state machines.
-	stateMutex sync.Mutex
-	installers map[uint64]*Installer
+	stateMutex  sync.Mutex
+	installers  map[uint64]*Installer
+	buffers     map[uint64]*groupBuffer
+	bufferSize  int
+	application application
 
 	// generationMutex is held for reading while a state machine is read, so that a
 	// snapshot installation does not delete it meanwhile. Writers also hold stateMutex.
@@ -104,10 +111,12 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 			IndexFlushEventCount: cmp.Or(options.IndexFlushEventCount, 32768),
 			ActivePeriod:         cmp.Or(options.ActivePeriod, 30*time.Second),
 			MaxActiveSize:        cmp.Or(options.MaxActiveSize, 64<<20),
+			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 2*time.Second),
 			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
 		},
 		logBounds:   map[uint64]logBounds{},
 		installers:  map[uint64]*Installer{},
+		buffers:     map[uint64]*groupBuffer{},
 		generations: map[uint64]uint32{},
 		active:      activeStores{stores: map[storeKey]*activeStore{}},
 	}
@@ -120,11 +129,16 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 	return db, nil
 }
 
-// Close closes the engine. Snapshots must be closed first.
-func (db *DB) Close() error { return db.engine.Close() }
+// Close takes checkpoints and closes the engine. Snapshots must be closed first.
+func (db *DB) Close() error { return cmp.Or(db.checkpointAll(), db.engine.Close()) }
 
-// Sync makes every earlier write durable.
-func (db *DB) Sync() error { return db.engine.Write(&kv.Batch{}, true) }
+// Sync takes checkpoints, and makes them and every earlier write durable.
+func (db *DB) Sync() error {
+	if err := db.checkpointAll(); err != nil {
+		return err
+	}
+	return db.engine.Write(&kv.Batch{}, true)
+}
 
 func (db *DB) checkFormat() error {
 	key := []byte{spaceFormat}

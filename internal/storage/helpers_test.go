@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	smallOptions = Options{BlockSize: 2000, IndexFlushEventCount: 40, ActivePeriod: time.Second, ChunkSize: 3000}
+	smallOptions = Options{BlockSize: 2000, IndexFlushEventCount: 40, ActivePeriod: time.Second, CheckpointInterval: 500 * time.Millisecond, ChunkSize: 1000}
 	startTime    = time.Unix(1_800_000_000, 0)
 )
 

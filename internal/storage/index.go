@@ -42,14 +42,15 @@ func parseEventKey(key eventlog.EventKey) (_ sourceKey, counter uint64, hasCount
 type indexedEvent struct {
 	key        eventlog.EventKey
 	seq        uint64 // 0 for a tombstone
-	source     sourceKey
+	sourceKey  sourceKey
 	counter    uint64
 	hasCounter bool
+	source     *source // set by resolveSources
 }
 
 func newIndexedEvent(key eventlog.EventKey, seq uint64) indexedEvent {
 	event := indexedEvent{key: key, seq: seq}
-	event.source, event.counter, event.hasCounter = parseEventKey(key)
+	event.sourceKey, event.counter, event.hasCounter = parseEventKey(key)
 	return event
 }
 
@@ -153,50 +154,56 @@ func (m *memoryIndex) find(key eventlog.EventKey) (seq uint64, isFound bool, err
 		if err != nil {
 			return 0, false, err
 		}
-		if seq, _, err = scanPage(page, counter); seq > 0 || err != nil {
-			return seq, err == nil, err
+		if seq, isFound, err = scanPage(page, int(byte(counter))); isFound || err != nil {
+			return seq, isFound, err
 		}
 	}
 	return m.readNumber(m.buildOutcomeKey(key))
 }
 
-// scanPage returns the sequence number of counter, or 0 and the last one in page. A
+// scanPage returns the sequence number of the entry for lowByte, or else the last one. A
 // page is a list of entries in any order: the counter's low byte, and the difference
 // from the previous entry's sequence number as a signed varint.
-func scanPage(page []byte, counter uint64) (seq, lastSeq uint64, err error) {
+func scanPage(page []byte, lowByte int) (seq uint64, isFound bool, err error) {
 	for len(page) > 0 {
 		difference, size := binary.Varint(page[1:])
 		if size <= 0 {
-			return 0, 0, fmt.Errorf("index page is malformed: %w", eventlog.ErrCorrupt)
+			return 0, false, fmt.Errorf("index page is malformed: %w", eventlog.ErrCorrupt)
 		}
-		if lastSeq += uint64(difference); page[0] == byte(counter) && seq == 0 {
-			seq = lastSeq
+		if seq += uint64(difference); int(page[0]) == lowByte {
+			return seq, true, nil
 		}
 		page = page[1+size:]
 	}
-	return seq, lastSeq, nil
+	return seq, false, nil
 }
 
-func (m *memoryIndex) add(batch *batch, event *indexedEvent) error {
-	if event.hasCounter && event.seq > 0 {
-		return m.addPending(event)
+// resolveSources loads what addPending and writeOutcome need.
+func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
+	for index := range events {
+		if event := &events[index]; event.hasCounter {
+			if event.source, err = m.loadSource(event.sourceKey, true); err != nil {
+				return err
+			}
+			if event.seq > 0 {
+				// The strings would keep every decompressed block of a batch in memory.
+				event.key, event.sourceKey = eventlog.EventKey{}, sourceKey{}
+			}
+		}
 	}
+	return nil
+}
+
+// writeOutcome stores a tombstone or an event whose ID has no counter.
+func (m *memoryIndex) writeOutcome(batch *batch, event *indexedEvent) {
 	batch.set(m.buildOutcomeKey(event.key), appendUints(nil, event.seq))
-	if !event.hasCounter {
-		return nil
+	if event.hasCounter {
+		m.raiseWatermark(batch, event.source, event.counter)
 	}
-	source, err := m.loadSource(event.source, true)
-	if err == nil {
-		m.raiseWatermark(batch, source, event.counter)
-	}
-	return err
 }
 
-func (m *memoryIndex) addPending(event *indexedEvent) error {
-	source, err := m.loadSource(event.source, true)
-	if err != nil {
-		return err
-	}
+func (m *memoryIndex) addPending(event *indexedEvent) {
+	source := event.source
 	if len(source.pending) == 0 {
 		m.pendingSources = append(m.pendingSources, source)
 	}
@@ -204,7 +211,6 @@ func (m *memoryIndex) addPending(event *indexedEvent) error {
 		source.pending = slices.Insert(source.pending, index, pendingEntry{event.counter, event.seq})
 		m.pendingCount++
 	}
-	return nil
 }
 
 func (m *memoryIndex) raiseWatermark(batch *batch, source *source, counter uint64) {
@@ -227,7 +233,7 @@ func (m *memoryIndex) writePending(batch *batch) error {
 				if page, err = readValue(m.reader, key); err != nil {
 					return err
 				}
-				if _, lastSeq, err = scanPage(page, 0); err != nil {
+				if lastSeq, _, err = scanPage(page, -1); err != nil {
 					return err
 				}
 			}

@@ -16,9 +16,10 @@ const (
 	minCompressedSize = 512
 )
 
-// Maintain does a bounded amount of background work: it seals full blocks and, once
-// a store's Options.ActivePeriod has ended, compacts its tail, writes its index and
-// releases its memory. It changes no result of any read except block boundaries.
+// Maintain does a bounded amount of background work: it takes checkpoints, seals full
+// blocks and, once a store's Options.ActivePeriod has ended, compacts its tail,
+// writes its index and releases its memory. It changes no result of any read except
+// block boundaries.
 //
 // The caller must call it periodically, away from latency-critical work, and again
 // while hasMore. An error concerns one store; later calls continue with the others.
@@ -26,14 +27,16 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
+	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return now.Sub(buffer.startTime) >= db.options.CheckpointInterval }); err != nil {
+		return false, err
+	}
 	for range maxMaintenanceStepCount {
-		sealable, expired := db.active.popSealable(), db.active.findExpired(&db.options)
-		if sealable == nil && expired == nil {
+		queued, expired := db.active.popQueued(), db.active.findExpired(&db.options)
+		if queued == nil && expired == nil {
 			return false, nil
 		}
-		if sealable != nil {
-			_, _, err = db.rewriteTail(sealable, false)
-			err = wrapMaintenanceError(sealable, err)
+		if queued != nil {
+			err = wrapMaintenanceError(queued, db.maintainStore(queued))
 		}
 		if expired != nil {
 			err = errors.Join(err, wrapMaintenanceError(expired, db.expireStore(expired)))
@@ -52,9 +55,37 @@ func wrapMaintenanceError(store *activeStore, err error) error {
 	return wrapGroupError(store.space.group, fmt.Errorf("maintain store %q: %w", store.id, err))
 }
 
+func (db *DB) maintainStore(store *activeStore) error {
+	if _, _, err := db.rewriteTail(store, false); err != nil {
+		return err
+	}
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	store.mutex.Lock()
+	isDue := store.isIndexDue(&db.options)
+	store.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return db.changeStore(store, func(batch *batch) error { return store.flushIndex(batch, true) })
+}
+
+// flushIndex requires s.mutex.
+func (s *activeStore) flushIndex(batch *batch, isDirty bool) error {
+	s.head.indexedSeq = s.head.Seq
+	s.writeHead(batch, isDirty)
+	return s.index.writePending(batch)
+}
+
 // expireStore seals one block of store if it can. Otherwise it releases the store, or
 // renews it if it changed during its compaction.
 func (db *DB) expireStore(store *activeStore) error {
+	db.stateMutex.Lock()
+	err := db.checkpointStore(store)
+	db.stateMutex.Unlock()
+	if err != nil {
+		return err
+	}
 	compactedSeq, isSealed, err := db.rewriteTail(store, true)
 	if isSealed && err == nil {
 		return nil
@@ -62,20 +93,15 @@ func (db *DB) expireStore(store *activeStore) error {
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	isClean := true
-	if err == nil {
-		err = db.changeStore(store, func(write *stateWrite) error {
-			if !store.head.isDirty {
-				return nil
-			}
-			isClean = store.head.Seq == compactedSeq
-			if err := write.flushIndex(store); err != nil {
-				return err
-			}
-			store.writeHead(write.batch, !isClean)
+	// The checkpoint in changeStore must precede the removal, even after an error.
+	err = errors.Join(err, db.changeStore(store, func(batch *batch) error {
+		if err != nil || !store.head.isDirty {
 			return nil
-		})
-	}
-	if isClean || err != nil {
+		}
+		isClean = store.head.Seq == compactedSeq
+		return store.flushIndex(batch, !isClean)
+	}))
+	if (isClean || err != nil) && !store.isBuffered {
 		// The mutex waits for lookups, which could otherwise read a half-applied deletion.
 		store.mutex.Lock()
 		db.active.remove(store)
@@ -86,25 +112,37 @@ func (db *DB) expireStore(store *activeStore) error {
 	return err
 }
 
-// changeStore calls change with the loaded and locked store and writes the result,
-// unless the store was removed. It requires stateMutex.
-func (db *DB) changeStore(store *activeStore, change func(*stateWrite) error) error {
+// changeStore takes a checkpoint, calls change with the loaded and locked store and
+// writes the result, unless the store was removed. It requires stateMutex.
+func (db *DB) changeStore(store *activeStore, change func(*batch) error) error {
 	if store.isRemoved.Load() {
 		return nil
 	}
-	write := db.newStateWrite()
-	defer write.release()
+	if err := db.checkpointStore(store); err != nil {
+		return err
+	}
+	batch := acquireBatch()
+	defer batch.release()
 	store.mutex.Lock()
 	err := store.load(db)
 	if err == nil {
-		write.addStore(store)
-		err = change(&write)
+		err = change(batch)
 	}
 	store.mutex.Unlock()
+	if err == nil && !batch.IsEmpty() {
+		err = db.engine.Write(&batch.Batch, false)
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
 	if err != nil {
+		store.isLoaded = false // The next use undoes the change by loading the store again.
 		return err
 	}
-	return write.commit()
+	if store.head.indexedSeq == store.head.Seq {
+		store.index.clearPending()
+	}
+	db.active.update(store, &db.options)
+	return nil
 }
 
 // rewriteTail seals the first block of a store's tail if it is complete. Otherwise, if
@@ -127,16 +165,16 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 	}
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
-	return endSeq, run.isComplete, db.changeStore(store, func(write *stateWrite) error {
+	return endSeq, run.isComplete, db.changeStore(store, func(batch *batch) error {
 		if store.head.IsDeleted {
 			return nil
 		}
 		if !segments[0].isSealed {
-			replaceSegments(write.batch, store, segments, &merged)
+			replaceSegments(batch, store, segments, &merged)
 		}
 		if run.isComplete {
 			store.head.sealedSeq, store.head.tailSize = endSeq, store.head.tailSize-uint64(merged.PlainSize)
-			store.writeHead(write.batch, true)
+			store.writeHead(batch, true)
 		}
 		return nil
 	})
@@ -149,8 +187,7 @@ type run struct {
 	isComplete bool
 }
 
-// readRun ends a block at the first commit that fills it, before a commit that would
-// double it, and around imported blocks. So every replica seals the same blocks.
+// readRun finds the block boundaries that activeStore.appendBlock preserved.
 func (db *DB) readRun(store *activeStore) (result run, err error) {
 	db.generationMutex.RLock()
 	defer db.generationMutex.RUnlock()

@@ -45,11 +45,12 @@ type model struct {
 	counters    [6]uint64
 }
 
+// drawKey alternates between phases with and without the IDs that force a checkpoint.
 func (m *model) drawKey() eventlog.EventKey {
 	sourceIndex := m.random.IntN(len(m.counters))
 	m.counters[sourceIndex] += m.random.Uint64N(9)
 	counter, format := m.counters[sourceIndex], []string{"p.%d", "p.1.%d", ".%d"}[sourceIndex/2]
-	switch m.random.IntN(16) {
+	switch m.random.IntN(16 << (len(m.entries) / 100 % 2 * 8)) {
 	case 0:
 		counter = m.random.Uint64N(counter + 1)
 	case 1:
@@ -91,7 +92,7 @@ func (m *model) buildCommit(storeID string) (eventlog.Commit, Status) {
 	if m.random.IntN(12) == 0 {
 		commit.Block = commit.Block.Compress()
 	}
-	if m.random.IntN(6) == 0 {
+	if m.random.IntN(12) == 0 {
 		commit.Tombstones = append(commit.Tombstones, m.addOutcome(storeID, 0))
 		store.head.TombstoneCount++
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // EntryID identifies a Raft entry.
@@ -69,13 +70,21 @@ func (u *RaftUpdate) replacesState() bool { return u.Remove || u.Install != nil 
 // logBounds says that a log holds the entries after truncated, up to lastIndex.
 type logBounds struct{ truncatedIndex, lastIndex uint64 }
 
-// WriteRaft applies updates atomically. If shouldSync, they and all earlier writes
+// WriteRaft applies updates atomically. If shouldSync, they and all earlier updates
 // are durable on return. Concurrent calls share their fsync.
 func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
+	for index := range updates {
+		// These changes may depend on the applied state, so it must not be lost without them.
+		if update := &updates[index]; update.Truncate.Index > 0 || update.Metadata != nil || update.Tombstone != nil {
+			if err := db.lockAndCheckpoint(update.Group); err != nil {
+				return err
+			}
+		}
+	}
 	if err := db.writeRaftUnsynced(updates); err != nil || !shouldSync {
 		return err
 	}
-	return db.Sync()
+	return db.engine.Write(&kv.Batch{}, true)
 }
 
 // raftWrite collects the changes of one WriteRaft. They reach the DB's memory only on success.
@@ -110,6 +119,7 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 	for _, group := range slices.Sorted(maps.Keys(write.generations)) {
 		db.generations[group] = write.generations[group]
 		delete(db.installers, group)
+		db.discardBuffer(group)
 		db.active.removeGroup(group)
 		// An error delays only maintenance, and reads of the group report it.
 		_ = db.scheduleDirtyStores(db.getSpace(group))
@@ -164,7 +174,8 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 	}
 	if bootstrap := update.Bootstrap; bootstrap != nil {
 		applied = bootstrap.Applied
-		if err := writeGroupState(w.batch, current, applied, bootstrap.ConfState, bootstrap.Values); err != nil {
+		writeApplied(w.batch, current, applied)
+		if err := writeGroupState(w.batch, current, bootstrap.ConfState, bootstrap.Values); err != nil {
 			return err
 		}
 	}

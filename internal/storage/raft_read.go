@@ -39,7 +39,8 @@ func (db *DB) LoadGroup(group uint64) (GroupState, error) {
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	state, reader := GroupState{Group: group}, stateReader{db.engine, db.getSpace(group)}
-	var errs [6]error
+	var errs [7]error
+	errs[6] = db.checkpointGroup(group)
 	state.Metadata, errs[0] = readValue(db.engine, groupKey(group, fieldMetadata))
 	state.Tombstone, errs[1] = readValue(db.engine, groupKey(group, fieldTombstone))
 	state.Truncated, state.Last, errs[2] = db.readLogRange(group)

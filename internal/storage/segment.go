@@ -64,34 +64,60 @@ func (r stateReader) scanSegments(storeID string, afterSeq uint64, visit func(*s
 // exceed maxSize bytes. Compressed blocks are returned as they are stored.
 func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return readState(db, group, func(reader stateReader) ([]eventlog.Block, error) {
-		return reader.readBlocks(storeID, afterSeq, maxSize)
+		head, buffered, isLoaded := db.readBuffered(group, storeID)
+		if isLoaded && afterSeq >= head.Seq {
+			return nil, nil
+		}
+		list := blockList{remainingSize: maxSize}
+		if len(buffered) == 0 || afterSeq < buffered[0].Start.Seq {
+			if err := reader.scanSegments(storeID, afterSeq, list.add); err != nil || len(list.blocks) == 0 {
+				return nil, err
+			}
+			afterSeq = list.blocks[len(list.blocks)-1].End.Seq
+		}
+		for index := 0; index < len(buffered) && !list.isFull; index++ {
+			// A checkpoint since readBuffered moves whole segments, so none overlaps the list.
+			if buffered[index].End.Seq > afterSeq {
+				_, _ = list.add(&buffered[index])
+			}
+		}
+		return list.blocks, nil
 	})
 }
 
 func (r stateReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	var blocks []eventlog.Block
-	size := 0
-	err := r.scanSegments(storeID, afterSeq, func(current *segment) (bool, error) {
-		lastIndex := len(blocks) - 1
-		if size += len(current.Data); size > maxSize && lastIndex >= 0 {
-			return false, nil
-		}
-		// Joining the commits of the tail saves the reader a message for each.
-		if lastIndex >= 0 && !current.IsCompressed && !blocks[lastIndex].IsCompressed &&
-			blocks[lastIndex].PlainSize+current.PlainSize <= eventlog.TargetBlockSize {
-			last := &blocks[lastIndex]
-			last.End, last.Data, last.PlainSize = current.End, append(last.Data, current.Data...), last.PlainSize+current.PlainSize
-		} else {
-			block := current.Block
-			block.Data = bytes.Clone(block.Data)
-			blocks = append(blocks, block)
-		}
-		return size < maxSize, nil
-	})
-	if err != nil {
+	list := blockList{remainingSize: maxSize}
+	if err := r.scanSegments(storeID, afterSeq, list.add); err != nil {
 		return nil, err
 	}
-	return blocks, nil
+	return list.blocks, nil
+}
+
+// blockList collects copies of consecutive segments, up to a size.
+type blockList struct {
+	blocks        []eventlog.Block
+	remainingSize int
+	isFull        bool
+}
+
+// add is a visitor for scanSegments. It never fails.
+func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
+	l.remainingSize -= len(current.Data)
+	l.isFull = l.remainingSize <= 0
+	if len(l.blocks) > 0 {
+		if l.remainingSize < 0 {
+			return false, nil
+		}
+		// Joining the segments of the tail saves the reader a message for each.
+		if last := &l.blocks[len(l.blocks)-1]; !current.IsCompressed && !last.IsCompressed && last.PlainSize+current.PlainSize <= eventlog.TargetBlockSize {
+			last.End, last.Data, last.PlainSize = current.End, append(last.Data, current.Data...), last.PlainSize+current.PlainSize
+			return !l.isFull, nil
+		}
+	}
+	block := current.Block
+	block.Data = bytes.Clone(block.Data)
+	l.blocks = append(l.blocks, block)
+	return !l.isFull, nil
 }
 
 // visitRecords decompresses and verifies block, and passes the identity of each event to visit.

@@ -35,8 +35,11 @@ type Snapshot struct {
 	previousChecksum uint64
 }
 
-// OpenSnapshot returns the current state of group, in constant time.
+// OpenSnapshot returns the current state of group. Its cost does not depend on the size of the stores.
 func (db *DB) OpenSnapshot(group uint64) (*Snapshot, error) {
+	if err := db.lockAndCheckpoint(group); err != nil {
+		return nil, err
+	}
 	return readState(db, group, func(reader stateReader) (*Snapshot, error) {
 		view, err := db.engine.NewView()
 		if err != nil {

@@ -41,6 +41,8 @@ type headRecord struct {
 	isDirty bool
 	// The events up to sealedSeq are in final blocks. tailSize is the size of the others.
 	sealedSeq, tailSize uint64
+	// openSize is the size of the events after the last block boundary.
+	openSize uint64
 	// The events up to indexedSeq are in the index on disk.
 	indexedSeq uint64
 }
@@ -50,7 +52,7 @@ func (h *Head) appendEncoding(data []byte) []byte {
 }
 
 func (h *headRecord) encode() []byte {
-	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.indexedSeq)
+	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq)
 }
 
 func decodeHead(value []byte) (head headRecord, err error) {
@@ -59,7 +61,7 @@ func decodeHead(value []byte) (head headRecord, err error) {
 	decoder.readFlags(&head.IsDeleted)
 	head.TombstoneCount, head.LogSize = decoder.readUint(), decoder.readUint()
 	decoder.readFlags(&head.isDirty)
-	head.sealedSeq, head.tailSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint()
+	head.sealedSeq, head.tailSize, head.openSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint(), decoder.readUint()
 	return head, decoder.finish("store head")
 }
 
@@ -94,10 +96,13 @@ func (r stateReader) readValues() (values []Value, err error) {
 	return values, err
 }
 
-func writeGroupState(batch *batch, space space, applied EntryID, confState *raftpb.ConfState, values []Value) error {
+func writeApplied(batch *batch, space space, applied EntryID) {
 	if applied.Index > 0 {
 		batch.set(space.buildKey(tableApplied), applied.encode())
 	}
+}
+
+func writeGroupState(batch *batch, space space, confState *raftpb.ConfState, values []Value) error {
 	if confState != nil {
 		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(confState)
 		if err != nil {
@@ -149,6 +154,11 @@ func (r stateReader) listStores(afterStoreID string, maxCount int) (stores []Sto
 
 // ReadApplied returns the last entry that was applied to group.
 func (db *DB) ReadApplied(group uint64) (EntryID, error) {
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	if buffer := db.buffers[group]; buffer != nil && buffer.applied.Index > 0 {
+		return buffer.applied, nil
+	}
 	return readState(db, group, stateReader.readApplied)
 }
 
@@ -159,12 +169,20 @@ func (db *DB) ReadValues(group uint64) ([]Value, error) {
 
 // ReadHead returns the applied head of a store. An unknown store is empty.
 func (db *DB) ReadHead(group uint64, storeID string) (Head, error) {
-	head, err := readState(db, group, func(reader stateReader) (headRecord, error) { return reader.readHead(storeID) })
-	return head.Head, err
+	return readState(db, group, func(reader stateReader) (Head, error) {
+		if head, _, isLoaded := db.readBuffered(group, storeID); isLoaded {
+			return head, nil
+		}
+		head, err := reader.readHead(storeID)
+		return head.Head, err
+	})
 }
 
 // ListStores returns the stores after afterStoreID in ascending order, deleted
 // ones included: at most maxCount, or all if maxCount is 0.
 func (db *DB) ListStores(group uint64, afterStoreID string, maxCount int) ([]StoreInfo, error) {
+	if err := db.lockAndCheckpoint(group); err != nil {
+		return nil, err
+	}
 	return readState(db, group, func(reader stateReader) ([]StoreInfo, error) { return reader.listStores(afterStoreID, maxCount) })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // verifyPageSize is the number of stores or keys that Verify reads between checks of its context.
@@ -109,7 +110,7 @@ func (s *Snapshot) verifyStore(ctx context.Context, storeID string) error {
 		return err
 	}
 	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted}
-	index := memoryIndex{reader: s.reader, storeID: storeID}
+	index := memoryIndex{reader: stateReader{cachedReader{s.view, map[string][]byte{}}, s.reader.space}, storeID: storeID}
 	for {
 		blocks, err := s.reader.readBlocks(storeID, actual.Seq, eventlog.TargetBlockSize)
 		if err != nil {
@@ -142,6 +143,27 @@ func (s *Snapshot) verifyStore(ctx context.Context, storeID string) error {
 		return fmt.Errorf("data has head %#v, expected %#v: %w", actual, head.Head, eventlog.ErrCorrupt)
 	}
 	return err
+}
+
+// cachedReader saves reading an index page again for each of its events.
+type cachedReader struct {
+	kv.Reader
+	values map[string][]byte
+}
+
+// Get returns a value that the caller must not modify.
+func (r cachedReader) Get(key []byte) ([]byte, bool, error) {
+	if value, isFound := r.values[string(key)]; isFound {
+		return value, true, nil
+	}
+	value, isFound, err := r.Reader.Get(key)
+	if len(r.values) >= maxCachedSourceCount {
+		clear(r.values)
+	}
+	if isFound {
+		r.values[string(key)] = value
+	}
+	return value, isFound, err
 }
 
 func verifyIndex(index *memoryIndex, block eventlog.Block, indexedSeq uint64) error {

@@ -71,6 +71,9 @@ func (b *Batch) Delete(key []byte) { b.add(operationDelete, key) }
 // DeleteRange deletes the keys in [start, end).
 func (b *Batch) DeleteRange(start, end []byte) { b.add(operationDeleteRange, start, end) }
 
+// IsEmpty reports whether b has no writes.
+func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
+
 // Reset empties b and keeps its memory.
 func (b *Batch) Reset() { b.data, b.operations = b.data[:0], b.operations[:0] }
 

@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+const (
+	// maxGroupBufferSize and maxBufferSize bound the applied events that are only in
+	// memory, and so the entries that Raft applies again after a restart.
+	maxGroupBufferSize = 2 << 20
+	maxBufferSize      = 32 << 20
+)
+
+// groupBuffer is the part of a group's applied state that the engine lacks. The Raft
+// log can restore it, so one checkpoint writes many commits of a store as one segment.
+// DB.stateMutex guards it.
+type groupBuffer struct {
+	space     space
+	applied   EntryID
+	stores    []*activeStore
+	size      int
+	startTime time.Time
+}
+
+func (db *DB) getBuffer(group uint64) *groupBuffer {
+	buffer := db.buffers[group]
+	if buffer == nil {
+		buffer = &groupBuffer{space: db.getSpace(group), startTime: db.active.getTime()}
+		db.buffers[group] = buffer
+	}
+	return buffer
+}
+
+// addStore must precede a change to store.
+func (b *groupBuffer) addStore(store *activeStore) {
+	if !store.isBuffered {
+		store.isBuffered = true
+		b.stores = append(b.stores, store)
+	}
+}
+
+func (db *DB) discardBuffer(group uint64) {
+	if buffer := db.buffers[group]; buffer != nil {
+		db.bufferSize -= buffer.size
+		delete(db.buffers, group)
+	}
+}
+
+// appendBlock requires s.mutex. It joins commits only within a block: one ends at the
+// first commit that fills it, before a commit that would double it, and around imported
+// blocks. So every replica seals the same blocks, whenever it takes its checkpoints.
+func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
+	head, size := &s.head, uint64(block.PlainSize)
+	if block.IsCompressed || head.openSize+size > 2*blockSize {
+		head.openSize = 0
+	}
+	if len(s.buffered) > 0 && head.openSize > 0 {
+		last := &s.buffered[len(s.buffered)-1]
+		last.End, last.Data, last.PlainSize = block.End, append(last.Data, block.Data...), last.PlainSize+block.PlainSize
+	} else {
+		// DecodeCommand limits the capacity of Data, so a later append copies it.
+		s.buffered = append(s.buffered, segment{Block: *block, isSealed: block.IsCompressed})
+	}
+	if head.openSize += size; block.IsCompressed || head.openSize >= blockSize {
+		head.openSize = 0
+	}
+	if block.IsCompressed && head.sealedSeq == head.Seq {
+		head.sealedSeq = block.End.Seq
+	} else {
+		head.tailSize += size
+	}
+	head.Cursor, head.LogSize = block.End, head.LogSize+size
+}
+
+// writeCheckpoints adds the buffers of groups to batch and writes it. It requires stateMutex.
+func (db *DB) writeCheckpoints(batch *batch, groups []uint64) error {
+	for _, group := range groups {
+		buffer := db.buffers[group]
+		for _, store := range buffer.stores {
+			store.mutex.Lock()
+			for index := range store.buffered {
+				writeSegment(batch, store.space, store.id, &store.buffered[index])
+			}
+			store.writeHead(batch, !store.head.IsDeleted)
+			store.mutex.Unlock()
+		}
+		writeApplied(batch, buffer.space, buffer.applied)
+	}
+	if err := db.engine.Write(&batch.Batch, false); err != nil {
+		return fmt.Errorf("write a checkpoint of %d groups: %w", len(groups), err)
+	}
+	for _, group := range groups {
+		for _, store := range db.buffers[group].stores {
+			store.mutex.Lock()
+			store.isBuffered, store.buffered = false, nil
+			db.active.update(store, &db.options)
+			store.mutex.Unlock()
+		}
+		db.discardBuffer(group)
+	}
+	return nil
+}
+
+// checkpointGroup makes the engine hold everything that was applied to group. It requires stateMutex.
+func (db *DB) checkpointGroup(group uint64) error {
+	if db.buffers[group] == nil {
+		return nil
+	}
+	batch := acquireBatch()
+	defer batch.release()
+	return db.writeCheckpoints(batch, []uint64{group})
+}
+
+// checkpointStore makes the engine hold everything that was applied to store. It requires stateMutex.
+func (db *DB) checkpointStore(store *activeStore) error {
+	if !store.isBuffered {
+		return nil
+	}
+	return db.checkpointGroup(store.space.group)
+}
+
+func (db *DB) lockAndCheckpoint(group uint64) error {
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return db.checkpointGroup(group)
+}
+
+// checkpointMatching locks for one group at a time, so that Apply waits only briefly.
+func (db *DB) checkpointMatching(isDue func(*groupBuffer) bool) error {
+	db.stateMutex.Lock()
+	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(db.buffers)), func(group uint64) bool { return !isDue(db.buffers[group]) })
+	db.stateMutex.Unlock()
+	for _, group := range groups {
+		if err := db.lockAndCheckpoint(group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (db *DB) checkpointAll() error {
+	return db.checkpointMatching(func(*groupBuffer) bool { return true })
+}
+
+// readBuffered returns the head of a loaded store and its segments that the engine
+// lacks, whose data is immutable. It requires generationMutex.
+func (db *DB) readBuffered(group uint64, storeID string) (head Head, segments []segment, isLoaded bool) {
+	store := db.active.find(group, storeID)
+	if store == nil {
+		return Head{}, nil, false
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.head.Head, slices.Clone(store.buffered), store.isLoaded
+}
