@@ -35,7 +35,7 @@ func TestApplyRefusesInvalidCommits(t *testing.T) {
 	stale := Command{Term: testTerm - 1, Commits: []StoreCommit{{"store", eventlog.Commit{Block: buildBlock(start, buildCounterKey(1))}}}, DeletedStores: []string{"store"}}
 	results := applyCommand(t, db, stale)
 	require.Equal(t, []Status{StatusTermMismatch, StatusTermMismatch}, []Status{results[0].Status, results[1].Status})
-	digest := computeDigest(t, db, testGroup)
+	digest := computeDigest(t, db)
 	require.EqualValues(t, 8, digest.Applied.Index)
 	require.Zero(t, digest.StoreCount)
 }
@@ -52,7 +52,7 @@ func TestFailedApplyChangesNothing(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, isExpected, isFound)
 		}
-		require.Equal(t, eventCount, computeDigest(t, db, testGroup).EventCount)
+		require.Equal(t, eventCount, computeDigest(t, db).EventCount)
 	}
 
 	_, err := db.Apply([]ApplyRequest{valid, {Group: 9, Entries: []*raftpb.Entry{newEntry(1, testTerm, command[1:])}}})
@@ -71,7 +71,7 @@ func TestFailedApplyChangesNothing(t *testing.T) {
 	_, err = db.Apply([]ApplyRequest{{Group: testGroup, Entries: []*raftpb.Entry{newEntry(3, testTerm, EncodeCommand(Command{Term: testTerm, DeletedStores: []string{"store"}}))}}})
 	require.ErrorIs(t, err, kv.ErrFailed)
 	require.ErrorIs(t, db.Sync(), kv.ErrFailed)
-	require.EqualValues(t, 3, computeDigest(t, openDB(t, engine.Clone(), smallOptions), testGroup).EventCount)
+	require.EqualValues(t, 3, computeDigest(t, openDB(t, engine.Clone(), smallOptions)).EventCount)
 }
 
 func TestTruncationNeverPassesDurableState(t *testing.T) {
@@ -86,7 +86,7 @@ func TestTruncationNeverPassesDurableState(t *testing.T) {
 		state, err := recovered.LoadGroup(testGroup)
 		require.NoError(t, err)
 		require.LessOrEqual(t, state.Truncated.Index, state.Applied.Index)
-		require.Equal(t, 3*state.Applied.Index, computeDigest(t, recovered, testGroup).EventCount)
+		require.Equal(t, 3*state.Applied.Index, computeDigest(t, recovered).EventCount)
 	}
 }
 
@@ -188,7 +188,7 @@ func TestReadsDuringWritesAndMaintenance(t *testing.T) {
 	for round := range 2000 {
 		confirmedSeq.Store(appendEvents(t, db, "store", 1+round%5).Seq)
 		if round%200 == 0 {
-			installChunks(t, db, testGroup, readChunks(t, db, testGroup))
+			installChunks(t, db, testGroup, readChunks(t, db))
 		}
 	}
 	isDone.Store(true)

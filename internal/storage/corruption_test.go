@@ -16,7 +16,7 @@ import (
 
 func TestBitFlipInAnyValueIsDetectedAndRepairedBySnapshot(t *testing.T) {
 	intact, original := newPopulatedDB(t)
-	chunks, random := readChunks(t, intact, testGroup), rand.New(rand.NewPCG(1, 0))
+	chunks, random := readChunks(t, intact), rand.New(rand.NewPCG(1, 0))
 	for _, key := range slices.Concat(listKeys(t, original, []byte{spaceGroup}), listKeys(t, original, []byte{spaceRaftLog}), listKeys(t, original, []byte{spaceState})) {
 		engine := original.Clone()
 		value, _, err := engine.Get([]byte(key))
@@ -98,7 +98,7 @@ func FuzzInstallChunk(f *testing.F) {
 	appendEvents(f, source, "store", 3)
 	maintainFully(f, source, startTime)
 	appendEvents(f, source, "store", 1)
-	chunk := readChunks(f, source, testGroup)[0]
+	chunk := readChunks(f, source)[0]
 	f.Add(chunk[:len(chunk)-checksumSize])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		db := openDB(t, kv.NewMemory(), smallOptions)

@@ -94,8 +94,8 @@ func releaseStores(t testing.TB, db *DB) {
 	maintainFully(t, db, db.active.now.Add(time.Hour))
 }
 
-func readChunks(t testing.TB, db *DB, group uint64) (chunks [][]byte) {
-	snapshot, err := db.OpenSnapshot(group)
+func readChunks(t testing.TB, db *DB) (chunks [][]byte) {
+	snapshot, err := db.OpenSnapshot(testGroup)
 	require.NoError(t, err)
 	defer snapshot.Close()
 	for {
@@ -131,8 +131,8 @@ func listKeys(t testing.TB, reader kv.Reader, prefix []byte) (keys []string) {
 	return keys
 }
 
-func computeDigest(t testing.TB, db *DB, group uint64) Digest {
-	digest, err := db.ComputeDigest(group)
+func computeDigest(t testing.TB, db *DB) Digest {
+	digest, err := db.ComputeDigest(testGroup)
 	require.NoError(t, err)
 	return digest
 }

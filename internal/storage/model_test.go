@@ -183,7 +183,7 @@ func (m *model) run() Digest {
 		case action < 98:
 			m.restart()
 		default:
-			installChunks(m.t, m.db, testGroup, readChunks(m.t, m.db, testGroup))
+			installChunks(m.t, m.db, testGroup, readChunks(m.t, m.db))
 		}
 		m.checkStore(modelStoreIDs[m.random.IntN(len(modelStoreIDs))])
 	}
@@ -194,7 +194,7 @@ func (m *model) run() Digest {
 	require.NoError(m.t, m.db.Verify(m.t.Context(), testGroup))
 	m.checkTombstones()
 	m.checkOtherReplica()
-	digest := computeDigest(m.t, m.db, testGroup)
+	digest := computeDigest(m.t, m.db)
 	require.NoError(m.t, m.db.Close())
 	return digest
 }
@@ -219,7 +219,7 @@ func (m *model) checkOtherReplica() {
 	other := openDB(m.t, kv.NewMemory(), smallOptions)
 	_, err := other.Apply([]ApplyRequest{{Group: testGroup, Entries: m.entries}})
 	require.NoError(m.t, err)
-	require.Equal(m.t, computeDigest(m.t, m.db, testGroup), computeDigest(m.t, other, testGroup))
+	require.Equal(m.t, computeDigest(m.t, m.db), computeDigest(m.t, other))
 	releaseStores(m.t, other)
 	for _, storeID := range modelStoreIDs {
 		require.Equal(m.t, listSealedEnds(m.t, m.db, storeID), listSealedEnds(m.t, other, storeID))

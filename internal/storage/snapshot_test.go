@@ -29,7 +29,7 @@ func newPopulatedDB(t testing.TB) (*DB, *kv.Memory) {
 
 func TestSnapshotIgnoresLaterWrites(t *testing.T) {
 	source, _ := newPopulatedDB(t)
-	expected := computeDigest(t, source, testGroup)
+	expected := computeDigest(t, source)
 	snapshot, err := source.OpenSnapshot(testGroup)
 	require.NoError(t, err)
 	defer snapshot.Close()
@@ -49,7 +49,7 @@ func TestSnapshotIgnoresLaterWrites(t *testing.T) {
 	require.Equal(t, []uint64{1}, installer.ConfState.Voters)
 	require.NoError(t, target.WriteRaft([]RaftUpdate{{Group: testGroup, Remove: true, Install: installer}}, true))
 	require.NoError(t, installer.Abort())
-	require.Equal(t, expected, computeDigest(t, target, testGroup))
+	require.Equal(t, expected, computeDigest(t, target))
 	require.NoError(t, target.Verify(t.Context(), testGroup))
 	state, err := target.LoadGroup(testGroup)
 	require.NoError(t, err)
@@ -62,22 +62,22 @@ func TestCrashDuringInstallLeavesOldOrNewState(t *testing.T) {
 	target := openDB(t, engine, smallOptions)
 	appendEvents(t, target, "old", 10)
 	require.NoError(t, target.Sync())
-	oldDigest, chunks := computeDigest(t, target, testGroup), readChunks(t, source, testGroup)
+	oldDigest, chunks := computeDigest(t, target), readChunks(t, source)
 	require.Greater(t, len(chunks), 2)
 	require.NoError(t, target.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, target, testGroup, chunks)}}, false))
 	for keptCount := range engine.UnsyncedWriteCount() + 1 {
 		recovered, expected := openDB(t, engine.Crash(keptCount), smallOptions), oldDigest
 		if keptCount == engine.UnsyncedWriteCount() {
-			expected = computeDigest(t, source, testGroup)
+			expected = computeDigest(t, source)
 		}
-		require.Equal(t, expected, computeDigest(t, recovered, testGroup))
+		require.Equal(t, expected, computeDigest(t, recovered))
 		require.Equal(t, listKeys(t, recovered.engine, recovered.getSpace(testGroup).buildPrefix(0)), listKeys(t, recovered.engine, []byte{spaceState}))
 	}
 }
 
 func TestInstallerRefusesWrongChunks(t *testing.T) {
 	source, _ := newPopulatedDB(t)
-	chunks := readChunks(t, source, testGroup)
+	chunks := readChunks(t, source)
 	target := openDB(t, kv.NewMemory(), smallOptions)
 	superseded := stageChunks(t, target, testGroup, chunks)
 	installer, err := target.BeginInstall(testGroup)

@@ -91,7 +91,8 @@ func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor) *pebble.
 		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize),
 		MemTableSize:                cmp.Or(options.MemTableSize, defaultMemTableSize),
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       4,
+		// A higher value saves CPU but keeps truncated Raft entries longer: journal/storage.md.
+		L0CompactionThreshold: 8,
 		// A write stall would stop Raft, so prefer slower reads during an import.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
