@@ -45,5 +45,5 @@ func NewCredentials(directory string) (*Credentials, error) {
 }
 
 func (c *Credentials) listFlags() []string {
-	return []string{"--tls-cert", c.CertificateFile, "--tls-key", c.KeyFile, "--auth-secret", c.Secret}
+	return []string{"--tls-cert", c.CertificateFile, "--tls-key", c.KeyFile, "--jwt-secret", c.Secret}
 }

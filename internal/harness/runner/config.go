@@ -50,7 +50,7 @@ type LocalCluster struct {
 type Target struct {
 	URLs            []string `name:"urls" placeholder:"URL" help:"Use this cluster, given by all its nodes. The workload's faults are skipped."`
 	StorePrefix     string   `placeholder:"TEXT" help:"Prefix of the store IDs. Each run on one cluster needs its own."`
-	AuthSecret      string   `env:"LINEAL_AUTH_SECRET" placeholder:"SECRET" help:"The cluster's secret, to sign tokens with."`
+	AuthSecret      string   `name:"jwt-secret" env:"LINEAL_JWT_SECRET" placeholder:"SECRET" help:"The cluster's secret, to sign tokens with."`
 	CertificatePath string   `name:"tls-ca" placeholder:"FILE" help:"PEM file with the root certificates for https URLs."`
 }
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	localSampleInterval, remoteSampleInterval = 100 * time.Millisecond, 2 * time.Second
-	diskSizeMetric                            = "lineal_storage_disk_bytes"
+	diskSizeMetric                            = "lineal_disk_used_bytes"
 )
 
 // nodeUsage is one node's resource use in the measured interval.

@@ -1,0 +1,108 @@
+package runner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
+)
+
+const millisecond = time.Millisecond
+
+func loadWorkload(t testing.TB, name string, overrides Overrides) *workload.Workload {
+	config := Config{WorkloadPath: "../../../workloads/" + name, Scale: 1, Overrides: overrides, Share: Share{GeneratorCount: 1}}
+	w, err := config.loadWorkload()
+	require.NoError(t, err)
+	return w
+}
+
+func TestOverridesChangeWorkload(t *testing.T) {
+	w := loadWorkload(t, "chaos.json", Overrides{
+		EventRate: new(1200.0), WriterCount: new(10), Seed: new(int64(9)), SkipsFaults: true,
+		ExtraFaults: []string{`{"at_s": 1, "for_s": 2, "action": "pause", "targets": ["all"], "group": "crew"}`},
+	})
+	require.Equal(t, []float64{1200, 2}, []float64{w.Groups[0].EventRate, w.Groups[1].EventRate})
+	require.Equal(t, []int{10, 5}, []int{w.Groups[0].WriterCount, w.Groups[1].WriterCount})
+	require.EqualValues(t, 9, w.Seed)
+	require.Equal(t, []workload.Fault{{
+		Start: time.Second, End: 3 * time.Second, ResolveTime: time.Second, Action: workload.Pause, Targets: []workload.Role{workload.AllNodes}, GroupIndex: 1,
+	}}, w.Faults)
+}
+
+func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
+	const generatorCount = 10
+	w := loadWorkload(t, "fleet.json", Overrides{})
+	require.NoError(t, w.Scale(0.1))
+	generator, names := workload.NewGenerator(w), map[string]int{}
+	for index := range generatorCount {
+		deviceCount, depotCount := 0, 0
+		for _, store := range selectStores(generator, index, generatorCount) {
+			names[store.Name()]++
+			require.Equal(t, 1, names[store.Name()])
+			if deviceCount += store.Group.DeviceCount; store.GroupIndex == 0 {
+				depotCount++
+			}
+		}
+		require.LessOrEqual(t, depotCount, 1)
+		require.Less(t, deviceCount, 17_000)
+	}
+	require.Len(t, names, 5+20+107+19_868)
+}
+
+func newTestRecord(seq uint64) client.Record {
+	return client.Record{Event: client.Event{Seq: seq, Data: fmt.Appendf(nil, `{"a":0,"id":"%036d"}`, seq)}}
+}
+
+func TestAckGapsCountOnlyTimeWithWaitingEvents(t *testing.T) {
+	var line timeline
+	// Event 3 waits from 900 ms, although event 2 is confirmed before it.
+	for index, times := range [][2]time.Duration{{0, 10}, {1000, 1400}, {900, 1401}} {
+		record := newTestRecord(uint64(index + 1))
+		line.addCommit(record.Data, timedEvent{serverTime: times[0] * millisecond})
+		line.addDelivery(times[1]*millisecond, []client.Record{record})
+		line.addDelivery(time.Hour, []client.Record{record})
+	}
+	require.Equal(t, []report.AckGap{{StartS: 0.9, DurationMs: 500}, {StartS: 1.4, DurationMs: 1}}, line.listAckGaps(100*millisecond))
+}
+
+// newTestStore returns a store without SDKs, whose links have a round trip of 20 ms.
+func newTestStore(t testing.TB, offlineRules ...workload.OfflineRule) *storeRun {
+	w := loadWorkload(t, "lan.json", Overrides{})
+	w.Networks[0].RoundTripMs, w.Groups[0].OfflineRules = workload.NewConstant(20), offlineRules
+	s := &storeRun{
+		generator: &generator{clock: link.NewClock()}, Store: app.NewStore(workload.NewGenerator(w).NewStore(0, 0), "store", app.KeyScope),
+		statistics: newGroupStatistics(w, nil), recorder: new(history.Recorder).OpenStore("store", history.Preload{}),
+	}
+	for index := range 3 {
+		s.devices = append(s.devices, newDevice(s, index))
+	}
+	return s
+}
+
+func TestLatenciesExcludeOnlyWhatTheFormatExcludes(t *testing.T) {
+	s := newTestStore(t, workload.OfflineRule{FirstDevice: 2, DeviceCount: 1, From: 6 * time.Second, UntilSeconds: workload.NewConstant(7)})
+	s.devices[2].catchUps[0].endTime = 8 * time.Second
+	// In the warm-up, measured, with device 2 offline, with device 2 catching up, measured.
+	for index, scheduledTime := range []time.Duration{1000, 5000, 6500, 7500, 8500} {
+		scheduledTime *= millisecond
+		records, now := []client.Record{newTestRecord(uint64(index + 1))}, scheduledTime+50*millisecond
+		s.timeline.addCommit(records[0].Data, timedEvent{scheduledTime: scheduledTime, serverTime: scheduledTime + 10*millisecond, isSampled: true})
+		for _, d := range s.devices {
+			d.addLatencies(now, records, s.timeline.addDelivery(now, records))
+		}
+	}
+	var group report.Group
+	s.statistics.addTo(&group, new(report.Distribution), s.Workload.Networks)
+	require.EqualValues(t, 4+2, group.LatencyMs.Count())
+	require.EqualValues(t, 2, group.Windows[0].LatencyMs.Count())
+	require.InDelta(t, 50, group.LatencyMs.Max(), 1e-6)
+	require.InDelta(t, 30, group.Networks["lan>lan"].ExcessMs.Max(), 1e-6)
+}
