@@ -85,7 +85,7 @@ func (n *Node) readDamageMarker() error {
 	}
 	defer marker.Close()
 	reason, _ := io.ReadAll(marker) // The marker counts even without its text.
-	return fmt.Errorf("%s records %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
+	return fmt.Errorf("the file %s, whose deletion makes the node try the database again, records %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
 func (n *Node) openDatabase(expected storage.Identity) (err error) {

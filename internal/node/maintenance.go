@@ -1,9 +1,10 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
@@ -83,15 +84,30 @@ func (n *Node) monitorDisk() {
 // runScrubber finds damage in data that nobody reads, while its other replicas are intact.
 func (n *Node) runScrubber() {
 	for delay := firstScrubDelay; n.sleep(delay); delay = scrubInterval {
-		for partition := range uint64(n.placement.Load().PartitionCount()) {
-			if !slices.Contains(n.placement.Load().Replicas(partition), n.config.NodeID) {
-				continue
-			}
-			start := time.Now()
-			n.reportDamage(partition, n.db.Verify(n.ctx, partition))
-			if !n.sleep(max(time.Since(start)*scrubPauseFactor, minScrubPause)) {
-				return
-			}
+		err := n.verifyReplicas(n.ctx, func(duration time.Duration) { n.sleep(max(duration*scrubPauseFactor, minScrubPause)) })
+		if err != nil && n.ctx.Err() == nil {
+			n.logger.Error("verification of the stored data failed", "error", err)
 		}
 	}
+}
+
+// VerifyReplicas reads everything that this node stores. It starts the repair of each
+// damaged replica and returns the first error.
+func (n *Node) VerifyReplicas(ctx context.Context) error {
+	return n.verifyReplicas(ctx, func(time.Duration) {})
+}
+
+func (n *Node) verifyReplicas(ctx context.Context, pauseAfter func(duration time.Duration)) error {
+	groups, firstErr := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.ListGroups() })
+	for _, group := range groups {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		start := time.Now()
+		err := n.db.Verify(ctx, group)
+		n.reportDamage(group, err)
+		firstErr = cmp.Or(firstErr, err)
+		pauseAfter(time.Since(start))
+	}
+	return firstErr
 }

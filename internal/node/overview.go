@@ -80,6 +80,13 @@ func (n *Node) AssertDiskIsCurrent(ctx context.Context) (int, error) {
 	})
 }
 
+// TransferLeadership starts to hand the partition of a store, which this node must lead, to another replica.
+func (n *Node) TransferLeadership(ctx context.Context, storeID string, nodeID uint64) error {
+	partition := n.placement.Load().FindPartition(storeID)
+	refusal, err := runOnLoop(ctx, n, func(time.Time) error { return n.engine.Host.TransferLeadership(partition, nodeID) })
+	return cmp.Or(err, refusal)
+}
+
 // mapConcurrently returns the result of query for each of inputs.
 func mapConcurrently[I, R any](inputs []I, query func(I) R) []R {
 	results := make([]R, len(inputs))
