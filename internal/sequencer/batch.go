@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
@@ -74,6 +75,7 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 	s.unproposedSize -= len(first.record.Bytes)
 	delete(s.unproposed, first.record.Key())
 	c.link.recordProgress()
+	c.evictionTime = time.Time{}
 	if c.queuedCount == 0 {
 		c.hasTurn = false
 	}

@@ -62,6 +62,9 @@ type chain struct {
 	// isEvicted keeps the chain out of the queue until it answers an offer in time.
 	isEvicted bool
 	hasTurn   bool
+	// evictionTime is the first eviction since the chain's last commit, or zero. The
+	// link's misses are not enough, because a clone's commits clear them.
+	evictionTime time.Time
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
 	activeTime          time.Time

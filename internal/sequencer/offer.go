@@ -115,6 +115,9 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 			c.link.admissionTime = now.Add(4 * s.getOfferTimeout(c))
 		}
 		c.link.recordMiss(now)
+		if c.evictionTime.IsZero() {
+			c.evictionTime = now
+		}
 		c.isEvicted, c.hasTurn, c.offers[0].isMissed = true, false, true
 		s.dequeueItems(c, c.findInvalidOffset())
 		s.markWaiting(c)
@@ -131,7 +134,8 @@ func (s *Sequencer) recordAnswer(now time.Time, c *chain, answered offer) {
 	case !c.isEvicted:
 	case !isLate:
 		c.isEvicted = false
-	case c.link.missCount > 1 && now.Sub(c.link.firstMissTime) >= s.config.StarvationTimeout:
+	case c.link.missCount > 1 && now.Sub(c.link.firstMissTime) >= s.config.StarvationTimeout,
+		!answered.isMissed && !c.evictionTime.IsZero() && now.Sub(c.evictionTime) >= s.config.StarvationTimeout:
 		c.isEvicted, c.hasTurn = false, true
 		s.config.Counters.TurnCount++
 	default:
