@@ -1,57 +1,59 @@
 package main
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/harness/app"
-	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/sequencer"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
 )
 
 const (
 	// silenceTimeout is how long a silent outage goes unnoticed.
 	silenceTimeout = 3 * time.Second
+	// loopInterval batches the leader's input, as a busy node does.
+	loopInterval = time.Millisecond
 	// One device in receiverStride records latencies.
 	receiverStride = 10
 )
 
+// device sends what syncstate.Machine would, but reads shared snapshots instead of
+// reducing every event, which would take 300 times the work.
 type device struct {
 	model    *model
 	clientID string
-	app      *app.Device
-	machine  *syncstate.Machine
 	link     *link.Model
 	up, down link.Queue
 	// origin.NodeID is the device's index, and origin.ID counts its connections.
 	origin       sequencer.Origin
 	isSubscribed bool
 	outbox       []*wire.ServerMessage
-	wakeTime     time.Time
+
+	snapshot *snapshot // the latest that has arrived
+	pending  []*event
+	// The first sentCount pending events are in the chain.
+	sentCount        int
+	chain, nextIndex uint64
+	offer            *wire.Offer
+	minSeq           uint64
+	retryTime        time.Duration
 }
 
 func newDevice(m *model, index int) *device {
 	description := m.store.GetDevice(index)
-	actor := new(history.Recorder).OpenStore(m.store.ID, history.Preload{}).AddDevice(description.ID, description.ID, 0)
 	d := &device{
-		model: m, clientID: description.ID, app: m.store.NewDevice(0, actor),
+		model: m, clientID: description.ID, snapshot: m.snapshot, isSubscribed: true,
 		link: link.NewModel(m.store.Store, &description), origin: sequencer.Origin{NodeID: uint64(index)},
 	}
 	d.up, d.down = d.link.NewQueue(link.Up), d.link.NewQueue(link.Down)
-	reduce := func(transaction syncstate.Transaction, event *eventlog.Event) error {
-		m.reduceCount++
-		return d.app.Reduce(transaction, event)
-	}
-	d.machine = syncstate.New(syncstate.Config{StoreID: m.store.ID, ClientID: d.clientID, Reduce: reduce, Rebase: d.app.Rebase},
-		syncstate.State{View: d.app.NewStartView()})
-	d.connect()
 	for _, outage := range d.link.Outages {
 		m.schedule(outage.Start, func() { d.startOutage(outage) })
 	}
@@ -66,7 +68,7 @@ func (d *device) startOutage(outage link.Outage) {
 	d.isSubscribed = false
 	d.up.Clear()
 	d.down.Clear()
-	d.machine.Disconnect()
+	d.sentCount, d.offer = 0, nil
 	if outage.IsSilent {
 		noticeTime += silenceTimeout
 	}
@@ -76,24 +78,11 @@ func (d *device) startOutage(outage link.Outage) {
 	})
 	m.schedule(d.link.GetConnectTime(max(outage.End, noticeTime)), func() {
 		if !d.isSubscribed && !d.link.IsDown(m.now) {
-			d.connect()
+			d.isSubscribed = true
+			missedCount := len(m.log) - int(d.snapshot.headSeq) + len(m.queue.Entries)
+			d.deliver(nil, missedCount*m.frameSize/max(len(m.log), 1))
 		}
 	})
-}
-
-func (d *device) connect() {
-	m, cursor := d.model, d.machine.Status().Cursor
-	d.machine.Connect(m.getTime(), "")
-	d.isSubscribed = true
-	var records []byte
-	for _, record := range m.log[cursor.Seq:] {
-		records = append(records, record.Bytes...)
-	}
-	block := eventlog.NewBlock(cursor, records, len(m.log)-int(cursor.Seq))
-	reset := newFrame(m.queue.Snapshot())
-	d.deliver([]*wire.ServerMessage{
-		{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{}}}, {Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}}, reset,
-	}, len(eventlog.Compress(records))+len(eventlog.Compress(reset.GetFrame().GetData())))
 }
 
 // transmit runs receive when size bytes have crossed queue, unless the connection has ended.
@@ -106,13 +95,31 @@ func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 	})
 }
 
+func (d *device) send(message *wire.ClientMessage) {
+	m := d.model
+	d.transmit(&d.up, proto.Size(message), func() {
+		m.sequencer.Receive(m.getTime(), d.origin, d.clientID, d.link.GetRoundTrip(m.now), message)
+		m.scheduleDeadline(&m.wakeTime, m.getTime().Add(loopInterval), m.flushSequencer)
+	})
+}
+
 func (d *device) deliver(messages []*wire.ServerMessage, size int) {
-	if len(messages) == 0 {
-		return
-	}
+	m, delivered := d.model, d.model.snapshot
 	d.transmit(&d.down, size, func() {
+		if d.origin.NodeID%receiverStride == 0 && !d.isPoor() {
+			d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
+		}
+		d.snapshot = delivered
 		for _, message := range messages {
-			must(0, d.machine.Receive(d.model.getTime(), message))
+			if offer := message.GetOffer(); offer.GetChain() == d.chain {
+				d.offer = offer
+			} else if restart := message.GetRestart(); restart.GetChain() == d.chain {
+				d.sentCount, d.minSeq = 0, restart.GetMinSeq()
+				d.retryTime = m.now + time.Duration(restart.GetRetryAfterMs())*time.Millisecond
+			}
+			for _, id := range message.GetDropped().GetEventIds() {
+				m.events[id].isDropped = true
+			}
 		}
 		d.flush()
 	})
@@ -120,47 +127,71 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 
 func (d *device) commit(scheduled *workload.Event) {
 	m := d.model
-	event := d.app.NewEvent(d.machine.View(), scheduled)
+	original := m.app.NewEvent(view{d, nil}, scheduled)
 	// The prefix has the length and the entropy of an SDK's.
-	event.ID = d.clientID[24:] + "." + strconv.Itoa(m.scheduledCount)
+	original.ClientID, original.ID = d.clientID, d.clientID[24:]+"."+strconv.Itoa(m.scheduledCount)
+	added := &event{original: eventlog.NewRecord(&original), writer: d, commitTime: m.now, isConditional: scheduled.Type.IsConditional()}
+	m.events[original.ID] = added
 	m.scheduledCount++
-	m.commits[event.ID] = commit{m.now, d}
-	d.machine.Commit(event)
+	d.pending = append(d.pending, added)
+	d.replayEvent(added)
 	d.flush()
 }
 
 func (d *device) flush() {
-	m := d.model
-	effects := d.machine.Flush(m.getTime())
-	if effects.Checkpoint != nil {
-		m.resolvedCount += len(effects.Checkpoint.Outcomes)
+	for len(d.pending) > 0 && (d.pending[0].isDropped || (d.pending[0].seq != 0 && d.pending[0].seq <= d.snapshot.headSeq)) {
+		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
+		d.model.resolvedCount++
 	}
-	if d.origin.NodeID%receiverStride == 0 && !d.isPoor() {
-		d.recordLatencies(effects.Confirmed)
+	if d.sentCount == 0 {
+		d.offer = nil
 	}
-	for _, message := range effects.Messages {
-		if message.GetPush() == nil && message.GetReplay() == nil {
-			continue
-		}
-		d.transmit(&d.up, proto.Size(message), func() {
-			m.sequencer.Receive(m.getTime(), d.origin, d.clientID, d.link.GetRoundTrip(m.now), message)
-			m.flushSequencer()
-		})
+	if d.offer != nil && d.snapshot.revision >= d.offer.GetMinRevision() && d.snapshot.headSeq >= d.offer.GetMinSeq() {
+		d.answerOffer()
 	}
-	m.scheduleDeadline(&d.wakeTime, d.machine.Deadline(), d.flush)
+	if d.isSubscribed && d.sentCount < len(d.pending) && d.snapshot.headSeq >= d.minSeq && d.model.now >= d.retryTime {
+		d.push()
+	}
 }
 
-func (d *device) recordLatencies(confirmed []eventlog.Record) {
+func (d *device) answerOffer() {
+	replay := &wire.Replay{Chain: d.chain, Term: 1, OfferNumber: d.offer.GetNumber(), BaseSeq: d.snapshot.headSeq, Revision: d.snapshot.revision}
+	for _, sent := range d.pending[:d.sentCount] {
+		if previous := sent.version; sent.index >= d.offer.GetFirstIndex() && !bytes.Equal(d.replayEvent(sent), previous) {
+			replay.Versions = append(replay.Versions, &wire.Version{Index: sent.index, Record: sent.version})
+		}
+	}
+	d.offer = nil
+	d.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
+}
+
+func (d *device) push() {
+	if d.sentCount == 0 {
+		d.chain, d.nextIndex = d.chain+1, 0
+	}
+	push := &wire.Push{Chain: d.chain, BaseSeq: d.snapshot.headSeq}
+	for _, unsent := range d.pending[d.sentCount:min(len(d.pending), wire.MaxChainEventCount)] {
+		unsent.index = d.nextIndex
+		d.nextIndex++
+		d.sentCount++
+		push.Versions = append(push.Versions, &wire.Version{Index: unsent.index, Record: d.replayEvent(unsent)})
+		push.IsSpeculative = push.IsSpeculative || slices.ContainsFunc(d.snapshot.queue, func(queued *tentative.Entry) bool {
+			return queued.ClientID != d.clientID && unsent.original.ConflictKeys.DependsOn(queued.ConflictKeys)
+		})
+	}
+	d.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+}
+
+func (d *device) recordLatencies(confirmed []*event) {
 	m := d.model
-	for index := range confirmed {
-		c := m.commits[confirmed[index].ID]
-		if c.at < m.store.Workload.Warmup || c.writer.link.IsDown(c.at) || d.link.IsDown(c.at) {
+	for _, e := range confirmed {
+		if e.commitTime < m.store.Workload.Warmup || e.writer.link.IsDown(e.commitTime) || d.link.IsDown(e.commitTime) {
 			continue
 		}
 		latencies := &m.latencies[0]
-		if c.writer.isPoor() {
+		if e.writer.isPoor() {
 			latencies = &m.latencies[1]
 		}
-		latencies.Add(float64(m.now-c.at) / float64(time.Millisecond))
+		latencies.Add(float64(m.now-e.commitTime) / float64(time.Millisecond))
 	}
 }

@@ -1,7 +1,7 @@
 // Command contention runs the first store of a workload in virtual time, on the
-// production sequencer and client with the workload's links. It has no CPU cost
-// and no noise, so it compares settings of the rebase queue. It does not check the
-// history; lineal-harness does.
+// production sequencer with the workload's links and modelled devices. It has no
+// CPU cost and no noise, so it compares settings of the rebase queue in seconds. It
+// does not check the history; lineal-harness does.
 package main
 
 import (
@@ -43,8 +43,8 @@ func main() {
 	m.run()
 
 	counters, eventCount := config.Counters, float64(m.scheduledCount)
-	fmt.Printf("p50 %.0f ms, p99 %.0f ms; poor writers p50 %.0f ms, p99 %.0f ms; unresolved %d; per event: %.2f offers, %.4f replacements, %.4f evictions, %.0f B, %.0f reducer calls; turns %d\n",
+	fmt.Printf("p50 %.0f ms, p99 %.0f ms; poor writers p50 %.0f ms, p99 %.0f ms; unresolved %d; per event: %.2f offers, %.4f replacements, %.4f evictions, %.0f B; turns %d\n",
 		m.latencies[0].Quantile(0.5), m.latencies[0].Quantile(0.99), m.latencies[1].Quantile(0.5), m.latencies[1].Quantile(0.99),
 		m.scheduledCount-m.resolvedCount, float64(counters.OfferCount)/eventCount, float64(counters.ReplacementCount)/eventCount,
-		float64(counters.EvictionCount)/eventCount, float64(m.frameSize)/eventCount, float64(m.reduceCount)/eventCount, counters.TurnCount)
+		float64(counters.EvictionCount)/eventCount, float64(m.frameSize)/eventCount, counters.TurnCount)
 }

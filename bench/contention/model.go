@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"container/heap"
-	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/sequencer"
 	"github.com/wistera/lineal/internal/tentative"
@@ -54,26 +54,27 @@ type model struct {
 	flushInterval time.Duration
 	update        *wire.Update // not yet sent
 	queue         tentative.Queue
-	log           []eventlog.Record
-	compressed    bytes.Buffer
-	encoder       *zstd.Encoder
+	log           []*event
+	snapshot      *snapshot
+	// revisions lists the confirmed events that set each key of the view.
+	revisions  map[string][]*event
+	app        *app.Device
+	compressed bytes.Buffer
+	encoder    *zstd.Encoder
 
-	commits map[string]commit // by event ID
+	events map[string]*event // by ID
 	// latencies are in milliseconds: between good links, and from poor to good links.
-	latencies                                             [2]report.Distribution
-	scheduledCount, resolvedCount, frameSize, reduceCount int
-}
-
-type commit struct {
-	at     time.Duration
-	writer *device
+	latencies                                [2]report.Distribution
+	scheduledCount, resolvedCount, frameSize int
 }
 
 func newModel(store *app.Store, config sequencer.Config, flushInterval time.Duration) *model {
 	head := eventlog.StartCursor(store.ID)
 	m := &model{
 		store: store, flushInterval: flushInterval, queue: tentative.Queue{Term: 1, Head: head},
-		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, commits: map[string]commit{},
+		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, events: map[string]*event{}, revisions: map[string][]*event{},
+		app:      store.NewDevice(0, new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0)),
+		snapshot: &snapshot{},
 	}
 	m.sequencer = sequencer.New(config, 1, head, m)
 	m.encoder = must(zstd.NewWriter(&m.compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
@@ -156,25 +157,20 @@ func (m *model) flushSequencer() {
 }
 
 func (m *model) flushGateway() {
-	var shared []*wire.ServerMessage
 	m.compressed.Reset()
 	if m.update != nil {
-		m.log = must(m.queue.Apply(m.update, m.log))
-		shared, m.update = append(shared, newFrame(m.update)), nil
-		must(m.encoder.Write(shared[0].GetFrame().GetData()))
+		m.takeSnapshot(must(m.queue.Apply(m.update, nil)))
+		must(m.encoder.Write(must(proto.Marshal(m.update))))
 		must(0, m.encoder.Flush())
 		m.frameSize += m.compressed.Len()
+		m.update = nil
 	}
 	for _, d := range m.devices {
-		if d.isSubscribed {
-			const directMessageSize = 24
-			d.deliver(slices.Concat(shared, d.outbox), m.compressed.Len()+directMessageSize*len(d.outbox))
+		const directMessageSize = 24
+		if size := m.compressed.Len() + directMessageSize*len(d.outbox); d.isSubscribed && size > 0 {
+			d.deliver(d.outbox, size)
 		}
 		d.outbox = nil
 	}
 	m.schedule(m.now+m.flushInterval, m.flushGateway)
-}
-
-func newFrame(update *wire.Update) *wire.ServerMessage {
-	return &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: &wire.Frame{Data: must(proto.Marshal(update))}}}
 }
