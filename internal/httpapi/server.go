@@ -33,7 +33,7 @@ import (
 	"github.com/wistera/lineal/internal/logread"
 )
 
-// Prefix is the path under which a Server must be mounted.
+// Prefix starts the path of every store endpoint. A Server answers other paths with 404.
 const Prefix = "/v1/stores/"
 
 const (
@@ -106,13 +106,15 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
 	config.BackendTimeout = cmp.Or(config.BackendTimeout, defaultBackendTimeout)
+	// However small the budget, the largest valid request must fit.
+	budgetSize := max(config.MemoryBudget/2, pushMemoryFactor*apiwire.MaxPushBodySize)
 	replica := replicaSource{config.Replica}
 	s := &Server{
 		config:           config,
 		clusterLog:       logSource{config.Backend, config.Gateway.Log(), config.BackendTimeout},
 		localLog:         logSource{replica, logread.New(replica, nil, replicaCacheSize), config.BackendTimeout},
-		requestBudget:    semaphore.NewWeighted(config.MemoryBudget / 2),
-		responseBudget:   semaphore.NewWeighted(config.MemoryBudget / 2),
+		requestBudget:    semaphore.NewWeighted(budgetSize),
+		responseBudget:   semaphore.NewWeighted(budgetSize),
 		importValidators: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		requestCounter: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "lineal_http_requests_total", Help: "Finished requests to the store endpoints, by endpoint and by error code or ok.",
@@ -137,7 +139,10 @@ func (s *Server) Close() { s.endLifetime() }
 // ServeHTTP splits the path itself, because a wildcard of http.ServeMux does not
 // match every store ID.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	escapedStoreID, rest, _ := strings.Cut(strings.TrimPrefix(request.URL.EscapedPath(), Prefix), "/")
+	var escapedStoreID, rest string
+	if storePath, hasPrefix := strings.CutPrefix(request.URL.EscapedPath(), Prefix); hasPrefix {
+		escapedStoreID, rest, _ = strings.Cut(storePath, "/")
+	}
 	storeID, _ := url.PathUnescape(escapedStoreID) // EscapedPath is always a valid encoding.
 	resource, name := path.Split(rest)
 	target, err := s.findEndpoint(response, request, cmp.Or(resource, name))
