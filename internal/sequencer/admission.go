@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,11 +24,14 @@ func (s *Sequencer) admitWaitingChains(now time.Time) {
 		s.proposeUnblockedItems(c)
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
-		case s.rejectChain(c) || !s.isAdmissible(now, c):
-		case s.isGrouped(now, c):
+		case s.rejectChain(c):
+		case c.isEvicted || (now.Before(c.link.admissionTime) && !c.isAppend):
+			s.deferChain(now, c)
+		case s.isSlow(now, c):
+			s.deferChain(now, c)
 			slowChains = append(slowChains, c)
-		default:
-			s.admitChain(c)
+		case s.hasWindowRoom():
+			s.enqueueEntry(now, c)
 		}
 	}
 	s.admitSlowChains(now, slowChains)
@@ -67,45 +69,6 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 	return true
 }
 
-// isAdmissible applies the penalty for missed offers and grants turns.
-func (s *Sequencer) isAdmissible(now time.Time, c *chain) bool {
-	if c.isAppend {
-		return true
-	}
-	if now.Before(c.link.admissionTime) {
-		s.setDeadline(c.link.admissionTime)
-		return false
-	}
-	return !c.isEvicted
-}
-
-// isGrouped reports whether c would delay the whole store by a slow round trip.
-func (s *Sequencer) isGrouped(now time.Time, c *chain) bool {
-	threshold := max(s.config.SlowRoundTrip, scaleDuration(s.links.getMedianRoundTrip(now), s.config.SlowFactor))
-	return (c.hasTurn || c.link.roundTrip > threshold) &&
-		slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() })
-}
-
-// admitSlowChains admits chains as one group, so that the store waits for slow
-// round trips once per interval instead of all the time.
-func (s *Sequencer) admitSlowChains(now time.Time, chains []*chain) {
-	if len(chains) == 0 {
-		return
-	}
-	if !now.Before(s.slowAdmissionTime) {
-		if !s.hasWindowRoom() {
-			return
-		}
-		s.slowAdmissionTime = now.Add(s.config.SlowInterval)
-		// The likeliest evictions go last, where they invalidate the fewest slow links.
-		slices.SortStableFunc(chains, func(a, b *chain) int { return cmp.Compare(a.link.roundTrip, b.link.roundTrip) })
-		for _, c := range chains {
-			s.enqueueEntry(c)
-		}
-	}
-	s.setDeadline(s.slowAdmissionTime)
-}
-
 func (s *Sequencer) hasWindowRoom() bool {
 	if s.config.Policy == PolicyTurns {
 		return s.entryCount == 0
@@ -113,14 +76,12 @@ func (s *Sequencer) hasWindowRoom() bool {
 	return s.entryCount < s.config.WindowEntryCount && s.queuedSize < s.config.WindowSize
 }
 
-func (s *Sequencer) admitChain(c *chain) {
-	if s.hasWindowRoom() {
-		s.enqueueEntry(c)
-	}
-}
-
 // enqueueEntry moves waiting items of c into the queue, as one entry.
-func (s *Sequencer) enqueueEntry(c *chain) {
+func (s *Sequencer) enqueueEntry(now time.Time, c *chain) {
+	if c.isDeferred = false; c.queuedCount == 0 {
+		c.entryTime, c.timeout = now, 0
+	}
+	c.timeout = max(c.timeout, s.getOfferTimeout(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
 		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < s.config.WindowSize

@@ -75,12 +75,9 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 	s.unproposedSize -= len(first.record.Bytes)
 	delete(s.unproposed, first.record.Key())
 	c.link.recordProgress()
-	c.evictionTime = time.Time{}
-	if c.queuedCount == 0 {
-		c.hasTurn = false
-	}
+	c.waitStartTime = time.Time{}
 	if len(c.items) == 0 {
-		c.isEvicted = false
+		c.isEvicted, c.isDeferred = false, false
 		if c.isAppend {
 			delete(s.chains, c.origin)
 		}

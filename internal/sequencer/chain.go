@@ -59,12 +59,16 @@ type chain struct {
 	lastOfferNumber uint64
 	lastOfferTime   time.Time
 	needsOffer      bool
-	// isEvicted keeps the chain out of the queue until it answers an offer in time.
+	timeout         time.Duration // of its offers, set on admission
+	entryTime       time.Time     // when it last went from no queued items to some
+	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
-	hasTurn   bool
-	// evictionTime is the first eviction since the chain's last commit, or zero. The
-	// link's misses are not enough, because a clone's commits clear them.
-	evictionTime time.Time
+	// isDeferred marks a chain that is too slow to enter now. It gets probes.
+	isDeferred bool
+	// waitStartTime is its first deferral since its last commit. It is not part of
+	// link, which the commits of a fast clone would reset.
+	waitStartTime time.Time
+	groupEndIndex uint64 // the chain index after its part of the last slow group
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
 	activeTime          time.Time

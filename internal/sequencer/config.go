@@ -32,17 +32,20 @@ type Config struct {
 	MaxOfferCount int
 	// OfferInterval is the least time between two offers to a device.
 	OfferInterval time.Duration
-	// An offer's timeout is TimeoutFactor round trips plus TimeoutMargin. It doubles
-	// with each consecutive miss, up to MaxTimeout.
-	TimeoutFactor             float64
-	TimeoutMargin, MaxTimeout time.Duration
 	// A link is slow if its round trip exceeds both SlowRoundTrip and SlowFactor
-	// times the store's median. Slow links enter as a group every SlowInterval.
+	// times the store's median. Slow links enter as a group, SlowInterval after the
+	// previous group has left.
 	SlowFactor                  float64
 	SlowRoundTrip, SlowInterval time.Duration
-	// A device that has missed its offers for StarvationTimeout gets an exclusive
-	// turn. No turn lasts longer than MaxTurnTimeout.
-	StarvationTimeout, MaxTurnTimeout time.Duration
+	// A group takes links of up to GroupFactor times that threshold. The limit doubles
+	// with each AgingInterval that a device has waited, which ends in an exclusive turn.
+	GroupFactor   float64
+	AgingInterval time.Duration
+	// An offer's timeout is TimeoutFactor times the device's round trip or the
+	// threshold, whichever is longer. It doubles with each consecutive eviction.
+	TimeoutFactor float64
+	// MaxTimeout bounds the timeout of every offer and turn.
+	MaxTimeout time.Duration
 	// Counters must be the same for all sequencers of a node.
 	Counters *Counters
 }
@@ -53,10 +56,9 @@ func DefaultConfig() Config {
 		Policy:           PolicyQueue,
 		WindowEntryCount: 300, WindowSize: 2 << 20, ChainWindowSize: 128 << 10,
 		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
-		MaxOfferCount: 1, OfferInterval: 10 * time.Millisecond,
-		TimeoutFactor: 1.5, TimeoutMargin: 40 * time.Millisecond, MaxTimeout: time.Second,
-		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 3 * time.Second,
-		StarvationTimeout: 20 * time.Second, MaxTurnTimeout: 8 * time.Second,
+		MaxOfferCount: 16, OfferInterval: 10 * time.Millisecond,
+		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 2 * time.Second,
+		GroupFactor: 2.5, AgingInterval: 10 * time.Second, TimeoutFactor: 1.75, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }

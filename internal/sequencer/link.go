@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// defaultRoundTrip stands in until a link is measured.
-const defaultRoundTrip = 100 * time.Millisecond
+const (
+	// defaultRoundTrip stands in until a link is measured.
+	defaultRoundTrip = 100 * time.Millisecond
+	sampleLifetime   = time.Second
+	smoothingPeriod  = 5 * time.Second
+)
 
 // link is what the sequencer knows of a client's responsiveness. It is kept by
 // client ID, so that reconnecting does not clear a penalty.
@@ -16,12 +20,12 @@ type link struct {
 	clientID   string
 	roundTrip  time.Duration // smoothed
 	isMeasured bool
-	// missCount counts the timeouts since the client's last commit, the first of
-	// which was at firstMissTime.
+	sample     time.Duration // the latest round trip, measured at sampleTime
+	sampleTime time.Time
+	// The counts are since the client's last commit.
 	missCount       int
-	firstMissTime   time.Time
-	admissionTime   time.Time // the client enters the queue no earlier
 	supersededCount int
+	admissionTime   time.Time // the client enters the queue no earlier
 	activeTime      time.Time
 }
 
@@ -31,17 +35,22 @@ func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-func (l *link) addSample(sample time.Duration) {
+func (l *link) addSample(now time.Time, sample time.Duration) {
 	l.setInitialRoundTrip(sample)
-	// The cap keeps one stall from reclassifying a fast link.
-	l.roundTrip += (min(sample, 3*l.roundTrip+defaultRoundTrip) - l.roundTrip) / 8
+	// Weighting by time keeps a burst of answers from outweighing the past, and the
+	// cap keeps one stall from reclassifying a fast link.
+	weight := min(float64(now.Sub(l.sampleTime))/float64(smoothingPeriod), 0.25)
+	l.roundTrip += scaleDuration(min(sample, 3*l.roundTrip+defaultRoundTrip)-l.roundTrip, weight)
+	l.sample, l.sampleTime = sample, now
 }
 
-func (l *link) recordMiss(now time.Time) {
-	if l.missCount == 0 {
-		l.firstMissTime = now
+// estimateRoundTrip predicts the next round trip. The latest one predicts it
+// better than the average does, as long as it is recent.
+func (l *link) estimateRoundTrip(now time.Time) time.Duration {
+	if now.Sub(l.sampleTime) < sampleLifetime {
+		return l.sample
 	}
-	l.missCount++
+	return l.roundTrip
 }
 
 func (l *link) recordProgress() { l.missCount, l.supersededCount = 0, 0 }

@@ -11,7 +11,6 @@ import (
 type offer struct {
 	message  *wire.Offer
 	sendTime time.Time
-	isMissed bool // its chain was evicted for it
 }
 
 func (s *Sequencer) requestOffer(c *chain) {
@@ -41,7 +40,7 @@ func (s *Sequencer) sendOffers(now time.Time) {
 			}
 		}
 		if len(c.offers) > 0 && !c.isEvicted {
-			if deadline := s.getOfferDeadline(c); deadline.After(now) {
+			if deadline := c.getOfferDeadline(); deadline.After(now) {
 				s.setDeadline(deadline)
 			} else if s.isBlocking(c) {
 				s.setDeadline(now) // an item was admitted behind it in this flush
@@ -52,12 +51,12 @@ func (s *Sequencer) sendOffers(now time.Time) {
 	})
 }
 
-// sendOffer asks for a replay. For an evicted chain it is a probe: it holds no
-// position, so a late answer delays nobody.
+// sendOffer asks for a replay. For a deferred chain it is a probe: it measures
+// the link and updates the versions while a late answer delays nobody.
 func (s *Sequencer) sendOffer(now time.Time, c *chain) {
 	c.needsOffer = false
 	offset := c.findInvalidOffset()
-	if offset == c.queuedCount && !c.isEvicted {
+	if offset == c.queuedCount && !c.isDeferred {
 		return
 	}
 	c.lastOfferNumber++
@@ -71,15 +70,12 @@ func (s *Sequencer) sendOffer(now time.Time, c *chain) {
 	s.effects.Messages = append(s.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})
 }
 
-func (s *Sequencer) getOfferTimeout(c *chain) time.Duration {
-	if c.hasTurn {
-		return s.config.MaxTurnTimeout
+func (c *chain) getOfferDeadline() time.Time {
+	// A probe that is still outstanding on admission counts from the admission.
+	if c.offers[0].sendTime.Before(c.entryTime) {
+		return c.entryTime.Add(c.timeout)
 	}
-	return c.link.growTimeout(scaleDuration(c.link.roundTrip, s.config.TimeoutFactor)+s.config.TimeoutMargin, s.config.MaxTimeout)
-}
-
-func (s *Sequencer) getOfferDeadline(c *chain) time.Time {
-	return c.offers[0].sendTime.Add(s.getOfferTimeout(c))
+	return c.offers[0].sendTime.Add(c.timeout)
 }
 
 // isBlocking reports whether another device waits for the replay of c. If none
@@ -105,43 +101,18 @@ func (s *Sequencer) isBlocking(c *chain) bool {
 
 func (s *Sequencer) evictOverdueChains(now time.Time) {
 	for _, c := range s.active {
-		if len(c.offers) == 0 || c.isEvicted || s.getOfferDeadline(c).After(now) || !s.isBlocking(c) {
+		if len(c.offers) == 0 || c.isEvicted || c.getOfferDeadline().After(now) || !s.isBlocking(c) {
 			continue
 		}
 		s.config.Counters.EvictionCount++
 		// From the second miss on, a device stays out for several times the delay
 		// that it caused, which bounds its share of the store's time.
 		if c.link.missCount > 0 {
-			c.link.admissionTime = now.Add(4 * s.getOfferTimeout(c))
+			c.link.admissionTime = now.Add(4 * c.timeout)
 		}
-		c.link.recordMiss(now)
-		if c.evictionTime.IsZero() {
-			c.evictionTime = now
-		}
-		c.isEvicted, c.hasTurn, c.offers[0].isMissed = true, false, true
+		c.link.missCount++
+		c.isEvicted = true
 		s.dequeueItems(c, c.findInvalidOffset())
 		s.markWaiting(c)
-	}
-}
-
-// recordAnswer measures the link and readmits an evicted chain that is responsive
-// again or has starved.
-func (s *Sequencer) recordAnswer(now time.Time, c *chain, answered offer) {
-	delay := now.Sub(answered.sendTime)
-	isLate := delay > s.getOfferTimeout(c)
-	c.link.addSample(delay)
-	switch {
-	case !c.isEvicted:
-	case !isLate:
-		c.isEvicted = false
-	case c.link.missCount > 1 && now.Sub(c.link.firstMissTime) >= s.config.StarvationTimeout,
-		!answered.isMissed && !c.evictionTime.IsZero() && now.Sub(c.evictionTime) >= s.config.StarvationTimeout:
-		c.isEvicted, c.hasTurn = false, true
-		s.config.Counters.TurnCount++
-	default:
-		if !answered.isMissed {
-			c.link.recordMiss(now)
-		}
-		s.requestOffer(c)
 	}
 }

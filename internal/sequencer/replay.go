@@ -38,7 +38,8 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 		return
 	}
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
-	s.recordAnswer(now, c, answered)
+	c.isEvicted = false
+	c.link.addSample(now, now.Sub(answered.sendTime))
 	s.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
 	s.isQueueDirty = true
 	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {

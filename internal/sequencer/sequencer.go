@@ -56,6 +56,7 @@ type Sequencer struct {
 	isQueueDirty bool     // an item may have become ready
 	waiting      []*chain // chains with items beyond the window, oldest first
 	active       []*chain // chains that need or await a replay
+	slowGroup    []*chain // the chains of the last group that are still queued
 	turns        []*turn  // oldest first
 	deferred     []deferredAppend
 

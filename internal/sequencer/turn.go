@@ -63,7 +63,7 @@ func (s *Sequencer) advanceTurns(now time.Time) {
 		counters := s.config.Counters
 		counters.TurnCount++
 		queued.token = fmt.Sprintf("%d.%d", s.term, counters.TurnCount)
-		queued.deadline = now.Add(queued.link.growTimeout(turnTimeout, s.config.MaxTurnTimeout))
+		queued.deadline = now.Add(queued.link.growTimeout(turnTimeout, s.config.MaxTimeout))
 		s.rejectAppend(queued.origin, queued.token)
 	}
 	if queued.token != "" {
@@ -89,8 +89,8 @@ func (s *Sequencer) expireTurn(now time.Time) {
 	if granted := s.getQueuedTurn(); granted != nil && granted.token != "" && !now.Before(granted.deadline) {
 		s.config.Counters.EvictionCount++
 		link := granted.link
-		link.admissionTime = now.Add(4 * link.growTimeout(turnTimeout, s.config.MaxTurnTimeout))
-		link.recordMiss(now)
+		link.admissionTime = now.Add(4 * link.growTimeout(turnTimeout, s.config.MaxTimeout))
+		link.missCount++
 		s.removeTurn(granted)
 	}
 }

@@ -100,9 +100,9 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
 	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
-	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 3)
+	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 1, 3)
 	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)
-	config.StarvationTimeout = drawItem(random, time.Second, 3*time.Second)
+	config.AgingInterval = drawItem(random, 500*time.Millisecond, 2*time.Second)
 	config.Counters = nil
 	return config
 }
