@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"encoding/json"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/testcluster"
+)
+
+const benchmarkEventCount = 1_000_000
+
+// startLoadedCluster imports a depot's events and returns the head.
+func startLoadedCluster(b *testing.B) (urls []string, head client.Cursor) {
+	urls = testcluster.Start(b, testcluster.Options{NodeCount: 3}).URLs()
+	depot, err := workload.Load("../workloads/depot.json")
+	require.NoError(b, err)
+	api, err := apiclient.New(apiclient.Config{URLs: urls})
+	require.NoError(b, err)
+	importer, err := api.NewImporter(b.Context(), storeID, 0)
+	require.NoError(b, err)
+	generator := workload.NewGenerator(depot).NewStore(0, 0)
+	for index := range benchmarkEventCount {
+		event := generator.GetPreloadEvent(index)
+		require.NoError(b, importer.Add(&client.Event{
+			ClientID: "device", ID: "preload." + strconv.Itoa(index), Type: event.Type.Name, Data: event.AppendPayload(nil, nil),
+		}))
+	}
+	head, err = importer.Close()
+	require.NoError(b, err)
+	return urls, head
+}
+
+// newJSONReducer parses each payload and writes one key.
+func newJSONReducer(isKeyedByEvent bool) client.Reducer {
+	return func(transaction client.Transaction, event *client.Event) error {
+		var payload struct {
+			ID    string `json:"id"`
+			JobID string `json:"job_id"`
+		}
+		if err := json.Unmarshal(event.Data, &payload); err != nil {
+			return err
+		}
+		if isKeyedByEvent {
+			transaction.Set("job/"+payload.JobID+"/"+payload.ID, []byte(event.Type))
+		} else {
+			transaction.Set("job/"+payload.JobID+"/"+event.Type, event.Data)
+		}
+		return nil
+	}
+}
+
+// BenchmarkCatchUp times a new device from Open until Close has made the head durable.
+func BenchmarkCatchUp(b *testing.B) {
+	urls, head := startLoadedCluster(b)
+	for _, test := range []struct {
+		name   string
+		reduce client.Reducer
+	}{
+		{"no parsing", func(transaction client.Transaction, event *client.Event) error {
+			transaction.Set(event.Type, event.Data)
+			return nil
+		}},
+		{"key per job and type", newJSONReducer(false)},
+		{"key per event", newJSONReducer(true)},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for b.Loop() {
+				options := client.Options{StoreID: storeID, Storage: client.SQLite(newPath(b)), Reduce: test.reduce}
+				store := openStore(b, urls, options)
+				require.NoError(b, store.WaitUntilSynced(newContext(b)))
+				require.NoError(b, store.Close())
+				b.StopTimer()
+				reopened := openStore(b, nil, options)
+				require.Equal(b, head, reopened.Status().Cursor)
+				require.Equal(b, readView(store), readView(reopened))
+				b.StartTimer()
+			}
+			b.ReportMetric(float64(b.N)*benchmarkEventCount/b.Elapsed().Seconds(), "events/s")
+		})
+	}
+	b.Run("reader", func(b *testing.B) {
+		for b.Loop() {
+			var cursor string
+			for message := range newReader(b, client.Server{URLs: urls}).Stream(newContext(b), client.StreamOptions{}) {
+				cursor = message.Cursor
+			}
+			require.Equal(b, head.String(), cursor)
+		}
+		b.ReportMetric(float64(b.N)*benchmarkEventCount/b.Elapsed().Seconds(), "events/s")
+	})
+}
+
+func BenchmarkCommit(b *testing.B) {
+	for _, writerCount := range []int{1, 64} {
+		b.Run(strconv.Itoa(writerCount)+" writers", func(b *testing.B) {
+			store := openStore(b, nil, client.Options{Storage: client.SQLite(newPath(b))})
+			var writers errgroup.Group
+			writers.SetLimit(writerCount)
+			for range b.N {
+				writers.Go(func() error {
+					_, err := store.Commit(newEvent("note", 0))
+					return err
+				})
+			}
+			require.NoError(b, writers.Wait())
+			require.Equal(b, b.N, store.Status().PendingCount)
+		})
+	}
+}
+
+// BenchmarkIdleStore reports the memory of a connected device, including the node's end.
+func BenchmarkIdleStore(b *testing.B) {
+	const storeCount = 2000
+	urls := testcluster.Start(b, testcluster.Options{NodeCount: 1}).URLs()
+	measureMemory := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc + stats.StackInuse)
+	}
+	for b.Loop() {
+		initialSize := measureMemory()
+		for range storeCount {
+			waitForState(b, openStore(b, urls, client.Options{}), client.StateLive)
+		}
+		b.ReportMetric((measureMemory()-initialSize)/storeCount, "B/store")
+	}
+}

@@ -1,0 +1,153 @@
+package client_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/wire"
+)
+
+// newFakeNode passes each Hello to answer and then holds the connection open.
+func newFakeNode(t *testing.T, answer func(device socket, hello *wire.Hello)) http.Handler {
+	return newSocketHandler(t, func(device socket) {
+		envelope := new(wire.ClientEnvelope)
+		if device.receive(envelope) {
+			answer(device, envelope.GetMessages()[0].GetHello())
+		}
+		for device.receive(envelope) {
+		}
+	})
+}
+
+func newWelcome(heartbeatIntervalMs uint32) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{HeartbeatIntervalMs: heartbeatIntervalMs}}}
+}
+
+func newError(failure *wire.Error) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_Error{Error: failure}}
+}
+
+func welcomeDevice(device socket, _ *wire.Hello) { device.send(newWelcome(60_000)) }
+
+func TestRetryAfterDelaysReconnection(t *testing.T) {
+	t.Parallel()
+	times, requestCount := make(chan time.Time, 100), atomic.Int64{}
+	node := newFakeNode(t, func(device socket, _ *wire.Hello) {
+		device.send(newError(&wire.Error{Code: wire.CodeOverloaded, RetryAfterMs: 1000}))
+	})
+	store := openStore(t, []string{startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if times <- time.Now(); requestCount.Add(1) == 1 {
+			writer.Header().Set("Retry-After", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		node.ServeHTTP(writer, request)
+	}))}, client.Options{})
+	first := <-times
+	waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
+	store.NotifyNetworkAvailable()
+	second, third := <-times, <-times
+	require.GreaterOrEqual(t, second.Sub(first), time.Second)
+	require.GreaterOrEqual(t, third.Sub(second), time.Second)
+}
+
+func TestRedirect(t *testing.T) {
+	t.Parallel()
+	newRedirectingNode := func(url string) http.Handler {
+		return newFakeNode(t, func(device socket, hello *wire.Hello) {
+			if hello.GetAcceptsRedirect() {
+				device.send(newError(&wire.Error{Code: wire.CodeRedirect, RedirectUrl: url}))
+			} else {
+				welcomeDevice(device, hello)
+			}
+		})
+	}
+	broken := startServer(t, http.NotFoundHandler())
+	target, fallback := startServer(t, newRedirectingNode(broken)), startServer(t, newRedirectingNode(broken))
+	store := openStore(t, []string{startServer(t, newRedirectingNode(target))}, client.Options{})
+	require.Equal(t, target, waitForState(t, store, client.StateCatchingUp).URL)
+
+	store = openStore(t, []string{fallback}, client.Options{})
+	require.Equal(t, fallback, waitForState(t, store, client.StateCatchingUp).URL)
+
+	// A redirect must not move the token to a connection without TLS.
+	secure := httptest.NewTLSServer(newRedirectingNode(target))
+	t.Cleanup(secure.Close)
+	server := client.Server{TLSConfig: secure.Client().Transport.(*http.Transport).TLSClientConfig}
+	store = openStore(t, []string{secure.URL}, client.Options{Server: server})
+	require.Equal(t, secure.URL, waitForState(t, store, client.StateCatchingUp).URL)
+}
+
+func TestFailoverAndOfflineSwitch(t *testing.T) {
+	t.Parallel()
+	working := startServer(t, newFakeNode(t, welcomeDevice))
+	store := openStore(t, []string{startServer(t, http.NotFoundHandler()), working, startServer(t, http.NotFoundHandler())}, client.Options{})
+	for range 3 {
+		status := waitForState(t, store, client.StateCatchingUp)
+		require.Equal(t, working, status.URL)
+		require.NoError(t, status.LastError)
+		store.GoOffline()
+		require.Equal(t, client.StateOffline, store.Status().State)
+		store.GoOnline()
+	}
+}
+
+func TestSlowMessageIsNotSilence(t *testing.T) {
+	t.Parallel()
+	var text strings.Builder
+	for text.Len() < 200_000 {
+		text.WriteString(rand.Text())
+	}
+	event := newEvent("note", text.String())
+	block := eventlog.NewBlock(eventlog.StartCursor(storeID), eventlog.AppendRecord(nil, &event), 1)
+	data, err := proto.Marshal(&wire.ServerEnvelope{Messages: []*wire.ServerMessage{{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}}}})
+	require.NoError(t, err)
+	store := openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) {
+		device.send(newWelcome(50))
+		// The message takes 4 s, about twice the silence timeout.
+		writer, err := device.Writer(device.ctx, websocket.MessageBinary)
+		for start := 0; err == nil && start < len(data); start += 10_000 {
+			time.Sleep(200 * time.Millisecond)
+			_, err = writer.Write(data[start:min(len(data), start+10_000)])
+		}
+		if err == nil {
+			_ = writer.Close()
+		}
+	}))}, client.Options{})
+	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
+	require.EqualValues(t, 1, status.Cursor.Seq)
+	require.ErrorContains(t, status.LastError, "the node has sent nothing")
+}
+
+func TestMalformedEnvelopeEndsOnlyTheConnection(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) {
+		_ = device.Write(device.ctx, websocket.MessageBinary, []byte{0xff, 0xff})
+	}))}, client.Options{})
+	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
+	require.ErrorContains(t, status.LastError, "decode an envelope")
+	require.Equal(t, client.StateConnecting, status.State)
+}
+
+func TestDeletedStoreStopsSync(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) {
+		device.send(newError(&wire.Error{Code: wire.CodeStoreDeleted}))
+	}))}, client.Options{})
+	_, err := commit(t, store, newEvent("note", 1)).Wait(newContext(t))
+	serverErr, _ := errors.AsType[*client.ServerError](err)
+	require.Equal(t, &client.ServerError{Code: wire.CodeStoreDeleted}, serverErr)
+	require.Equal(t, 1, store.Status().PendingCount)
+}

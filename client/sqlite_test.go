@@ -1,0 +1,177 @@
+package client_test
+
+import (
+	"bufio"
+	"database/sql"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+)
+
+const childVariable = "LINEAL_TEST_CHILD"
+
+func TestMain(m *testing.M) {
+	if mode := os.Getenv(childVariable); mode != "" {
+		fmt.Println("error", runChild(mode, os.Args[1], os.Args[2:]))
+		return
+	}
+	m.Run()
+}
+
+// runChild commits until it fails or is killed, and prints commits and outcomes.
+func runChild(mode, path string, urls []string) error {
+	store, err := client.Open(client.Options{
+		StoreID: storeID, Storage: client.SQLite(path), Server: client.Server{URLs: urls}, Reduce: reduce, Rebase: rebase,
+		OnOutcome: func(outcome client.Outcome) {
+			fmt.Println("outcome", outcome.Event.ID, outcome.Kind, outcome.Event.Seq)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if mode == "small disk" {
+		signal.Ignore(syscall.SIGXFSZ)
+		if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 200_000, Max: 200_000}); err != nil {
+			return err
+		}
+	}
+	for index := 0; ; index++ {
+		receipt, err := store.Commit([]client.Event{newEvent("note", index), newClaim(index, "child"), newEvent("stamp", 0)}[index%3])
+		if err != nil {
+			return fmt.Errorf("is storage error: %t, state: %s, close fails: %t",
+				errors.Is(err, client.ErrStorage), store.Status().State, errors.Is(store.Close(), client.ErrStorage))
+		}
+		fmt.Println("commit", receipt.ID)
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// runChildProcess returns the child's lines. killDelay, if not 0, counts from its first line.
+func runChildProcess(t *testing.T, mode string, killDelay time.Duration, arguments ...string) (lines []string) {
+	command := exec.CommandContext(newContext(t), os.Args[0], arguments...)
+	command.Env, command.Stderr = append(os.Environ(), childVariable+"="+mode), os.Stderr
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	for scanner := bufio.NewScanner(output); scanner.Scan(); {
+		if lines = append(lines, scanner.Text()); len(lines) == 1 && killDelay > 0 {
+			time.AfterFunc(killDelay, func() { _ = command.Process.Kill() })
+		}
+	}
+	require.Equal(t, killDelay > 0, command.Wait() != nil, "output: %v", lines)
+	return lines
+}
+
+func TestSQLiteSurvivesKill(t *testing.T) {
+	cluster, path, random := startCluster(t), newPath(t), rand.New(rand.NewPCG(1, 2))
+	other := openStore(t, cluster.URLs(), client.Options{})
+	var lines []string
+	for round := range 12 {
+		commit(t, other, newClaim(3*round+1, "parent"))
+		killDelay := time.Duration(1+random.IntN(500)) * time.Millisecond
+		lines = append(lines, runChildProcess(t, "commit", killDelay, append([]string{path}, cluster.URLs()...)...)...)
+	}
+	store := openStore(t, cluster.URLs(), client.Options{Storage: client.SQLite(path), OnOutcome: func(outcome client.Outcome) {
+		lines = append(lines, fmt.Sprint("outcome ", outcome.Event.ID, " ", outcome.Kind, " ", outcome.Event.Seq))
+	}})
+	log := checkConvergence(t, client.Server{URLs: cluster.URLs()}, store, other)
+	require.NoError(t, store.Close())
+
+	seqByID := map[string]uint64{}
+	for _, event := range log {
+		seqByID[event.ID] = event.Seq
+	}
+	var commitIDs []string
+	outcomeIndexByID := map[string]int{}
+	for _, line := range lines {
+		fields := strings.Fields(line)
+		if id := fields[1]; fields[0] == "commit" {
+			commitIDs = append(commitIDs, id)
+		} else {
+			require.Equal(t, fmt.Sprint(seqByID[id]), fields[3], line)
+			require.Equal(t, seqByID[id] != 0, fields[2] == "confirmed", line)
+			if outcomeIndexByID[id] == 0 {
+				outcomeIndexByID[id] = len(outcomeIndexByID) + 1
+			}
+		}
+	}
+	previousIndex := 0
+	for _, id := range commitIDs {
+		require.Greater(t, outcomeIndexByID[id], previousIndex, "outcome of %s is missing or out of order", id)
+		previousIndex = outcomeIndexByID[id]
+	}
+}
+
+func TestStorageFailureIsExplicitAndLosesNoCommit(t *testing.T) {
+	path := newPath(t)
+	lines := runChildProcess(t, "small disk", 0, path)
+	require.Equal(t, "error is storage error: true, state: stopped, close fails: true", lines[len(lines)-1])
+	require.Greater(t, len(lines), 1)
+	require.Equal(t, len(lines)-1, openStore(t, nil, client.Options{Storage: client.SQLite(path)}).Status().PendingCount)
+}
+
+func TestSQLiteAllowsOneStoreAtATime(t *testing.T) {
+	path := newPath(t)
+	options := client.Options{StoreID: storeID, Storage: client.SQLite(path)}
+	// The first round creates the file; the second only reads it.
+	for range 2 {
+		store := openStore(t, nil, options)
+		_, err := client.Open(options)
+		require.ErrorIs(t, err, client.ErrLocked)
+		require.Contains(t, runChildProcess(t, "commit", 0, path)[0], client.ErrLocked.Error())
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestSQLiteRefusesForeignFiles(t *testing.T) {
+	for expected, statement := range map[string]string{
+		`belongs to store "other"`:  `UPDATE device SET store_id = 'other'`,
+		`belongs to client "other"`: `UPDATE device SET client_id = 'other'`,
+		"schema version is 2":       `PRAGMA user_version = 2`,
+		"another application":       `PRAGMA application_id = 0`,
+	} {
+		path := newPath(t)
+		options := client.Options{StoreID: storeID, ClientID: "tablet", Storage: client.SQLite(path)}
+		require.NoError(t, openStore(t, nil, options).Close())
+		database, err := sql.Open("sqlite", path)
+		require.NoError(t, err)
+		_, err = database.Exec(statement)
+		require.NoError(t, errors.Join(err, database.Close()))
+		_, err = client.Open(options)
+		require.ErrorIs(t, err, client.ErrInvalid)
+		require.ErrorContains(t, err, expected)
+	}
+
+	path, content := newPath(t), strings.Repeat("not a database ", 100)
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	_, err := client.Open(client.Options{StoreID: storeID, Storage: client.SQLite(path)})
+	require.ErrorIs(t, err, client.ErrStorage)
+	data, _ := os.ReadFile(path)
+	require.Equal(t, content, string(data))
+}
+
+func TestSQLiteKeepsAnyKeyAndPath(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new directory", "a?b#c%20.db")
+	view := map[string][]byte{"": {1}, "empty": {}, "a\x00b": {0}, "a\x00c": {2}, "\xff": {0xff}, "1.0": []byte("1.0")}
+	for index := range 200 {
+		view[fmt.Sprint(index)] = []byte{byte(index)}
+	}
+	store := openStore(t, nil, client.Options{Storage: client.SQLite(path), Start: &client.Snapshot{View: view}})
+	require.NoError(t, store.Close())
+	require.FileExists(t, path)
+	reopened := openStore(t, nil, client.Options{Storage: client.SQLite(path)})
+	require.Equal(t, view, readView(reopened))
+	require.Equal(t, store.ClientID(), reopened.ClientID())
+}
