@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/ordered"
 	"github.com/wistera/lineal/internal/storage"
@@ -45,6 +46,8 @@ type entry struct {
 	command   storage.Command
 	size      int
 	startTime time.Time
+	// dueTime is when the entry is proposed, unless a later entry follows it before.
+	dueTime time.Time
 	// resultCount counts the commits and deletions that are not applied yet.
 	resultCount int
 }
@@ -116,14 +119,16 @@ func (l *Leader) failPartition(failed *partition, err error) {
 	}
 }
 
-// getOpenEntry returns an unproposed entry to which the caller adds one result of the given size.
-func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int) *entry {
+// getOpenEntry returns an unproposed entry to which the caller adds one result of the
+// given size, and which is proposed by dueTime.
+func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int) *entry {
 	// An entry's deletions are applied after its commits, so they close the entry.
 	count := len(owner.entries)
 	if count == owner.proposedCount || owner.entries[count-1].size >= targetEntrySize || len(owner.entries[count-1].command.DeletedStores) > 0 {
 		owner.entries = append(owner.entries, &entry{command: storage.Command{Term: owner.term}, startTime: now})
 	}
 	open := owner.entries[len(owner.entries)-1]
+	open.dueTime = deadline.Earliest(open.dueTime, dueTime)
 	open.resultCount++
 	open.size += size
 	l.unappliedSize += size
@@ -132,12 +137,12 @@ func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int) *entry 
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
 func (l *Leader) queueDeletion(now time.Time, owner *partition, storeID string) {
-	open := l.getOpenEntry(now, owner, commitOverhead)
+	open := l.getOpenEntry(now, now, owner, commitOverhead)
 	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
 }
 
@@ -148,15 +153,19 @@ func (l *Leader) markPartitionDirty(target *partition) {
 	}
 }
 
-// flushPartitions keeps a partition dirty while Raft refuses its next entry.
+// flushPartitions keeps a partition dirty while its next entry is not due or Raft refuses it.
 func (l *Leader) flushPartitions(now time.Time) {
 	l.retryTime = time.Time{}
 	l.dirtyPartitions = slices.DeleteFunc(l.dirtyPartitions, func(target *partition) bool {
 		l.startReads(target)
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
+			if now.Before(next.dueTime) && target.proposedCount == len(target.entries)-1 {
+				l.retryTime = deadline.Earliest(l.retryTime, next.dueTime)
+				return false
+			}
 			if !l.config.Cluster.Propose(target.id, target.term, storage.EncodeCommand(next.command)) {
-				l.retryTime = now.Add(proposalRetryDelay)
+				l.retryTime = deadline.Earliest(l.retryTime, now.Add(proposalRetryDelay))
 				return false
 			}
 			next.command = storage.Command{}

@@ -27,6 +27,7 @@ type store struct {
 	timerIndex    int
 	headSeq       uint64
 	eventRate     rateMeter
+	pacer         pacer
 }
 
 type subscription struct {
@@ -129,7 +130,9 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 		return
 	}
 	if l.startSequencer(target) {
-		target.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
+		roundTrip := time.Duration(input.GetRoundTripNs())
+		target.pacer.recordInput(roundTrip)
+		target.sequencer.Receive(now, origin, input.GetClientId(), roundTrip, input.GetMessage())
 		l.markStoreDirty(target)
 	}
 }

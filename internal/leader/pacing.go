@@ -1,0 +1,38 @@
+package leader
+
+import "time"
+
+const (
+	// roundTripDivisor sets the share of the writers' round trip that pacing may add.
+	roundTripDivisor    = 4
+	maxProposalInterval = 12 * time.Millisecond
+	// minProposalInterval is about one round of Raft, which batches by itself.
+	minProposalInterval = time.Millisecond
+	// maxPacedRoundTrip keeps a few stalled links from dominating the average.
+	maxPacedRoundTrip = 200 * time.Millisecond
+)
+
+// pacer spaces the proposals of a busy store. A round of Raft costs a disk sync on
+// every replica and several messages, whatever it carries, and distant devices do
+// not notice a delay that is small next to their round trip. The first commit after
+// a pause is due at once. journal/fan-out.md has the measurements.
+type pacer struct {
+	roundTrip time.Duration // moving average over the inputs
+	dueTime   time.Time     // of the latest commit
+}
+
+// recordInput takes the sender's round trip, or 0 if it is unknown.
+func (p *pacer) recordInput(roundTrip time.Duration) {
+	p.roundTrip += (min(roundTrip, maxPacedRoundTrip) - p.roundTrip) / 64
+}
+
+// scheduleCommit returns the time by which a new commit must be proposed.
+func (p *pacer) scheduleCommit(now time.Time) time.Time {
+	if p.dueTime.Before(now) {
+		interval := min(p.roundTrip/roundTripDivisor, maxProposalInterval)
+		if p.dueTime = p.dueTime.Add(interval); p.dueTime.Before(now) || interval < minProposalInterval {
+			p.dueTime = now
+		}
+	}
+	return p.dueTime
+}
