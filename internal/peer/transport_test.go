@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/wistera/lineal/internal/certificates"
+	"github.com/wistera/lineal/internal/certificates/certificatetest"
+)
+
+const testTimeout = time.Minute
+
+// endpoint is a Transport whose handler blocks until the test reads each message.
+type endpoint struct {
+	*Transport
+	address     string
+	peerAddress atomic.Value
+	received    [2]chan []byte // by lane
+	unreachable chan struct{}
+}
+
+func startEndpoint(t *testing.T, clusterID string, nodeID uint64, tlsConfig *tls.Config) *endpoint {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	e := &endpoint{address: listener.Addr().String(), received: [2]chan []byte{make(chan []byte), make(chan []byte)}, unreachable: make(chan struct{}, 1)}
+	e.peerAddress.Store("")
+	e.Transport = NewTransport(Config{
+		ClusterID: clusterID, NodeID: nodeID, AdvertisedAddress: e.address, TLS: tlsConfig, Handler: e, Logger: slog.New(slog.DiscardHandler),
+		ResolveAddress: func(uint64) string { return e.peerAddress.Load().(string) },
+	})
+	e.Serve(listener)
+	t.Cleanup(e.Close)
+	return e
+}
+
+func startPair(t *testing.T) (sender, receiver *endpoint) {
+	sender, receiver = startEndpoint(t, "test", 1, nil), startEndpoint(t, "test", 2, nil)
+	sender.peerAddress.Store(receiver.address)
+	return sender, receiver
+}
+
+func (e *endpoint) OnMessage(_ uint64, lane Lane, data []byte) error {
+	var message wrapperspb.BytesValue
+	err := proto.Unmarshal(data, &message)
+	select {
+	case e.received[lane] <- message.GetValue():
+	case <-e.ctx.Done():
+	}
+	return err
+}
+
+func (e *endpoint) OnUnreachable(uint64, Lane) { signal(e.unreachable) }
+
+func (e *endpoint) OnRequest(_ context.Context, request []byte) ([]byte, error) {
+	return bytes.ToUpper(request), nil
+}
+
+func receive[T any](t *testing.T, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(testTimeout):
+		t.Fatal("timed out")
+	}
+	return value
+}
+
+func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	require.Zero(t, sender.Counters.OpenConnections.Load())
+	sizes := []int{1, readBufferSize - 8, readBufferSize, readBufferSize + 1, 5 << 20, 2}
+	for index, size := range sizes {
+		require.True(t, sender.Send(2, LaneLive, wrapperspb.Bytes(bytes.Repeat([]byte{byte(index)}, size))))
+	}
+	for index, size := range sizes {
+		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, receiver.received[LaneLive])), "message %d", index)
+	}
+	// The receiver knows the sender's address only from the handshake.
+	receiver.Send(1, LaneLive, wrapperspb.Bytes([]byte("answer")))
+	require.Equal(t, "answer", string(receive(t, sender.received[LaneLive])))
+}
+
+func TestBlockedBulkLaneIsBoundedAndDoesNotDelayTheLiveLane(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	chunk, queuedSize := wrapperspb.Bytes(make([]byte, 1<<20)), 0
+	for sender.Send(2, LaneBulk, chunk) {
+		queuedSize += len(chunk.GetValue())
+		require.Less(t, queuedSize, 4*maxQueueSize)
+	}
+	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("live")))
+	require.Equal(t, "live", string(receive(t, receiver.received[LaneLive])))
+}
+
+func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("never read, so the ping behind it gets no answer")))
+	receive(t, sender.unreachable)
+
+	replacement := startEndpoint(t, "test", 2, nil)
+	sender.peerAddress.Store(replacement.address)
+	receiver.Close()
+	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("again")))
+	require.Equal(t, "again", string(receive(t, replacement.received[LaneLive])))
+	replacement.Close()
+	receive(t, sender.unreachable)
+}
+
+func TestHandshakeNamesTheMismatch(t *testing.T) {
+	t.Parallel()
+	receiver := startEndpoint(t, "test", 2, nil)
+	for expected, hello := range map[string]handshake{
+		`node 1 belongs to cluster "other", node 2 to cluster "test"`: {ClusterID: "other", From: 1, To: 2},
+		"dials for node 3 belongs to node 2":                          {ClusterID: "test", From: 1, To: 3},
+		"invalid node ID 1 or lane 9":                                 {ClusterID: "test", From: 1, To: 2, Lane: 9},
+	} {
+		_, _, err := dial(t.Context(), receiver.address, nil, hello, testTimeout)
+		require.ErrorIs(t, err, ErrRefused)
+		require.ErrorContains(t, err, expected)
+	}
+	require.ErrorContains(t, handshake{Version: 2}.validate(&receiver.config), "version is 2, node 2 supports 1")
+}
+
+func TestOnlyPeerCertificatesAreAccepted(t *testing.T) {
+	t.Parallel()
+	authority := certificatetest.NewAuthority(t)
+	files := authority.Issue(certificates.PeerName)
+	config, err := certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	receiver := startEndpoint(t, "test", 2, config)
+	response, err := SendRequest(t.Context(), receiver.address, config, []byte("request"))
+	require.NoError(t, err)
+	require.Equal(t, "REQUEST", string(response))
+
+	present := func(files certificatetest.Files) *tls.Config {
+		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+		require.NoError(t, err)
+		return &tls.Config{ServerName: certificates.PeerName, RootCAs: config.RootCAs, Certificates: []tls.Certificate{certificate}}
+	}
+	for name, refused := range map[string]*tls.Config{
+		"plain TCP":       nil,
+		"no certificate":  {ServerName: certificates.PeerName, RootCAs: config.RootCAs},
+		"other name":      present(authority.Issue("web.example")),
+		"other authority": present(certificatetest.NewAuthority(t).Issue(certificates.PeerName)),
+	} {
+		_, err := SendRequest(t.Context(), receiver.address, refused, []byte("request"))
+		require.Error(t, err, name)
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(appendFrame(nil, []byte("payload")))
+	f.Add(append(appendFrame(nil, []byte("payload"))[:frameHeaderSize], "damaged"...))
+	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if payload, err := readFrame(bufio.NewReaderSize(bytes.NewReader(data), 16), 1<<10); err == nil {
+			require.True(t, bytes.HasPrefix(data, appendFrame(nil, payload)))
+		}
+	})
+}
