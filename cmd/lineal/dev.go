@@ -115,7 +115,7 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 }
 
 // lockDirectory keeps a second dev command from replacing the first one's cluster.json.
-func lockDirectory(path string) (unlock func() error, err error) {
+func lockDirectory(path string) (unlock func(), err error) {
 	directory, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func lockDirectory(path string) (unlock func() error, err error) {
 		directory.Close()
 		return nil, fmt.Errorf("--data-dir %s is in use by another lineal dev: %w", path, err)
 	}
-	return directory.Close, nil
+	return func() { directory.Close() }, nil
 }
 
 func (n *devNode) start() error {

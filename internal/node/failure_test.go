@@ -24,7 +24,7 @@ func TestPushToIsolatedLeaderIsStoredOnce(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{})
 			oldLeader := c.FindLeader(testStoreID)
 			first, second := (oldLeader+1)%3, (oldLeader+2)%3
-			appendEvent(c, oldLeader, testStoreID, "before")
+			appendEvent(c, oldLeader, "before")
 			if reachesMajority {
 				c.Cut(first, oldLeader)
 				c.Cut(second, oldLeader)
@@ -37,12 +37,12 @@ func TestPushToIsolatedLeaderIsStoredOnce(t *testing.T) {
 			require.ErrorIs(t, err, backend.ErrUnavailable, "an uncommitted event must not count as a duplicate")
 
 			c.Isolate(oldLeader)
-			appendEvent(c, first, testStoreID, "meanwhile")
+			appendEvent(c, first, "meanwhile")
 			eventIDs := readAgreedLog(t, c, testStoreID, first, second)
 			c.Heal()
 			moveLeadership(c, testStoreID, oldLeader)
 
-			seq, isDuplicate := appendEvent(c, oldLeader, testStoreID, "contested")
+			seq, isDuplicate := appendEvent(c, oldLeader, "contested")
 			require.Equal(t, reachesMajority, isDuplicate)
 			if reachesMajority {
 				require.Equal(t, []string{"before", "contested", "meanwhile"}, eventIDs)
@@ -165,9 +165,9 @@ func TestIsolatedLeaderServesNoStaleHead(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	oldLeader := c.FindLeader(testStoreID)
-	appendEvent(c, oldLeader, testStoreID, "first")
+	appendEvent(c, oldLeader, "first")
 	c.Isolate(oldLeader)
-	seq, _ := appendEvent(c, (oldLeader+1)%3, testStoreID, "second")
+	seq, _ := appendEvent(c, (oldLeader+1)%3, "second")
 
 	_, err := c.Node(oldLeader).ReadHead(t.Context(), testStoreID)
 	require.ErrorIs(t, err, backend.ErrUnavailable)

@@ -41,9 +41,9 @@ func tryAppend(ctx context.Context, target *node.Node, storeID, eventID string) 
 }
 
 // appendEvent retries through one node until the event is acknowledged.
-func appendEvent(c *testcluster.Cluster, index int, storeID, eventID string) (seq uint64, isDuplicate bool) {
+func appendEvent(c *testcluster.Cluster, index int, eventID string) (seq uint64, isDuplicate bool) {
 	c.WaitUntil(func(ctx context.Context) (err error) {
-		seq, isDuplicate, err = tryAppend(ctx, c.Node(index), storeID, eventID)
+		seq, isDuplicate, err = tryAppend(ctx, c.Node(index), testStoreID, eventID)
 		return err
 	})
 	return seq, isDuplicate

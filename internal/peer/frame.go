@@ -30,11 +30,10 @@ func sealFrame(frame []byte) {
 	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(payload, castagnoliTable))
 }
 
-func appendFrame(buffer, payload []byte) []byte {
-	start := len(buffer)
-	buffer = append(append(buffer, pingFrame[:]...), payload...)
-	sealFrame(buffer[start:])
-	return buffer
+func encodeFrame(payload []byte) []byte {
+	frame := append(make([]byte, frameHeaderSize), payload...)
+	sealFrame(frame)
+	return frame
 }
 
 // readFrame returns the next payload, which is valid until the next read from reader.

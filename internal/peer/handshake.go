@@ -104,7 +104,7 @@ func dial(ctx context.Context, address string, tlsConfig *tls.Config, hello hand
 func writeJSON(connection net.Conn, value any) error {
 	payload, err := json.Marshal(value)
 	if err == nil {
-		_, err = connection.Write(appendFrame(nil, payload))
+		_, err = connection.Write(encodeFrame(payload))
 	}
 	return err
 }

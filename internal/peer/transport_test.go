@@ -30,13 +30,13 @@ type endpoint struct {
 	unreachable chan struct{}
 }
 
-func startEndpoint(t *testing.T, clusterID string, nodeID uint64, tlsConfig *tls.Config) *endpoint {
+func startEndpoint(t *testing.T, nodeID uint64, tlsConfig *tls.Config) *endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	e := &endpoint{address: listener.Addr().String(), received: [2]chan []byte{make(chan []byte), make(chan []byte)}, unreachable: make(chan struct{}, 1)}
 	e.peerAddress.Store("")
 	e.Transport = NewTransport(Config{
-		ClusterID: clusterID, NodeID: nodeID, AdvertisedAddress: e.address, TLS: tlsConfig, Handler: e, Logger: slog.New(slog.DiscardHandler),
+		ClusterID: "test", NodeID: nodeID, AdvertisedAddress: e.address, TLS: tlsConfig, Handler: e, Logger: slog.New(slog.DiscardHandler),
 		ResolveAddress: func(uint64) string { return e.peerAddress.Load().(string) },
 	})
 	e.Serve(listener)
@@ -45,7 +45,7 @@ func startEndpoint(t *testing.T, clusterID string, nodeID uint64, tlsConfig *tls
 }
 
 func startPair(t *testing.T) (sender, receiver *endpoint) {
-	sender, receiver = startEndpoint(t, "test", 1, nil), startEndpoint(t, "test", 2, nil)
+	sender, receiver = startEndpoint(t, 1, nil), startEndpoint(t, 2, nil)
 	sender.peerAddress.Store(receiver.address)
 	return sender, receiver
 }
@@ -110,7 +110,7 @@ func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
 	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("never read, so the ping behind it gets no answer")))
 	receive(t, sender.unreachable)
 
-	replacement := startEndpoint(t, "test", 2, nil)
+	replacement := startEndpoint(t, 2, nil)
 	sender.peerAddress.Store(replacement.address)
 	receiver.Close()
 	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("again")))
@@ -121,7 +121,7 @@ func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
 
 func TestHandshakeNamesTheMismatch(t *testing.T) {
 	t.Parallel()
-	receiver := startEndpoint(t, "test", 2, nil)
+	receiver := startEndpoint(t, 2, nil)
 	for expected, hello := range map[string]handshake{
 		`node 1 belongs to cluster "other", node 2 to cluster "test"`: {ClusterID: "other", From: 1, To: 2},
 		"dials for node 3 belongs to node 2":                          {ClusterID: "test", From: 1, To: 3},
@@ -140,7 +140,7 @@ func TestOnlyPeerCertificatesAreAccepted(t *testing.T) {
 	files := authority.Issue(certificates.PeerName)
 	config, err := certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	receiver := startEndpoint(t, "test", 2, config)
+	receiver := startEndpoint(t, 2, config)
 	response, err := SendRequest(t.Context(), receiver.address, config, []byte("request"))
 	require.NoError(t, err)
 	require.Equal(t, "REQUEST", string(response))
@@ -162,12 +162,12 @@ func TestOnlyPeerCertificatesAreAccepted(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(nil, []byte("payload")))
-	f.Add(append(appendFrame(nil, []byte("payload"))[:frameHeaderSize], "damaged"...))
+	f.Add(encodeFrame([]byte("payload")))
+	f.Add(append(encodeFrame([]byte("payload"))[:frameHeaderSize], "damaged"...))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if payload, err := readFrame(bufio.NewReaderSize(bytes.NewReader(data), 16), 1<<10); err == nil {
-			require.True(t, bytes.HasPrefix(data, appendFrame(nil, payload)))
+			require.True(t, bytes.HasPrefix(data, encodeFrame(payload)))
 		}
 	})
 }

@@ -235,9 +235,23 @@ func (c *Cluster) WaitUntil(check func(ctx context.Context) error) {
 		ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 		err := check(ctx)
 		cancel()
-		if err == nil || time.Since(start) > Timeout {
-			require.NoError(c.t, err, "condition not met within %v", Timeout)
+		if err == nil {
 			return
+		}
+		if time.Since(start) > Timeout {
+			c.logTroubledReplicas()
+			c.t.Fatalf("condition not met within %v: %v", Timeout, err)
+		}
+	}
+}
+
+func (c *Cluster) logTroubledReplicas() {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	for index, logged := range c.members {
+		if logged.running != nil {
+			status, err := logged.running.DescribeNode(ctx)
+			c.t.Logf("node %d leads %v, has the troubled replicas %+v, error %v", index+1, status.LedPartitions, status.TroubledReplicas, err)
 		}
 	}
 }
