@@ -102,6 +102,12 @@ func (m *failureMonitor) newEventListener() *pebble.EventListener {
 			}
 			m.logError("storage background operation failed", err)
 		},
+		// A compaction that reads a damaged table can never succeed either.
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if pebble.IsCorruptionError(info.Err) {
+				m.fail(info.Err)
+			}
+		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			m.logger.Warn("storage writes are stalled", "reason", info.Reason)
 		},

@@ -250,7 +250,7 @@ func TestPebbleBitFlipsNeverGiveWrongData(t *testing.T) {
 			damaged, err := openTestPebble(fs)
 			if err == nil {
 				content, err = readRange(damaged, "k", "z")
-				require.NoError(t, damaged.Close())
+				err = errors.Join(err, damaged.Close())
 			}
 			for index := range len(content) {
 				require.True(t, content[fmt.Sprintf("k%06d", index)] == string(buildValue(index)), "key %d after flipping bit %d of %s", index, bitIndex, name)
@@ -265,6 +265,24 @@ func TestPebbleBitFlipsNeverGiveWrongData(t *testing.T) {
 		}
 	}
 	require.Greater(t, reportCount, 25)
+}
+
+func TestCompactionOfDamagedTableFailsEngine(t *testing.T) {
+	fs := vfs.NewMem()
+	engine := mustOpenPebble(t, fs)
+	require.NoError(t, writeKey(engine, 0, true))
+	require.NoError(t, engine.db.Flush())
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	flipBit(t, fs, fs.PathJoin(testDirectory, name), 8000)
+	for index := 0; err == nil; index++ {
+		require.Less(t, index, 100_000, "engine did not report its failure")
+		err = writeKey(engine, index%10, true)
+	}
+	require.ErrorIs(t, err, ErrFailed)
+	require.ErrorIs(t, err, eventlog.ErrCorrupt)
+	require.ErrorContains(t, err, name)
 }
 
 func TestClosedPebbleReturnsErrors(t *testing.T) {
