@@ -207,3 +207,19 @@ func TestDeletionEndsSubscriptionsAndRefusesRequests(t *testing.T) {
 	require.Equal(t, []error{backend.ErrStoreDeleted}, follower.statuses)
 	require.Zero(t, n.leaders[2].Stats().StoreCount)
 }
+
+func TestRouteRecoversBetweenRequestsThatFail(t *testing.T) {
+	n := newNetwork(t, 1)
+	retryFor := func(duration time.Duration) (last *answer) {
+		for end := n.now.Add(duration); n.now.Before(end); n.run(10 * stepDuration) {
+			for last = n.submit(peerwire.NewReadHeadRequest(testStoreID)); !last.isDone; {
+				n.run(stepDuration)
+			}
+		}
+		return last
+	}
+	n.lossRate = 1
+	require.ErrorIs(t, retryFor(10*time.Second).err, backend.ErrUnavailable)
+	n.lossRate = 0
+	require.NoError(t, retryFor(time.Second).err)
+}

@@ -97,7 +97,8 @@ func (r *Relay) UpdateLocation(now time.Time, location *peerwire.Location) {
 		}
 		r.endAttachment(now, now, updated, allRequests)
 	}
-	if updated.link == nil && updated.isUsed() {
+	// During an outage the request that caused the search has already failed.
+	if updated.link == nil && updated.isSearching {
 		r.requestAttachment(now, updated)
 	}
 }
