@@ -5,16 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"runtime"
 	"runtime/pprof"
 
 	"github.com/wistera/lineal/internal/harness/runner"
 )
-
-// ballastSize is added to the heap of a generator, without being touched. Its live
-// heap is small next to its allocation rate, so without the ballast the garbage
-// collector would run many times a second and add to the measured latencies.
-const ballastSize = 512 << 20
 
 type runCommand struct {
 	runner.Config `embed:""`
@@ -23,7 +17,7 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	defer runtime.KeepAlive(make([]byte, ballastSize))
+	tuneHeap(1)
 	if c.CPUProfilePath != "" {
 		file, err := os.Create(c.CPUProfilePath)
 		if err != nil {
@@ -45,9 +39,11 @@ func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.writeReport(result)
 }
 
-type generatorCommand struct{}
+type generatorCommand struct {
+	ProcessCount int `arg:"" help:"Number of generator processes on this machine."`
+}
 
 func (c *generatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	defer runtime.KeepAlive(make([]byte, ballastSize))
+	tuneHeap(c.ProcessCount)
 	return runner.RunChild(ctx, os.Stdin, os.Stdout, logger)
 }

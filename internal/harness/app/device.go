@@ -37,7 +37,7 @@ func (d *Device) NewStartView() map[string][]byte {
 
 // NewEvent returns the event to commit, without ClientID and ID. view must include
 // the device's pending events. It is read only for a conditional event.
-func (d *Device) NewEvent(view syncstate.View, event *workload.Event) eventlog.Event {
+func (d *Device) NewEvent(view history.View, event *workload.Event) eventlog.Event {
 	var revision []byte
 	if event.Type.IsConditional() {
 		revision = d.getRevision(view, &d.store.jobs[event.Job])
@@ -47,7 +47,7 @@ func (d *Device) NewEvent(view syncstate.View, event *workload.Event) eventlog.E
 	return eventlog.Event{Type: event.Type.Name, Data: payload, ConflictKeys: d.store.getConflictKeys(event)}
 }
 
-func (d *Device) getRevision(view syncstate.View, job *job) []byte {
+func (d *Device) getRevision(view history.View, job *job) []byte {
 	if revision, isFound := view.Get(job.id); isFound {
 		return revision
 	}
@@ -56,6 +56,10 @@ func (d *Device) getRevision(view syncstate.View, job *job) []byte {
 
 // Reduce is the syncstate.Reducer.
 func (d *Device) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
+	return d.reduce(transaction, event)
+}
+
+func (d *Device) reduce(transaction history.Transaction, event *eventlog.Event) error {
 	d.witness.Reduce(transaction, event)
 	if d.store.GetPolicy(event.Type) == workload.Unconditional {
 		return nil
@@ -70,6 +74,10 @@ func (d *Device) Reduce(transaction syncstate.Transaction, event *eventlog.Event
 
 // Rebase is the syncstate.RebaseFunc. It applies on_conflict to an event from NewEvent.
 func (d *Device) Rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
+	return d.rebase(view, event)
+}
+
+func (d *Device) rebase(view history.View, event *eventlog.Event) syncstate.Decision {
 	decision, result := d.resolveConflict(view, event), event
 	if decision.IsDropped || decision.Replacement != nil {
 		result = decision.Replacement
@@ -78,7 +86,7 @@ func (d *Device) Rebase(view syncstate.View, event *eventlog.Event) syncstate.De
 	return decision
 }
 
-func (d *Device) resolveConflict(view syncstate.View, event *eventlog.Event) syncstate.Decision {
+func (d *Device) resolveConflict(view history.View, event *eventlog.Event) syncstate.Decision {
 	policy := d.store.GetPolicy(event.Type)
 	if policy == workload.Unconditional {
 		return syncstate.Decision{}

@@ -24,8 +24,7 @@ const (
 	KeyScope ConflictScope = "keys"
 )
 
-// Store holds what the devices of one store share. It is immutable and safe for
-// concurrent use.
+// Store holds what the devices of one store share. It is safe for concurrent use.
 type Store struct {
 	*workload.Store
 	ID    string
@@ -35,6 +34,7 @@ type Store struct {
 	jobs             []job
 	jobsByID         map[string]*job
 	revisions        *workload.Revisions
+	shared           sharedState
 }
 
 type job struct {

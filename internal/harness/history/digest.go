@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/eventlog"
 )
@@ -36,15 +36,15 @@ func (d Digest) Chain(next Digest) Digest {
 
 // HashEvent hashes every field of event except its sequence number.
 func HashEvent(event *eventlog.Event) Digest {
-	hash := Digest(xxhash.Sum64(event.Data))
+	hash := Digest(xxh3.Hash(event.Data))
 	for _, field := range [...]string{event.ClientID, event.ID, event.Type} {
-		hash = hash.Chain(Digest(xxhash.Sum64String(field)))
+		hash = hash.Chain(Digest(xxh3.HashString(field)))
 	}
 	if event.ConflictKeys != nil {
 		hash = hash.Chain(Digest(len(event.ConflictKeys)))
 	}
 	for _, key := range event.ConflictKeys {
-		hash = hash.Chain(Digest(xxhash.Sum64String(key)))
+		hash = hash.Chain(Digest(xxh3.HashString(key)))
 	}
 	return hash
 }

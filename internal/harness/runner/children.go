@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,8 @@ import (
 	"github.com/wistera/lineal/internal/harness/report"
 )
 
-// ChildCommandName is the subcommand of this program that must call RunChild.
+// ChildCommandName is the subcommand of this program that must call RunChild. Its
+// argument is the number of children.
 //
 // The parent writes a Config to the child's input. The child writes one byte when it
 // is ready, reads the start time, runs its share, writes its history and exits.
@@ -64,7 +66,7 @@ func (g *childGroup) startChild(index int) error {
 	}
 	config.HistoryPath += fmt.Sprintf(".%d", index)
 
-	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName), historyPath: config.HistoryPath}
+	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName, strconv.Itoa(config.GeneratorCount)), historyPath: config.HistoryPath}
 	input, inputErr := c.StdinPipe()
 	output, outputErr := c.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

@@ -26,7 +26,7 @@ type device struct {
 	store *storeRun
 	model *link.Model
 	link  *link.Link
-	app   *app.Device
+	app   *app.SharedDevice
 	actor *history.ActorRecorder
 	shard *statisticsShard
 	sdk   *client.Store
@@ -60,7 +60,7 @@ func newDevice(store *storeRun, index int) *device {
 	d.model = link.NewModel(store.Store.Store, &d.Device)
 	d.link, d.floors, d.deliveredSeq = link.New(d.model, store.clock), link.NewFloorCache(d.model), uint64(d.StartSeq)
 	d.actor = store.recorder.AddDevice("device "+strconv.Itoa(index), d.ID, d.deliveredSeq)
-	d.app = store.NewDevice(d.StartSeq, d.actor)
+	d.app = store.NewSharedDevice(d.StartSeq, d.actor)
 	for _, period := range d.OfflinePeriods {
 		d.catchUps = append(d.catchUps, catchUp{period: period, endTime: link.Forever})
 	}
@@ -72,7 +72,7 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 	options := client.Options{
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
-		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq], View: d.app.NewStartView()}, StartOffline: d.StartsOffline,
+		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
 	}
 	if !hasReader {
 		options.RetainedSize = -1

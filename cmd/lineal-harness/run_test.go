@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/report"
+)
+
+const smokePath = "../../workloads/smoke.json"
+
+var binaryDirectory string
+
+// buildBinaries builds both commands once, as "make build" does.
+var buildBinaries = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-o", binaryDirectory, "../lineal", ".").CombinedOutput()
+})
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "lineal-binaries-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	m.Run()
+}
+
+func runHarness(t *testing.T, arguments ...string) (output string, err error) {
+	buildOutput, err := buildBinaries()
+	require.NoError(t, err, "%s", buildOutput)
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "lineal-harness"), arguments...)
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	data, err := command.CombinedOutput()
+	return string(data), err
+}
+
+// runExpectingPass requires exit code 0 and returns the report.
+func runExpectingPass(t *testing.T, arguments ...string) *report.Report {
+	path := filepath.Join(t.TempDir(), "report.json")
+	output, err := runHarness(t, append(arguments, "--report", path)...)
+	require.NoError(t, err, output)
+	result, err := report.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, result.OK, output)
+	return result
+}
+
+func requireSmokeResults(t *testing.T, result *report.Report) {
+	require.Equal(t, []int{11, 42}, []int{result.Run.StoreCount, result.Run.DeviceCount})
+	for _, group := range result.Groups {
+		require.Positive(t, group.ConfirmedCount)
+		require.Equal(t, group.ScheduledCount, group.ConfirmedCount+group.DroppedCount)
+		require.Positive(t, group.BytesPerDelivery)
+		require.Positive(t, group.LatencyMs.Count())
+		require.Less(t, group.ExcessMs.Quantile(0.5), group.LatencyMs.Quantile(0.5))
+	}
+	depot := result.Groups["depot"]
+	require.Positive(t, depot.DroppedCount)
+	require.Positive(t, depot.RewrittenCount)
+	require.EqualValues(t, 4, depot.CatchUpS.Count())
+	for _, rule := range []string{"P1", "P2", "P3", "P4", "P6", "P7", "conflict_rule"} {
+		require.Positive(t, result.Verdicts[rule].CheckCount, rule)
+	}
+	require.Positive(t, result.Server.CPUCores)
+	require.Positive(t, result.Server.DiskBytes)
+}
+
+func TestSmokePassesAndCheckRepeatsItsReport(t *testing.T) {
+	t.Parallel()
+	historyPath := filepath.Join(t.TempDir(), "history")
+	result := runExpectingPass(t, "run", smokePath, "--history", historyPath)
+	requireSmokeResults(t, result)
+	checked := runExpectingPass(t, "check", historyPath)
+	require.Equal(t, result.Verdicts, checked.Verdicts)
+	require.Equal(t, result.Groups, checked.Groups)
+
+	output, err := runHarness(t, "check", historyPath, historyPath)
+	require.Error(t, err)
+	require.Contains(t, output, "also from generator 0")
+}
+
+func TestSmokePassesWithKeysTLSAndSeveralGenerators(t *testing.T) {
+	t.Parallel()
+	result := runExpectingPass(t, "run", smokePath, "--conflict-scope", "keys", "--secure", "--generator-count", "3")
+	requireSmokeResults(t, result)
+	require.Equal(t, []int{0, 1, 2}, result.Generator.Indexes)
+}
+
+func TestShortChaosPasses(t *testing.T) {
+	faults := []string{
+		`"at_s": 2, "for_s": 1.5, "action": "kill", "targets": ["leader"]`,
+		`"at_s": 5, "for_s": 2, "action": "pause", "targets": ["leader"]`,
+		`"at_s": 8, "for_s": 2, "action": "partition", "targets": ["leader"]`,
+		`"at_s": 11, "for_s": 2, "action": "partition_outbound", "targets": ["most_connected"]`,
+		`"at_s": 14, "for_s": 1, "action": "wipe_disk", "targets": ["follower_2"]`,
+		`"at_s": 21, "for_s": 1, "action": "restore_disk", "targets": ["leader"], "resolve_at_s": 19`,
+		`"at_s": 25, "for_s": 1, "action": "kill", "targets": ["leader", "follower_1"]`,
+		`"at_s": 28, "for_s": 1, "action": "power_loss", "targets": ["all"]`,
+	}
+	t.Parallel()
+	for _, scope := range []string{"store", "keys"} {
+		t.Run(scope, func(t *testing.T) {
+			t.Parallel()
+			arguments := []string{"run", smokePath, "--conflict-scope", scope, "--duration", "30s", "--drain-timeout", "60s", "--server-count", "4"}
+			for _, fault := range faults {
+				arguments = append(arguments, "--fault", fmt.Sprintf("{%s}", fault))
+			}
+			result := runExpectingPass(t, arguments...)
+			require.Len(t, result.Faults, len(faults))
+			require.Len(t, result.Faults[6].Nodes, 2)
+			// No event can be confirmed while all nodes are down.
+			require.Greater(t, result.Faults[7].LongestAckGapMs, 500.0)
+			require.Contains(t, strings.Join(result.Notes, " "), "power_loss ran as kill")
+		})
+	}
+}
+
+func TestRunFailsIfItDoesNotDrain(t *testing.T) {
+	t.Parallel()
+	output, err := runHarness(t, "run", smokePath, "--duration", "2s", "--drain-timeout", "0s")
+	require.Error(t, err)
+	require.Contains(t, output, "did not drain")
+	require.Contains(t, output, "FAILED")
+}
+
+func TestRunNamesCauseOfBadInput(t *testing.T) {
+	t.Parallel()
+	for expected, arguments := range map[string][]string{
+		"no such file":                      {"run", "missing.json"},
+		"scale is -1":                       {"run", smokePath, "--scale=-1"},
+		`names "wifi"`:                      {"run", smokePath, "--report-networks", "lte,wifi"},
+		`missing key "at_s"`:                {"run", smokePath, "--fault", "{}"},
+		"--generator-index requires --urls": {"run", smokePath, "--generator-index", "0"},
+		"exited by itself":                  {"run", smokePath, "--server-flag=--unknown-flag"},
+		"expected \"lineal-history\"":       {"check", smokePath},
+	} {
+		output, err := runHarness(t, arguments...)
+		require.Error(t, err)
+		require.Contains(t, output, expected)
+	}
+}

@@ -1,0 +1,145 @@
+package app
+
+import (
+	"fmt"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/syncstate"
+)
+
+// sharedState is a multi-version copy of a store's confirmed view after the preload.
+type sharedState struct {
+	// headSeq is the last event that has been reduced, or 0.
+	headSeq  atomic.Uint64
+	mutex    sync.RWMutex
+	versions map[string]*[]sharedVersion
+}
+
+type sharedVersion struct {
+	seq   uint64
+	value []byte
+}
+
+// sharedTransaction reads the state after event seq, or writes that event's
+// effects. It requires the mutex.
+type sharedTransaction struct {
+	state *sharedState
+	seq   uint64
+}
+
+func (t sharedTransaction) Get(key string) ([]byte, bool) {
+	var versions []sharedVersion
+	if found := t.state.versions[key]; found != nil {
+		versions = *found
+	}
+	versionCount := sort.Search(len(versions), func(index int) bool { return versions[index].seq > t.seq })
+	if versionCount == 0 {
+		return nil, false
+	}
+	return versions[versionCount-1].value, true
+}
+
+func (t sharedTransaction) Set(key string, value []byte) {
+	if t.state.versions == nil {
+		t.state.versions = map[string]*[]sharedVersion{}
+	}
+	versions := t.state.versions[key]
+	if versions == nil {
+		versions = new([]sharedVersion)
+		t.state.versions[strings.Clone(key)] = versions
+	}
+	*versions = append(*versions, sharedVersion{t.seq, value})
+}
+
+// SharedDevice is a Device that shares its confirmed view with the other devices of
+// its store. The first that receives an event reduces it, and the others only advance
+// their position, so a client's own view holds just the effects of unconfirmed events.
+// That is sound because the checker compares each device's deliveries with the log.
+//
+// The client must start with an empty view, must not restart, and must call one
+// method at a time, as the SDK does.
+type SharedDevice struct {
+	// device.startSeq follows the position within the preloaded log.
+	device *Device
+	view   layeredView
+}
+
+// layeredView is a client's view on top of the shared state.
+type layeredView struct {
+	overlay history.View
+	// writable is overlay during a call of Reduce.
+	writable  history.Transaction
+	confirmed sharedTransaction
+	// startView replaces the shared state until the end of the preloaded log.
+	startView map[string][]byte
+}
+
+func (v *layeredView) Get(key string) ([]byte, bool) {
+	if value, isFound := v.overlay.Get(key); isFound {
+		return value, true
+	}
+	if value, isFound := v.startView[key]; isFound {
+		return value, true
+	}
+	v.confirmed.state.mutex.RLock()
+	defer v.confirmed.state.mutex.RUnlock()
+	return v.confirmed.Get(key)
+}
+
+func (v *layeredView) Set(key string, value []byte) { v.writable.Set(key, value) }
+
+// NewSharedDevice is NewDevice for a generator with many devices per store.
+func (s *Store) NewSharedDevice(startSeq int, actor *history.ActorRecorder) *SharedDevice {
+	device := s.NewDevice(startSeq, actor)
+	return &SharedDevice{device, layeredView{confirmed: sharedTransaction{&s.shared, uint64(startSeq)}, startView: device.NewStartView()}}
+}
+
+// NewEvent is Device.NewEvent. For an unconditional event, view may be nil and the
+// call may be concurrent with others.
+func (d *SharedDevice) NewEvent(view syncstate.View, event *workload.Event) eventlog.Event {
+	if event.Type.IsConditional() {
+		d.view.overlay = view
+	}
+	return d.device.NewEvent(&d.view, event)
+}
+
+// Rebase is the syncstate.RebaseFunc.
+func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
+	d.view.overlay = view
+	return d.device.rebase(&d.view, event)
+}
+
+// Reduce is the syncstate.Reducer. It fails if confirmed events are out of sequence.
+func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
+	if event.Seq == 0 {
+		d.view.overlay, d.view.writable = transaction, transaction
+		return d.device.reduce(&d.view, event)
+	}
+	confirmed, preloadCount := &d.view.confirmed, d.device.witness.PreloadCount
+	if event.Seq != confirmed.seq+1 {
+		return fmt.Errorf("reducer received seq %d after seq %d", event.Seq, confirmed.seq)
+	}
+	if confirmed.seq++; event.Seq <= preloadCount {
+		if d.device.startSeq++; event.Seq == preloadCount {
+			d.view.startView = nil
+		}
+		return nil
+	}
+	state := confirmed.state
+	if event.Seq <= state.headSeq.Load() {
+		return nil
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if event.Seq <= state.headSeq.Load() {
+		return nil
+	}
+	defer state.headSeq.Store(event.Seq)
+	return d.device.reduce(confirmed, event)
+}
