@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -26,6 +27,8 @@ type item struct {
 	baseSeq       uint64
 	isSpeculative bool
 	wasWidened    bool
+	// supersededCount counts the earlier attempts at the event that gave way to a later one.
+	supersededCount int
 
 	// ref is the published version, or 0 outside the queue.
 	ref       uint64
@@ -208,6 +211,11 @@ func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, 
 func (s *Sequencer) addItems(c *chain, items []*item) {
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
+		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
+			// The event keeps its progress towards a turn, or slow clones would starve each other.
+			added.supersededCount = earlier.supersededCount + 1
+			c.waitStartTime = deadline.Earliest(c.waitStartTime, earlier.chain.waitStartTime)
+		}
 		if s.supersedeItem(added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
@@ -224,9 +232,7 @@ func (s *Sequencer) addItems(c *chain, items []*item) {
 func (s *Sequencer) supersedeItem(key eventlog.EventKey) {
 	if earlier := s.unproposed[key]; earlier != nil {
 		s.config.Counters.SupersededCount++
-		link := earlier.chain.link
-		link.supersededCount++
-		delay := min(time.Duration(link.supersededCount)*supersededDelay, idleTimeout)
+		delay := min(time.Duration(earlier.supersededCount+1)*supersededDelay, idleTimeout)
 		s.restartChain(earlier.chain, &wire.Restart{
 			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
 		})

@@ -22,11 +22,10 @@ type link struct {
 	isMeasured bool
 	sample     time.Duration // the latest round trip, measured at sampleTime
 	sampleTime time.Time
-	// The counts are since the client's last commit.
-	missCount       int
-	supersededCount int
-	admissionTime   time.Time // the client enters the queue no earlier
-	activeTime      time.Time
+	// missCount counts the timeouts since the client's last commit.
+	missCount     int
+	admissionTime time.Time // the client enters the queue no earlier
+	activeTime    time.Time
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
@@ -53,7 +52,7 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 	return l.roundTrip
 }
 
-func (l *link) recordProgress() { l.missCount, l.supersededCount = 0, 0 }
+func (l *link) recordProgress() { l.missCount = 0 }
 
 // growTimeout doubles timeout for each miss, up to limit.
 func (l *link) growTimeout(timeout, limit time.Duration) time.Duration {

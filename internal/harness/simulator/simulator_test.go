@@ -16,3 +16,9 @@ func TestSeedGivesIdenticalTrace(t *testing.T) {
 		require.NotZero(t, first.Len())
 	}
 }
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(seed, nil)
+	}
+}
