@@ -43,6 +43,11 @@ func (d *Disk) Load() (StoredState, error) {
 	var stored StoredState
 	for _, state := range states {
 		group := storedGroup{id: state.Group, members: makeMembership(state.Applied, state.ConfState), term: state.HardState.GetTerm()}
+		if len(group.members.voters) == 0 {
+			// The membership is unreadable. An empty one at the applied index would tell
+			// every peer that its replica was removed.
+			group.members = membership{}
+		}
 		if err := d.loadGroup(state, &group); err != nil {
 			if !slices.ContainsFunc([]error{eventlog.ErrCorrupt, errDiverged, raft.ErrUnavailable}, func(target error) bool { return errors.Is(err, target) }) {
 				return StoredState{}, fmt.Errorf("load Raft group %d: %w", state.Group, err)
