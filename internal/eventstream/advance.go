@@ -15,6 +15,7 @@ import (
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/syncstate"
 )
 
@@ -121,7 +122,8 @@ func (s *step) rollBack(keptCount int) bool {
 	}
 	s.digests = s.digests[:keptCount]
 	s.digestSum = sumDigests(s.digests)
-	return s.emit(Message{Kind: Rollback, EventIDs: s.shown.truncate(keptCount)})
+	retractedIDs := s.shown.truncate(keptCount)
+	return planted.IsActive(planted.OmitRollback) || s.emit(Message{Kind: Rollback, EventIDs: retractedIDs})
 }
 
 func (s *step) confirm(record *eventlog.Record) bool {

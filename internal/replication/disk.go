@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -56,7 +57,7 @@ func (d *Disk) writeLogs(task *Task) error {
 		}
 	}
 	for len(updates) > 0 {
-		err := d.db.WriteRaft(updates, task.ShouldSync)
+		err := d.db.WriteRaft(updates, task.ShouldSync && !planted.IsActive(planted.AcknowledgeBeforeSync))
 		if err == nil {
 			break
 		}

@@ -3,6 +3,7 @@ package replication
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -12,6 +13,9 @@ func (h *Host) sendRaftMessage(r *replica, message *raftpb.Message) {
 	to := replicaID(message.GetTo())
 	if to == r.id {
 		h.stepRaft(r, message)
+		if planted.IsActive(planted.AcknowledgeOnOneReplica) && r.leader != nil && len(r.leader.followers) > 0 {
+			h.stepRaft(r, &raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
+		}
 		return
 	}
 	p := h.peers.get(to.nodeID())

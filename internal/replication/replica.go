@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -76,6 +77,9 @@ func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied s
 		applied: applied, hasData: applied.Index > 0, reported: Leadership{Group: group},
 		appendTime: -busyDuration, probeTime: h.scheduleScan(h.now),
 		recovery: recovery{isComparing: true, nonce: h.drawNonce(), startTime: h.now},
+	}
+	if isWiped := applied.Index <= initialEntry.Index; (isWiped && planted.IsActive(planted.VoteWithWipedDisk)) || (!isWiped && planted.IsActive(planted.VoteWithOldDisk)) {
+		r.recovery.isComparing = false
 	}
 	h.replicas.insert(group, r)
 	h.cacheSize += log.cacheSize

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -204,6 +205,9 @@ func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
 func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
 	if outcome, isProposed := s.proposed[key]; isProposed {
 		return outcome, true, nil
+	}
+	if planted.IsActive(planted.NoDeduplicationAfterFailover) && s.term > 2 {
+		return eventlog.Outcome{}, false, nil
 	}
 	return s.index.FindOutcome(key)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -88,6 +89,7 @@ func (s *Sequencer) applyReplay(c *chain, firstOffset int, replay *wire.Replay, 
 		replayed.isSpeculative = replayed.isSpeculative || isAffected
 		if replayed.ref != 0 {
 			isCurrent := replay.GetRevision() >= replayed.minRevision && replay.GetBaseSeq() >= replayed.minSeq
+			isCurrent = isCurrent || planted.IsActive(planted.CommitUnderStaleOffer)
 			wasValid := replayed.isValid
 			replayed.isValid = isCurrent || replayed.scope.IsEmpty() || (wasValid && !isAffected)
 			if !replayed.isValid && (wasValid || replayed.minRevision > previousRevision) {

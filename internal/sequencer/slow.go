@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/planted"
 )
 
 // probeInterval is the least time between two probes of a deferred chain.
@@ -34,7 +36,7 @@ func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
 // of c. It grows while c waits, so that no writer starves.
 func (s *Sequencer) getDelayLimit(now time.Time, c *chain) time.Duration {
 	factor := s.config.GroupFactor
-	if start := c.waitStartTime; !start.IsZero() {
+	if start := c.waitStartTime; !start.IsZero() && !planted.IsActive(planted.StarveSlowWriter) {
 		factor *= math.Exp2(min(float64(now.Sub(start))/float64(s.config.AgingInterval), 16))
 	}
 	return scaleDuration(s.getSlowThreshold(now), factor)

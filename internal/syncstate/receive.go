@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -83,6 +84,9 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 		m.connection.queue = tentative.Queue{}
 		return fmt.Errorf("reset has seq %d and hash %016x, expected %d and %016x: %w",
 			update.GetHeadSeq(), update.GetHeadHash(), m.cursor.Seq, m.cursor.Hash, eventlog.ErrCorrupt)
+	}
+	if count := len(m.effects.Confirmed); planted.IsActive(planted.SkipEventAtLiveSwitch) && count > 1 && !m.connection.isInStep() {
+		m.effects.Confirmed = slices.Delete(m.effects.Confirmed, count-2, count-1)
 	}
 	records, err := m.connection.queue.Apply(update, m.reserveConfirmed(m.lastBatchSize))
 	if err != nil {

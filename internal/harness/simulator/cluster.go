@@ -14,6 +14,8 @@ type cluster struct {
 	nodes      []*node
 	network    network
 	initialMap *placement.Map
+	// processes lists every run of every node.
+	processes []*nodeProcess
 }
 
 func (w *world) startCluster() {
@@ -31,7 +33,7 @@ func (w *world) startCluster() {
 }
 
 func (w *world) listReplicas(store *store) (replicas []*node) {
-	for _, id := range w.initialMap.Replicas(w.initialMap.FindPartition(store.id)) {
+	for _, id := range w.initialMap.Replicas(store.partition) {
 		replicas = append(replicas, w.nodes[id-1])
 	}
 	return replicas
@@ -40,7 +42,7 @@ func (w *world) listReplicas(store *store) (replicas []*node) {
 // findLeader returns a running node that believes it leads the store, or nil.
 func (w *world) findLeader(store *store) *node {
 	for _, candidate := range w.nodes {
-		if !candidate.isStopped && candidate.state.Host.Leadership(w.initialMap.FindPartition(store.id)).IsReady {
+		if !candidate.isStopped && candidate.state.Host.Leadership(store.partition).IsReady {
 			return candidate
 		}
 	}
@@ -54,13 +56,21 @@ func (w *world) transferLeadership() bool {
 		return false
 	}
 	leader.requestFlush()
-	return leader.state.Host.TransferLeadership(w.initialMap.FindPartition(store.id), 0) == nil
+	if current := leader.nodeProcess; w.drawChance(0.5) {
+		current.state.Host.SetAvoidLeadership(true)
+		w.scheduleRepair(w.drawFaultDuration(), func() { current.state.Host.SetAvoidLeadership(false) })
+		return true
+	}
+	return leader.state.Host.TransferLeadership(store.partition, 0) == nil
 }
 
 // findUnsettledGroup describes a group of which n does not have a current replica, if any.
 func (n *node) findUnsettledGroup() string {
 	if n.isStopped {
 		return n.name + " is stopped"
+	}
+	if n.isPaused || n.hasFailedDisk || !n.scrub() {
+		return n.name + " is paused or damaged"
 	}
 	groups := n.state.Host.Status().Groups
 	for _, expected := range n.world.initialMap.ListGroups(n.id) {
@@ -90,8 +100,8 @@ func (w *world) findUnsettledReplica() string {
 	}
 	for _, store := range w.stores {
 		for _, replica := range w.listReplicas(store) {
-			head, err := replica.db.ReadHead(w.initialMap.FindPartition(store.id), store.id)
-			if w.require(err); head.Seq < store.getHeadSeq() {
+			head, err := replica.db.ReadHead(store.partition, store.id)
+			if !replica.checkRead(store.partition, err) || head.Seq < store.getHeadSeq() {
 				return fmt.Sprintf("%s has %s up to seq %d of %d", replica.name, store.id, head.Seq, store.getHeadSeq())
 			}
 		}
@@ -103,7 +113,7 @@ func (w *world) recordLogs(store *store) {
 	for _, replica := range w.listReplicas(store) {
 		log := store.recorder.BeginLog(replica.name, false)
 		for {
-			blocks, err := replica.db.ReadBlocks(w.initialMap.FindPartition(store.id), store.id, log.AfterSeq(), eventlog.MaxPlainSize)
+			blocks, err := replica.db.ReadBlocks(store.partition, store.id, log.AfterSeq(), eventlog.MaxPlainSize)
 			if w.require(err); len(blocks) == 0 {
 				break
 			}

@@ -198,6 +198,9 @@ func (d *device) flush() {
 	effects := d.machine.Flush(d.readClock())
 	for index := range effects.Confirmed {
 		event := &effects.Confirmed[index].Event
+		if expectedSeq := uint64(len(d.log) + index + 1); event.Seq != expectedSeq {
+			w.fail(checker.P2, d.store, d.name, "the client delivered seq %d, expected %d", event.Seq, expectedSeq)
+		}
 		d.recorder.RecordDelivery(w.now, event)
 		w.observeEvent(d.store, d.name, event)
 	}

@@ -25,6 +25,7 @@ var faults = []fault{
 	{"wiped disk", func(w *world) bool { return w.loseDisk(w.drawNode(), kv.NewMemory()) }},
 	{"old disk", (*world).rollBackDisk},
 	{"lost disk beside a lagging replica", (*world).loseDiskBesideLaggingReplica},
+	{"damaged disk", (*world).damageDisk},
 	{"disk failure", (*world).failDisk},
 	{"slow disk", (*world).slowDisk},
 	{"pause", (*world).pauseNode},
@@ -140,11 +141,37 @@ func (w *world) cutAllPower() bool {
 	return true
 }
 
-// loseDisk keeps to the fault model: synced data is lost on one node at a time,
+// mayLoseData keeps to the fault model: synced data is lost on one node at a time,
 // and on the next only once that node has recovered.
+func (w *world) mayLoseData(target *node) bool {
+	return w.scenario.replicaCount >= 3 && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != target && other.isRecoveringFromLoss() })
+}
+
+// damageDisk flips one bit of one stored value, whether or not the node is running.
+func (w *world) damageDisk() bool {
+	target := w.drawNode()
+	if !w.mayLoseData(target) || target.hasFailedDisk {
+		return false
+	}
+	var batch kv.Batch
+	valueCount := 0
+	w.require(target.engine.Scan(nil, []byte{0xff}, func(key, value []byte) (bool, error) {
+		if valueCount++; w.random.IntN(valueCount) == 0 {
+			damaged := slices.Clone(value)
+			damaged[w.random.IntN(len(damaged))] ^= 1 << w.random.IntN(8)
+			batch.Reset()
+			batch.Set(key, damaged)
+		}
+		return true, nil
+	}))
+	w.log("%s has the damaged value %x", target.name, batch)
+	w.require(target.engine.Write(&batch, true))
+	target.hasLostData, target.wasDamaged = true, true
+	return true
+}
+
 func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
-	hasOtherLoss := slices.ContainsFunc(w.nodes, func(other *node) bool { return other != target && other.isRecoveringFromLoss() })
-	if w.scenario.replicaCount < 3 || hasOtherLoss || !w.stopNode(target, func(*kv.Memory) *kv.Memory { return replacement }) {
+	if !w.mayLoseData(target) || !w.stopNode(target, func(*kv.Memory) *kv.Memory { return replacement }) {
 		return false
 	}
 	w.log("%s loses its disk", target.name)

@@ -11,15 +11,15 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/sequencer"
 	"github.com/wistera/lineal/internal/wire"
 )
 
 // store holds what the clients of one store have been told, for the checks that
 // run during the simulation.
 type store struct {
-	id       string
-	recorder *history.StoreRecorder
+	id        string
+	partition uint64
+	recorder  *history.StoreRecorder
 	// hashes holds the hash of each confirmed event, or 0 if no client has seen it.
 	hashes []history.Digest
 }
@@ -89,21 +89,22 @@ func (w *world) addToTrace(data []byte) {
 
 func (w *world) cover(path string) { w.result.Paths[path] = true }
 
-// newCounters returns the counters for one process of a node.
-func (w *world) newCounters() *sequencer.Counters {
-	w.counters = append(w.counters, new(sequencer.Counters))
-	return w.counters[len(w.counters)-1]
-}
-
 func (w *world) coverCounters() {
-	for _, counters := range w.counters {
+	for _, process := range w.processes {
+		counters, host := process.counters, process.state.Host.Counters()
 		for path, count := range map[string]uint64{
 			"sequencer: offer": counters.OfferCount, "sequencer: replacement": counters.ReplacementCount,
 			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount,
+			"replication: snapshot installed": host.SnapshotCount, "replication: membership change": host.MembershipChangeCount,
+			"replication: leadership handed over": host.TransferCount,
 		} {
 			if count > 0 {
 				w.cover(path)
 			}
+		}
+		// Checksums catch every simulated damage, so replicas can differ only through a bug.
+		if host.DigestMismatchCount > 0 {
+			w.addViolation(checker.P2, nil, process.name, "replicas reported different prefix hashes at the same Raft index")
 		}
 	}
 }

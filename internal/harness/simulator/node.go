@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/engine"
@@ -11,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/peerwire"
 	"github.com/wistera/lineal/internal/relay"
 	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/sequencer"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -24,6 +28,8 @@ type node struct {
 	diskDelay      time.Duration
 	// hasLostData is set from the loss of synced data until the node has recovered.
 	hasLostData bool
+	// wasDamaged stays set, because a backup may bring the damage back.
+	wasDamaged bool
 	// refusesConnections tells peers of a stopped node, as after a kill. After a
 	// power loss they hear nothing.
 	refusesConnections bool
@@ -40,6 +46,7 @@ type nodeProcess struct {
 	db            *storage.DB
 	state         *engine.Engine
 	relay         *relay.Relay
+	counters      sequencer.Counters
 	flushTimer    timer
 	hasFailedDisk bool
 	feeds         map[*store]*feed
@@ -58,19 +65,52 @@ func (n *node) start() {
 	w.log("%s starts", n.name)
 	p := &nodeProcess{process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, feeds: map[*store]*feed{}}
 	n.nodeProcess, p.flushTimer = p, timer{owner: &p.process, fire: p.flush}
-	var err error
-	p.db, err = storage.Open(n.engine, w.scenario.storage)
-	w.require(err)
-	config := w.scenario.sequencer
-	config.Counters = w.newCounters()
-	p.state, err = engine.New(p.readClock(), engine.Config{
-		NodeID: n.id, Seed: w.random.Uint64(), Placement: w.initialMap, DB: p.db, Sequencer: config, Tuning: w.scenario.replication,
-		Logger: slog.New(logHandler{world: w, name: n.name}), MaxUnappliedSize: w.scenario.maxUnappliedSize,
-	})
+	err := p.open()
+	if n.isDamage(err) {
+		// The node refuses to start, and its operator empties the disk.
+		w.cover("storage: damage prevents the start")
+		n.engine, n.hasLostData = kv.NewMemory(), true
+		err = p.open()
+	}
 	w.require(err)
 	p.relay = p.state.Relay
+	w.processes = append(w.processes, p)
 	p.requestFlush()
 	p.scheduleMaintenance()
+}
+
+func (n *nodeProcess) open() (err error) {
+	w := n.world
+	if n.db, err = storage.Open(n.node.engine, w.scenario.storage); err != nil {
+		return err
+	}
+	config := w.scenario.sequencer
+	config.Counters = &n.counters
+	n.state, err = engine.New(n.readClock(), engine.Config{
+		NodeID: n.node.id, Seed: w.random.Uint64(), Placement: w.initialMap, DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
+		Logger: slog.New(logHandler{world: w, name: n.name}), MaxUnappliedSize: w.scenario.maxUnappliedSize,
+	})
+	return err
+}
+
+func (n *node) isDamage(err error) bool { return n.wasDamaged && errors.Is(err, eventlog.ErrCorrupt) }
+
+// checkRead starts the repair of a group if err reports damage, as the node does.
+func (n *nodeProcess) checkRead(group uint64, err error) (isIntact bool) {
+	if n.node.isDamage(err) {
+		n.state.Host.ReportDamage(group, err)
+		n.requestFlush()
+		return false
+	}
+	n.world.require(err)
+	return true
+}
+
+// scrub reports whether all replicas of the node are intact.
+func (n *nodeProcess) scrub() bool {
+	return !n.node.wasDamaged || !slices.ContainsFunc(n.state.Host.ListGroups(), func(group uint64) bool {
+		return !n.checkRead(group, n.db.Verify(context.Background(), group))
+	})
 }
 
 func (n *node) stop() {
@@ -131,7 +171,7 @@ func (n *nodeProcess) flush() {
 func (n *nodeProcess) scheduleTask(task *replication.Task) {
 	w := n.world
 	n.schedule(w.drawDuration(0, w.scenario.maxDiskDelay+n.node.diskDelay), func() {
-		replication.NewDisk(n.db).Run(task)
+		n.state.Disk.Run(task)
 		n.schedule(w.drawDuration(0, w.scenario.maxDiskDelay+n.node.diskDelay), func() {
 			n.handleDiskError(n.state.Complete(n.readClock(), task))
 			n.requestFlush()
@@ -142,7 +182,11 @@ func (n *nodeProcess) scheduleTask(task *replication.Task) {
 func (n *nodeProcess) scheduleMaintenance() {
 	n.schedule(n.world.drawDuration(0, 3*maintenanceInterval), func() {
 		_, err := n.db.Maintain(n.readClock())
-		n.handleDiskError(err)
+		if groupError, isGroupError := errors.AsType[*storage.GroupError](err); isGroupError && n.node.isDamage(err) {
+			n.checkRead(groupError.Group, err)
+		} else {
+			n.handleDiskError(err)
+		}
 		n.scheduleMaintenance()
 	})
 }
@@ -176,9 +220,8 @@ func (n *nodeProcess) readBlock(store *store, afterSeq uint64, endTime time.Dura
 			if source.isStopped || source.isPaused || (source != n.node && w.getRoute(source, n.node).blockCount > 0) {
 				continue
 			}
-			blocks, err := source.db.ReadBlocks(w.initialMap.FindPartition(store.id), store.id, afterSeq, 0)
-			w.require(err)
-			if len(blocks) > 0 {
+			blocks, err := source.db.ReadBlocks(store.partition, store.id, afterSeq, 0)
+			if source.checkRead(store.partition, err) && len(blocks) > 0 {
 				if blocks[0].IsCompressed {
 					w.cover("storage: sealed block read")
 				}

@@ -67,7 +67,7 @@ func (w *world) drawScenario() scenario {
 		},
 		storage: storage.Options{
 			BlockSize: drawItem(random, 300, 2000, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),
-			ActivePeriod: drawItem(random, 200*ms, 2000*ms, 0), ChunkSize: drawItem(random, 200, 0),
+			ActivePeriod: drawItem(random, 200*ms, 2000*ms, 0), ChunkSize: drawItem(random, 200, 0), CheckpointInterval: drawItem(random, 100*ms, 0),
 		},
 		maxUnappliedSize: drawItem(random, 0, 0, 0, 2000),
 	}
@@ -100,6 +100,7 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
 	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
+	config.MaxSize = drawItem(random, config.MaxSize, config.MaxSize, config.MaxSize, 16<<10)
 	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 1, 3)
 	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)
 	config.AgingInterval = drawItem(random, 500*time.Millisecond, 2*time.Second)

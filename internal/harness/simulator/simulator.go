@@ -20,7 +20,6 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/sequencer"
 )
 
 const (
@@ -28,7 +27,7 @@ const (
 	progressTimeout = 2 * time.Minute
 	pollInterval    = 100 * time.Millisecond
 	// maxStepCount ends a run that makes no progress in virtual time.
-	maxStepCount = 20_000_000
+	maxStepCount = 3_000_000
 )
 
 // Result is the outcome of one seed.
@@ -71,7 +70,6 @@ type world struct {
 	repairs []func()
 	lastID  uint64
 
-	counters    []*sequencer.Counters
 	trace       io.Writer
 	traceDigest history.Digest
 	result      Result
@@ -118,7 +116,7 @@ func (w *world) setUp() {
 	var recorder history.Recorder
 	for index := range w.scenario.storeCount {
 		id := fmt.Sprintf("store%d", index)
-		w.stores = append(w.stores, &store{id: id, recorder: recorder.OpenStore(id, history.Preload{})})
+		w.stores = append(w.stores, &store{id: id, partition: w.initialMap.FindPartition(id), recorder: recorder.OpenStore(id, history.Preload{})})
 	}
 	for index := range w.scenario.deviceCount {
 		store := w.drawStore()

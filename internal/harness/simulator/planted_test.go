@@ -1,0 +1,47 @@
+//go:build planted
+
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/planted"
+)
+
+const maxPlantedSeedCount = 3000
+
+// A seed counts only if it breaks a promise that the bug should break, and passes without the bug.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	lossRules := []string{checker.P1, checker.P2, checker.P5}
+	for bug, rules := range map[planted.Bug][]string{
+		planted.AcknowledgeBeforeSync:        lossRules,
+		planted.AcknowledgeOnOneReplica:      lossRules,
+		planted.VoteWithWipedDisk:            lossRules,
+		planted.VoteWithOldDisk:              lossRules,
+		planted.NoDeduplicationAfterFailover: {checker.P3},
+		planted.CommitUnderStaleOffer:        {checker.P6},
+		planted.IgnoreConflictKey:            {checker.P6},
+		planted.SkipEventAtLiveSwitch:        {checker.P2},
+		planted.OmitRollback:                 {checker.P4},
+		planted.StarveSlowWriter:             {checker.P7},
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			planted.Activate(bug)
+			defer planted.Activate("")
+			for seed := range uint64(maxPlantedSeedCount) {
+				violations := Run(seed, nil).Violations
+				if index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return slices.Contains(rules, violation.Rule) }); index >= 0 {
+					t.Logf("seed %d: %v", seed, violations[index])
+					planted.Activate("")
+					require.Empty(t, Run(seed, nil).Violations)
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds broke one of %v", maxPlantedSeedCount, rules)
+		})
+	}
+}
