@@ -26,7 +26,7 @@ func flipMiddleBit(data []byte) []byte {
 
 func truncateHalf(data []byte) []byte { return data[:len(data)/2] }
 
-// damageLargestFile changes the largest file of a stopped node that matches pattern, and returns its name.
+// damageLargestFile changes or, if damage is nil, deletes the largest file of a stopped node that matches pattern, and returns its name.
 func damageLargestFile(t *testing.T, directory, pattern string, damage func([]byte) []byte) string {
 	paths, err := filepath.Glob(filepath.Join(directory, "db", pattern))
 	require.NoError(t, err)
@@ -40,7 +40,11 @@ func damageLargestFile(t *testing.T, directory, pattern string, damage func([]by
 		}
 	}
 	require.NotEmpty(t, largest, "no file matches %s", pattern)
-	require.NoError(t, os.WriteFile(largestPath, damage(largest), 0o600))
+	if damage == nil {
+		require.NoError(t, os.Remove(largestPath))
+	} else {
+		require.NoError(t, os.WriteFile(largestPath, damage(largest), 0o600))
+	}
 	return filepath.Base(largestPath)
 }
 
@@ -65,7 +69,7 @@ func startWrittenCluster(t *testing.T, options testcluster.Options) (*testcluste
 func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{"*.log", "*.sst", "MANIFEST-*", "OPTIONS-*"} {
-		for name, damage := range map[string]func([]byte) []byte{"flip": flipMiddleBit, "truncate": truncateHalf} {
+		for name, damage := range map[string]func([]byte) []byte{"flip": flipMiddleBit, "truncate": truncateHalf, "delete": nil} {
 			t.Run(name+" "+pattern, func(t *testing.T) {
 				t.Parallel()
 				c, writes := startWrittenCluster(t, testcluster.Options{})

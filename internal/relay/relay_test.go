@@ -218,6 +218,7 @@ func TestRouteRecoversBetweenRequestsThatFail(t *testing.T) {
 		}
 		return last
 	}
+	require.NoError(t, retryFor(time.Second).err)
 	n.lossRate = 1
 	require.ErrorIs(t, retryFor(10*time.Second).err, backend.ErrUnavailable)
 	n.lossRate = 0

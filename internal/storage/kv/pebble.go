@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,10 +76,23 @@ func inspectDirectory(directory string, options *pebble.Options) (batchCount uin
 		return 0, nil
 	}
 	if err != nil {
-		return 0, err
+		return 0, explainOpenError(options.FS, directory, err)
 	}
 	batchCount, err = readBatchCount(pebbleReader{source: db})
 	return batchCount, cmp.Or(err, db.Close())
+}
+
+// explainOpenError covers the damage for which Pebble has no error type or names no file.
+func explainOpenError(files vfs.FS, directory string, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"):
+		return fmt.Errorf("a file is missing or truncated (%w): %w", err, eventlog.ErrCorrupt)
+	case strings.Contains(err.Error(), "replaying WAL"):
+		names, _ := files.List(directory) // The names only add detail.
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+		return fmt.Errorf("write-ahead log %s: %w", strings.Join(slices.Sorted(slices.Values(names)), " or "), err)
+	}
+	return err
 }
 
 func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor) *pebble.Options {
