@@ -175,7 +175,7 @@ func (d *device) push() {
 		d.nextIndex++
 		d.sentCount++
 		push.Versions = append(push.Versions, &wire.Version{Index: unsent.index, Record: d.replayEvent(unsent)})
-		push.IsSpeculative = push.IsSpeculative || slices.ContainsFunc(d.snapshot.queue, func(queued *tentative.Entry) bool {
+		push.IsSpeculative = push.IsSpeculative || slices.ContainsFunc(d.snapshot.queue, func(queued tentative.Entry) bool {
 			return queued.ClientID != d.clientID && unsent.original.ConflictKeys.DependsOn(queued.ConflictKeys)
 		})
 	}

@@ -52,7 +52,7 @@ func (m *model) findEffect(version *eventlog.Event) (result effect) {
 // snapshot is the log's head and the queue after one frame.
 type snapshot struct {
 	headSeq, revision uint64
-	queue             []*tentative.Entry
+	queue             []tentative.Entry
 	// positions and effects index the conditional events of queue.
 	positions map[*event]int
 	effects   map[string][]queuedEffect

@@ -54,11 +54,11 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
-		WindowEntryCount: 300, WindowSize: 2 << 20, ChainWindowSize: 128 << 10,
+		WindowEntryCount: 1000, WindowSize: 2 << 20, ChainWindowSize: 128 << 10,
 		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
-		MaxOfferCount: 16, OfferInterval: 10 * time.Millisecond,
-		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 2 * time.Second,
-		GroupFactor: 2.5, AgingInterval: 10 * time.Second, TimeoutFactor: 1.75, MaxTimeout: 8 * time.Second,
+		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
+		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,
+		GroupFactor: 1.8, AgingInterval: 10 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }

@@ -189,7 +189,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	// survives its offer, and a changed version costs everyone behind it a replay.
 	isSpeculative := slices.ContainsFunc(selected, func(pending *pendingEvent) bool { return m.dependsOnQueue(pending.original.ConflictKeys) })
 	if !hasQueueInScratch {
-		var queue []*tentative.Entry
+		var queue []tentative.Entry
 		if isSpeculative {
 			queue = m.connection.queue.Entries
 		}
@@ -208,7 +208,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		if len(push.Versions) > 0 && c.size >= maxInFlightSize {
 			break // replacements are larger than their originals
 		}
-		pending.sent, pending.chainIndex = m.replayEvent(&m.scratch, &pending.original), c.nextIndex
+		pending.sent, pending.chainIndex = m.replayStep(pending), c.nextIndex
 		c.nextIndex++
 		c.eventCount++
 		c.size += len(pending.sent.record.Bytes)

@@ -32,7 +32,7 @@ type Machine struct {
 	localRecords []eventlog.Record
 	localCount   int
 	isLocalStale bool
-	scratch      layer
+	scratch      scratchView
 
 	connection connection
 	headSeq    uint64
@@ -66,7 +66,7 @@ func New(config Config, state State) *Machine {
 	}
 	m := &Machine{
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
-		confirmed: &layer{base: &layer{values: state.View}},
+		confirmed: &layer{stored: state.View},
 	}
 	m.local.base, m.scratch.base = m.confirmed, m.confirmed
 	for _, pending := range state.Pending {
@@ -89,6 +89,7 @@ func (m *Machine) Connect(_ time.Time, token string) {
 // Disconnect forgets the connection. Pending events stay pending.
 func (m *Machine) Disconnect() {
 	m.endChain()
+	m.scratch.reset()
 	m.connection, m.effects.Messages, m.deadline = connection{}, nil, time.Time{}
 }
 
@@ -125,7 +126,7 @@ func (m *Machine) takeCheckpoint() *Checkpoint {
 	}
 	m.checkpointCursor = m.cursor
 	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
-	return &Checkpoint{Cursor: m.cursor, ViewChanges: m.confirmed.mergeIntoBase(), Outcomes: outcomes, DeferredOutcomes: deferred}
+	return &Checkpoint{Cursor: m.cursor, ViewChanges: m.confirmed.mergeIntoStored(), Outcomes: outcomes, DeferredOutcomes: deferred}
 }
 
 // ConfirmedView returns the state at the cursor. It is valid until the next input.

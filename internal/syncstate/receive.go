@@ -116,6 +116,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 			m.effects.Confirmed, m.connection.queue = records[:index], tentative.Queue{}
 			return &ReducerError{Seq: event.Seq, Err: err}
 		}
+		m.scratch.confirm(&records[index])
 		if own := m.findUnresolved(event.ClientID, event.ID); own != nil {
 			m.resolveConfirmed(own, event)
 		}

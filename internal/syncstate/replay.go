@@ -89,22 +89,28 @@ type chainReplay struct {
 // the end, and returns the versions that changed. If isComplete, m.scratch ends up
 // with all of queue, as new events need it. The result is false if the reducer
 // fails on a queued event, and the chain must then end.
-func (m *Machine) replayChain(queue []*tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, isReplayed bool) {
-	m.scratch.clear()
+func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, isReplayed bool) {
+	m.scratch.rewind()
 	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
 	for _, entry := range queue {
 		if len(r.remaining) == 0 && !isComplete {
 			break
+		}
+		if m.scratch.skipStep(entry.Record, false) {
+			continue
 		}
 		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil {
 			// An attempt from another chain is superseded or makes this chain restart.
 			if own.sent != nil {
 				r.applyThrough(own.position)
 			}
-		} else if err := m.reduceForeign(&m.scratch, &entry.Event); err != nil {
+			continue
+		}
+		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event); err != nil {
 			m.pushError = fmt.Errorf("reduce queued event %q of client %q: %w", entry.ID, entry.ClientID, err)
 			return nil, false
 		}
+		m.scratch.endStep(entry.Record, false)
 	}
 	r.applyThrough(m.pending.nextPosition)
 	return r.changed, true
@@ -113,13 +119,16 @@ func (m *Machine) replayChain(queue []*tentative.Entry, firstIndex uint64, isCom
 func (r *chainReplay) applyThrough(position int) {
 	m := r.machine
 	for ; len(r.remaining) > 0 && r.remaining[0].position <= position; r.remaining = r.remaining[1:] {
-		switch pending := r.remaining[0]; {
-		case pending.outcome != nil:
-		case pending.chainIndex < r.firstIndex:
+		pending := r.remaining[0]
+		needsReplay := pending.chainIndex >= r.firstIndex
+		switch {
+		case pending.outcome != nil || m.scratch.skipStep(&pending.sent.record, needsReplay):
+		case !needsReplay:
 			// A failure here means that the version is outdated and will be offered again.
-			_ = m.scratch.reduce(m.config.Reduce, &pending.sent.record.Event)
+			_ = m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event)
+			m.scratch.endStep(&pending.sent.record, false)
 		default:
-			result := m.replayEvent(&m.scratch, &pending.original)
+			result := m.replayStep(pending)
 			isChanged := !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes)
 			m.connection.chain.size += len(result.record.Bytes) - len(pending.sent.record.Bytes)
 			if pending.sent = result; isChanged {
@@ -127,6 +136,13 @@ func (r *chainReplay) applyThrough(position int) {
 			}
 		}
 	}
+}
+
+// replayStep replays pending as the next step of m.scratch.
+func (m *Machine) replayStep(pending *pendingEvent) *version {
+	result := m.replayEvent(m.scratch.beginStep(), &pending.original)
+	m.scratch.endStep(&result.record, true)
+	return result
 }
 
 func encodeVersion(pending *pendingEvent) *wire.Version {

@@ -10,41 +10,49 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 )
 
-// maxRetainedKeyCount is the size above which a cleared layer releases its map,
-// because clearing costs time in proportion to the map's capacity.
-const maxRetainedKeyCount = 4096
+// maxRetainedWriteCount is the size above which a cleared layer releases its
+// memory, because clearing costs time in proportion to a map's capacity.
+const maxRetainedWriteCount = 256
 
-// layer holds writes on top of a base layer, so that a rollback is one clear.
+// layer holds writes on top of a base layer or, at the bottom, of stored values.
 type layer struct {
 	base   *layer
-	values map[string][]byte // nil hides the base's key
-	undo   []previousValue   // the writes of the current event
+	stored map[string][]byte
+	values map[string]slot
+	// undo lists the writes that can be rolled back. The first has the number
+	// firstWrite, and the others follow consecutively.
+	undo       []undoRecord
+	firstWrite int
 }
 
-type previousValue struct {
-	key     string
-	value   []byte
-	isFound bool
+type slot struct {
+	value []byte // nil hides the key of the layers below
+	write int
+}
+
+type undoRecord struct {
+	key      string
+	previous slot
+	isFound  bool
 }
 
 func (l *layer) Get(key string) ([]byte, bool) {
-	for ; l != nil; l = l.base {
-		if value, isFound := l.values[key]; isFound {
-			return value, value != nil
+	for ; ; l = l.base {
+		if found, isFound := l.values[key]; isFound {
+			return found.value, found.value != nil
+		}
+		if l.base == nil {
+			value, isFound := l.stored[key]
+			return value, isFound
 		}
 	}
-	return nil, false
 }
 
 func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		var keys []string
 		for current := l; current != nil; current = current.base {
-			for key := range current.values {
-				if strings.HasPrefix(key, prefix) {
-					keys = append(keys, key)
-				}
-			}
+			keys = appendKeys(appendKeys(keys, current.values, prefix), current.stored, prefix)
 		}
 		slices.Sort(keys)
 		for _, key := range slices.Compact(keys) {
@@ -53,6 +61,15 @@ func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 			}
 		}
 	}
+}
+
+func appendKeys[V any](keys []string, values map[string]V, prefix string) []string {
+	for key := range values {
+		if strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func (l *layer) Set(key string, value []byte) {
@@ -66,18 +83,22 @@ func (l *layer) Delete(key string) { l.write(key, nil) }
 
 func (l *layer) write(key string, value []byte) {
 	if l.values == nil {
-		l.values = map[string][]byte{}
+		l.values = map[string]slot{}
 	}
 	previous, isFound := l.values[key]
-	l.undo = append(l.undo, previousValue{key, previous, isFound})
-	l.values[key] = value
+	l.values[key] = slot{value, l.getNextWrite()}
+	l.undo = append(l.undo, undoRecord{key, previous, isFound})
 }
 
+func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo) }
+
 func (l *layer) clear() {
-	if len(l.values) > maxRetainedKeyCount {
-		l.values = nil
+	if len(l.undo) > maxRetainedWriteCount {
+		l.values, l.undo = nil, nil
 	}
 	clear(l.values)
+	clear(l.undo)
+	l.undo = l.undo[:0]
 }
 
 // reduce applies event, or leaves l unchanged if the reducer fails.
@@ -85,42 +106,58 @@ func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
 	if reducer == nil || event.IsTombstone() {
 		return nil
 	}
-	l.undo = l.undo[:0]
+	start := l.getNextWrite()
 	defer func() {
 		// An event that panics the reducer must not stop the app at every start.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("reducer panicked: %v", cause)
 		}
 		if err != nil {
-			l.undoWrites()
+			l.rollBack(start)
 		}
 	}()
 	return reducer(l, event)
 }
 
-func (l *layer) undoWrites() {
-	for _, previous := range slices.Backward(l.undo) {
-		if previous.isFound {
-			l.values[previous.key] = previous.value
+// rollBack undoes the writes from number start on.
+func (l *layer) rollBack(start int) {
+	undone := l.undo[start-l.firstWrite:]
+	for _, record := range slices.Backward(undone) {
+		if record.isFound && record.previous.write >= l.firstWrite {
+			l.values[record.key] = record.previous
 		} else {
-			delete(l.values, previous.key)
+			delete(l.values, record.key)
 		}
 	}
+	clear(undone)
+	l.undo = l.undo[:len(l.undo)-len(undone)]
 }
 
-// mergeIntoBase moves the writes of l to its base, the bottom layer, and returns them.
-func (l *layer) mergeIntoBase() map[string][]byte {
+// release forgets the writes before number end, whose event the base now has.
+func (l *layer) release(end int) {
+	released := l.undo[:end-l.firstWrite]
+	for _, record := range released {
+		if l.values[record.key].write < end {
+			delete(l.values, record.key)
+		}
+	}
+	clear(released)
+	l.undo, l.firstWrite = l.undo[len(released):], end
+}
+
+// mergeIntoStored moves the writes of the bottom layer to its stored values, and returns them.
+func (l *layer) mergeIntoStored() map[string][]byte {
 	if len(l.values) == 0 {
 		return nil
 	}
 	changes := make(map[string][]byte, len(l.values))
-	for key, value := range l.values {
+	for key, written := range l.values {
 		// A key or value that is part of an event would keep its whole block in memory.
-		key, value = strings.Clone(key), bytes.Clone(value)
+		key, value := strings.Clone(key), bytes.Clone(written.value)
 		if changes[key] = value; value == nil {
-			delete(l.base.values, key)
+			delete(l.stored, key)
 		} else {
-			l.base.values[key] = value
+			l.stored[key] = value
 		}
 	}
 	l.clear()

@@ -13,7 +13,7 @@ import (
 // Entry is one immutable version of a queued event, or a tombstone.
 type Entry struct {
 	Ref uint64
-	eventlog.Record
+	*eventlog.Record
 }
 
 // Queue is the copy. The zero value needs an update with ResetTerm first.
@@ -23,7 +23,7 @@ type Queue struct {
 	Revision uint64
 	// Head is the confirmed position that Entries follow.
 	Head    eventlog.Cursor
-	Entries []*Entry
+	Entries []Entry
 }
 
 // Apply applies update and appends the events that it confirms to confirmed. A
@@ -65,25 +65,29 @@ func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([
 		q.Head = q.Head.Advance(change.GetRecords(), int(seq-q.Head.Seq))
 	case wire.ChangeKind_CHANGE_KIND_ENQUEUE:
 		for ref := change.GetRef(); reader.Next(); ref++ {
-			q.Entries = append(q.Entries, &Entry{ref, reader.Record})
+			q.Entries = append(q.Entries, Entry{ref, new(reader.Record)})
 		}
 	case wire.ChangeKind_CHANGE_KIND_REPLACE:
 		index := q.findIndex(change.GetReplacedRef())
 		if index < 0 || !reader.Next() {
 			return confirmed, fmt.Errorf("replaced_ref %d or the record is missing: %w", change.GetReplacedRef(), eventlog.ErrInvalid)
 		}
-		q.Entries[index] = &Entry{change.GetRef(), reader.Record}
+		q.Entries[index] = Entry{change.GetRef(), new(reader.Record)}
 	case wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED, wire.ChangeKind_CHANGE_KIND_REMOVE:
-		for offset := range uint64(change.GetCount()) {
-			entry := q.removeEntry(change.GetRef() + offset)
-			if entry == nil {
-				return confirmed, fmt.Errorf("ref %d is not queued: %w", change.GetRef()+offset, eventlog.ErrInvalid)
+		for ref, endRef := change.GetRef(), change.GetRef()+uint64(change.GetCount()); ref != endRef; {
+			start := q.findIndex(ref)
+			if start < 0 {
+				return confirmed, fmt.Errorf("ref %d is not queued: %w", ref, eventlog.ErrInvalid)
 			}
-			if kind == wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED && !entry.IsTombstone() {
-				q.Head = q.Head.Advance(entry.Bytes, 1)
-				entry.Seq = q.Head.Seq
-				confirmed = append(confirmed, entry.Record)
+			end := start
+			for ; end < len(q.Entries) && ref != endRef && q.Entries[end].Ref == ref; end, ref = end+1, ref+1 {
+				if record := q.Entries[end].Record; kind == wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED && !record.IsTombstone() {
+					q.Head = q.Head.Advance(record.Bytes, 1)
+					confirmed = append(confirmed, *record)
+					confirmed[len(confirmed)-1].Seq = q.Head.Seq
+				}
 			}
+			q.removeEntries(start, end)
 		}
 	default:
 		return confirmed, fmt.Errorf("unknown change kind: %w", eventlog.ErrInvalid)
@@ -92,21 +96,18 @@ func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([
 }
 
 func (q *Queue) findIndex(ref uint64) int {
-	return slices.IndexFunc(q.Entries, func(entry *Entry) bool { return entry.Ref == ref })
+	return slices.IndexFunc(q.Entries, func(entry Entry) bool { return entry.Ref == ref })
 }
 
-// removeEntry returns nil if ref is not queued.
-func (q *Queue) removeEntry(ref uint64) *Entry {
-	index := q.findIndex(ref)
-	if index < 0 {
-		return nil
+// removeEntries shifts whichever side of the range is shorter.
+func (q *Queue) removeEntries(start, end int) {
+	if start > len(q.Entries)-end {
+		q.Entries = slices.Delete(q.Entries, start, end)
+		return
 	}
-	// Entries leave near the front, so shifting the front is the shorter copy.
-	entry := q.Entries[index]
-	copy(q.Entries[1:], q.Entries[:index])
-	q.Entries[0] = nil
-	q.Entries = q.Entries[1:]
-	return entry
+	copy(q.Entries[end-start:], q.Entries[:start])
+	clear(q.Entries[:end-start])
+	q.Entries = q.Entries[end-start:]
 }
 
 // Snapshot returns the reset that gives a new subscriber this state.
