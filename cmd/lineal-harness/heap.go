@@ -29,7 +29,5 @@ func tuneHeap(processCount int) {
 	ballast = make([]byte, ballastSize)
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(limit + int64(len(ballast)))
-	if os.Getenv("NOHUGE") == "" {
-		requestHugePages(limit)
-	}
+	requestHugePages(limit)
 }
