@@ -31,6 +31,7 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.DefaultEnvars("LINEAL"),
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.PostBuild(hideExperimentalFlags),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
 }

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/certificates"
@@ -35,8 +38,18 @@ type serveCommand struct {
 	StoreEventRate  float64 `group:"Limits" default:"200000" help:"Most events per second that this node accepts for one store."`
 
 	// These switches reproduce the measurements in journal/; their types explain them.
-	ContentionPolicy sequencer.Policy `hidden:"" default:"queue" enum:"queue,turns,retry,backoff" help:"Experimental: handling of a push that the server is ahead of."`
-	GatewayTuning    gateway.Tuning   `hidden:"" embed:"" prefix:"gateway-"`
+	ContentionPolicy sequencer.Policy `group:"Experimental" default:"queue" enum:"queue,turns,retry,backoff" help:"Experimental: handling of a push that the server is ahead of."`
+	GatewayTuning    gateway.Tuning   `group:"Experimental" embed:"" prefix:"gateway-"`
+}
+
+// hideExperimentalFlags exists because embedded flags do not inherit the hidden tag.
+func hideExperimentalFlags(parser *kong.Kong) error {
+	for _, command := range parser.Model.Children {
+		for _, flag := range command.Flags {
+			flag.Hidden = flag.Hidden || (flag.Group != nil && flag.Group.Key == "Experimental")
+		}
+	}
+	return nil
 }
 
 type clusterFlags struct {
@@ -108,6 +121,9 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 			c.MaxConnections, c.ClientEventRate, c.StoreEventRate)
 	case len(cluster.Peers) > 0 && cluster.Peers.findAddress(cluster.NodeID) == "":
 		return config, fmt.Errorf("--node-id is %d, but --peers has no such node", cluster.NodeID)
+	}
+	if parsed, err := url.Parse(c.AdvertiseURL); c.AdvertiseURL != "" && (err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https")) {
+		return config, fmt.Errorf("--advertise-url is %q, expected http://HOST:PORT or https://HOST:PORT", c.AdvertiseURL)
 	}
 	config = node.Config{
 		NodeID: cluster.NodeID, DataDirectory: c.DataDirectory, URL: c.AdvertiseURL,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -94,6 +95,9 @@ func (n *Node) openDatabase(expected storage.Identity) (err error) {
 		Logger: n.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(min(config.MemoryBudget/memTableDivisor, 128<<20)),
 	})
+	if errors.Is(err, syscall.EAGAIN) {
+		return fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
+	}
 	if err != nil {
 		return err
 	}

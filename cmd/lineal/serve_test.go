@@ -1,0 +1,169 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/certificates/certificatetest"
+	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/testcluster"
+)
+
+const testEventLine = `{"id":"a","type":"noted","data":{"marker":1}}` + "\n"
+
+func waitUntil(t *testing.T, check func(*assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, testcluster.Timeout, 20*time.Millisecond)
+}
+
+func TestEveryVisibleFlagHasHelpText(t *testing.T) {
+	require.NoError(t, kong.Visit(newParser(t.Context()).Model, func(visited kong.Visitable, next kong.Next) error {
+		if flag, isFlag := visited.(*kong.Flag); isFlag && !flag.Hidden {
+			assert.NotEmpty(t, flag.Help, "--%s", flag.Name)
+		}
+		return next(nil)
+	}))
+}
+
+func TestWrongSettingsNameTheirCause(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.writeFile("file", "text")
+	for arguments, expected := range map[string]string{
+		"--listen 0.0.0.0:0":      "--allow-unauthenticated-clients",
+		"--listen :0":             "--allow-unauthenticated-clients",
+		"--peer-listen 0.0.0.0:0": "--allow-unauthenticated-peers",
+		"--listen 7400":           "--listen: address 7400: missing port",
+		"--listen " + strings.TrimPrefix(f.URL(0), "http://"): "address already in use",
+		"--memory-budget lots":                                `"lots" is not a size`,
+		"--memory-budget 1MiB":                                "minimum 128 MiB",
+		"--peers 127.0.0.1:0":                                 "is not of the form ID=HOST:PORT",
+		"--peers 1=127.0.0.1:0,1=127.0.0.1:0":                 "node 1 is listed twice",
+		"--peers 1=127.0.0.1:0 --node-id 2":                   "--peers has no such node",
+		"--replica-count 9":                                   "replica count 9 is outside the range",
+		"--advertise-url example":                             "--advertise-url",
+		"--tls-cert file":                                     "--tls-key must be used together",
+		"--tls-cert file --tls-key file":                      "--tls-cert: certificate",
+		"--jwt-secret-file file":                              "32",
+		"--data-dir file":                                     "not a directory",
+		"--data-dir " + f.directory + " --log-level loud":     "--log-level",
+	} {
+		f.requireFailure(expected, "", append([]string{"serve", "--listen", "127.0.0.1:0"}, strings.Fields(arguments)...)...)
+	}
+}
+
+func TestServeWithTLSAndTokensFromVariables(t *testing.T) {
+	f := startClientFixture(t, nil)
+	authority := certificatetest.NewAuthority(t)
+	files := authority.Issue("localhost")
+	f.writeFile("secret", "\uFEFF"+strings.Repeat("s", 32)+"\r\n")
+	logFile, err := os.Create(filepath.Join(f.directory, "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	server := f.newCommand("serve")
+	server.Stderr = logFile
+	server.Env = append(server.Env, "LINEAL_LISTEN=127.0.0.1:0", "LINEAL_PARTITION_COUNT=2",
+		"LINEAL_JWT_SECRET_FILE=secret", "LINEAL_TLS_CERT="+files.Certificate, "LINEAL_TLS_KEY="+files.Key)
+	require.NoError(t, server.Start())
+	var url string
+	waitUntil(t, func(t *assert.CollectT) {
+		log, _ := os.ReadFile(logFile.Name())
+		url = regexp.MustCompile(`https://127\.0\.0\.1:\d+`).FindString(string(log))
+		assert.NotEmpty(t, url, string(log))
+	})
+
+	f.writeFile("token", f.mustRun("", "token", "--jwt-secret-file", "secret", "--right", "admin", "--all-stores"))
+	f.requireFailure("unauthenticated", "", "status", "--url", url, "--ca-file", authority.Certificate)
+	connect := []string{"--url", url, "--ca-file", authority.Certificate, "--token-file", "token"}
+	f.mustRun(testEventLine, append([]string{"push", "depot", "--client-id", "device"}, connect...)...)
+	require.Contains(t, f.mustRun("", append([]string{"status", "depot"}, connect...)...), "head 1, leader node 1")
+	_, err = tls.Dial("tcp", strings.TrimPrefix(url, "https://"), &tls.Config{MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11})
+	require.ErrorContains(t, err, "protocol version")
+
+	f.requireFailure("is in use by another process", "", "serve", "--listen", "127.0.0.1:0", "--partition-count", "2")
+	require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, server.Wait())
+}
+
+// findDevPort returns a free --port for three nodes, below the range of ephemeral ports.
+func findDevPort() int {
+search:
+	for {
+		port := 10_000 + rand.IntN(20_000)
+		for _, offset := range []int{0, 1, 2, maxDevNodeCount, maxDevNodeCount + 1, maxDevNodeCount + 2} {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+offset))
+			if err != nil {
+				continue search
+			}
+			listener.Close()
+		}
+		return port
+	}
+}
+
+// startDev returns the nodes of cluster.json and a function that stops the cluster.
+func startDev(f *clientFixture, port int) (nodes []devNode, stop func()) {
+	descriptionPath := filepath.Join(f.directory, "dev", "cluster.json")
+	require.NoError(f.t, os.RemoveAll(descriptionPath))
+	dev := f.newCommand("dev", "--nodes", "3", "--data-dir", "dev", "--port", strconv.Itoa(port), "--", "--partition-count", "16")
+	dev.Stderr, dev.Cancel = os.Stderr, func() error { return dev.Process.Signal(syscall.SIGTERM) }
+	require.NoError(f.t, dev.Start())
+	stop = sync.OnceFunc(func() {
+		_ = dev.Cancel() // The test's context may have sent the signal already.
+		require.NoError(f.t, dev.Wait())
+	})
+	f.t.Cleanup(stop)
+	var description struct{ Nodes []devNode }
+	waitUntil(f.t, func(t *assert.CollectT) {
+		data, _ := os.ReadFile(descriptionPath)
+		assert.NoError(t, json.Unmarshal(data, &description))
+	})
+	return description.Nodes, stop
+}
+
+func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
+	f, port := startClientFixture(t, nil), findDevPort()
+	nodes, stop := startDev(f, port)
+	require.Len(t, nodes, 3)
+	f.requireFailure("in use by another lineal dev", "", "dev", "--data-dir", "dev", "--port", strconv.Itoa(port))
+
+	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGKILL))
+	f.mustRun(testEventLine, "push", "depot", "--client-id", "device", "--url", nodes[1].URL)
+	require.Contains(t, f.mustRun("", "status", "--url", nodes[1].URL), "Node 1 does not answer")
+
+	require.NoError(t, os.RemoveAll(nodes[0].DataDirectory))
+	restarted := f.newCommand(nodes[0].Command[1:]...)
+	require.NoError(t, restarted.Start())
+	waitUntil(t, func(t *assert.CollectT) {
+		var status node.StoreStatus
+		output, err := f.run("", "status", "depot", "--json", "--url", nodes[0].URL)
+		if assert.NoError(t, err) && assert.NoError(t, json.Unmarshal([]byte(output), &status)) {
+			assert.EqualValues(t, 1, status.Copies[0].HeadSeq)
+		}
+	})
+	require.NoError(t, restarted.Process.Signal(syscall.SIGINT))
+	require.NoError(t, restarted.Wait())
+	stop()
+	for _, stopped := range nodes {
+		require.ErrorIs(t, syscall.Kill(stopped.PID, 0), syscall.ESRCH)
+	}
+
+	nodes, stop = startDev(f, port)
+	require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
+	stop()
+}
