@@ -3,6 +3,7 @@ package app
 import (
 	"encoding/json"
 	"iter"
+	"maps"
 	"strings"
 	"testing"
 
@@ -121,5 +122,49 @@ func BenchmarkReduce(b *testing.B) {
 	}
 	for index := 0; b.Loop(); index++ {
 		_ = device.Reduce(view, &events[index%4096])
+	}
+}
+
+// Two shared devices, one lagging, must see what plain devices see, with and without
+// an unconfirmed event on top.
+func TestSharedDeviceMatchesPlainDevice(t *testing.T) {
+	for _, scope := range []ConflictScope{StoreScope, KeyScope} {
+		store := loadStore(t, "smoke.json", scope)
+		var log []eventlog.Record
+		_, err := store.Preload(t.Context(), func(data []byte, _ int) error {
+			records, err := eventlog.DecodeRecords(data)
+			log = append(log, records...)
+			return err
+		})
+		require.NoError(t, err)
+		var sources []workload.Event
+		writer, writerView := newTestDevice(store, len(log))
+		for _, source := range store.LiveEvents() {
+			event := writer.NewEvent(writerView, &source)
+			require.NoError(t, writer.Reduce(writerView, &event))
+			sources, log = append(sources, source), append(log, eventlog.NewRecord(&event))
+		}
+		for _, startSeq := range []int{store.PreloadCount, store.PreloadCount - 500} {
+			plain, plainView := newTestDevice(store, startSeq)
+			shared := store.NewSharedDevice(startSeq, plain.actor)
+			for index := startSeq; index < len(log); index++ {
+				event, source := log[index].Event, &sources[index%len(sources)]
+				event.Seq = uint64(index + 1)
+				require.NoError(t, plain.Reduce(plainView, &event))
+				require.NoError(t, shared.Reduce(nil, &event))
+
+				plainOverlay, sharedOverlay := maps.Clone(plainView), mapView{}
+				for range 2 {
+					pending := plain.NewEvent(plainOverlay, source)
+					require.Equal(t, pending, shared.NewEvent(sharedOverlay, source))
+					require.NoError(t, plain.Reduce(plainOverlay, &pending))
+					require.NoError(t, shared.Reduce(sharedOverlay, &pending))
+				}
+				for key, value := range sharedOverlay {
+					require.Equal(t, plainOverlay[key], value)
+				}
+			}
+			require.Error(t, shared.Reduce(nil, &eventlog.Event{Seq: uint64(len(log))}))
+		}
 	}
 }

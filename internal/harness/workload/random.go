@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
-	"sort"
+	"math/bits"
 	"strconv"
 )
 
@@ -68,14 +68,14 @@ const UUIDSize = 36
 
 // appendUUID draws a UUID and appends its text.
 func (s *Stream) appendUUID(text []byte) []byte {
-	var bits [16]byte
-	binary.BigEndian.PutUint64(bits[:], s.DrawBits())
-	binary.BigEndian.PutUint64(bits[8:], s.DrawBits())
-	text = append(hex.AppendEncode(text, bits[:4]), '-')
-	text = append(hex.AppendEncode(text, bits[4:6]), '-')
-	text = append(hex.AppendEncode(text, bits[6:8]), '-')
-	text = append(hex.AppendEncode(text, bits[8:10]), '-')
-	return hex.AppendEncode(text, bits[10:])
+	var data [16]byte
+	binary.BigEndian.PutUint64(data[:], s.DrawBits())
+	binary.BigEndian.PutUint64(data[8:], s.DrawBits())
+	text = append(hex.AppendEncode(text, data[:4]), '-')
+	text = append(hex.AppendEncode(text, data[4:6]), '-')
+	text = append(hex.AppendEncode(text, data[6:8]), '-')
+	text = append(hex.AppendEncode(text, data[8:10]), '-')
+	return hex.AppendEncode(text, data[10:])
 }
 
 func (s *Stream) drawUUID() string {
@@ -127,16 +127,28 @@ func (d Distribution) GetRange() (low, high float64) {
 	return d.base, d.base + d.spread
 }
 
-// choice holds the cumulative weights of a weighted choice.
-type choice []float64
+// choice is a weighted choice that takes constant time on average.
+type choice struct {
+	cumulativeWeights []float64
+	// firstIndexes[k] is the result for the draw k/len(firstIndexes), at which the
+	// search starts. The length is a power of two, so that this quotient is exact.
+	firstIndexes []int32
+}
 
 func newChoice(entryCount int, getWeight func(index int) float64) choice {
-	cumulative, total := make(choice, entryCount), 0.0
-	for index := range cumulative {
-		total += getWeight(index)
-		cumulative[index] = total
+	if entryCount == 0 {
+		return choice{}
 	}
-	return cumulative
+	c, total := choice{make([]float64, entryCount), make([]int32, max(256, 1<<bits.Len(uint(entryCount))))}, 0.0
+	for index := range entryCount {
+		total += getWeight(index)
+		c.cumulativeWeights[index] = total
+	}
+	for cell, index := 0, 0; cell < len(c.firstIndexes); cell++ {
+		index = c.findIndex(index, float64(cell)/float64(len(c.firstIndexes)))
+		c.firstIndexes[cell] = int32(index)
+	}
+	return c
 }
 
 func newZipfChoice(entryCount int, skew float64) choice {
@@ -149,7 +161,16 @@ func newMixChoice[T any](mix []Weighted[T]) choice {
 
 func getZipfWeight(index int, skew float64) float64 { return math.Pow(float64(index+1), -skew) }
 
-func (c choice) drawIndex(stream *Stream) int {
-	threshold := stream.Draw() * c[len(c)-1]
-	return sort.Search(len(c)-1, func(index int) bool { return c[index] > threshold })
+func (c *choice) drawIndex(stream *Stream) int {
+	u := stream.Draw()
+	return c.findIndex(int(c.firstIndexes[int(u*float64(len(c.firstIndexes)))]), u)
+}
+
+// findIndex returns the result for the draw u, which is at least index.
+func (c *choice) findIndex(index int, u float64) int {
+	lastIndex := len(c.cumulativeWeights) - 1
+	for threshold := u * c.cumulativeWeights[lastIndex]; index < lastIndex && c.cumulativeWeights[index] <= threshold; {
+		index++
+	}
+	return index
 }
