@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"maps"
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -76,11 +79,13 @@ func BenchmarkCatchUp(b *testing.B) {
 				options := client.Options{StoreID: storeID, Storage: client.SQLite(newPath(b)), Reduce: test.reduce}
 				store := openStore(b, urls, options)
 				require.NoError(b, store.WaitUntilSynced(newContext(b)))
+				closeStart := time.Now()
 				require.NoError(b, store.Close())
+				b.ReportMetric(time.Since(closeStart).Seconds(), "s/close")
 				b.StopTimer()
 				reopened := openStore(b, nil, options)
 				require.Equal(b, head, reopened.Status().Cursor)
-				require.Equal(b, readView(store), readView(reopened))
+				require.True(b, maps.EqualFunc(readView(store), readView(reopened), bytes.Equal))
 				b.StartTimer()
 			}
 			b.ReportMetric(float64(b.N)*benchmarkEventCount/b.Elapsed().Seconds(), "events/s")
@@ -88,11 +93,12 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	b.Run("reader", func(b *testing.B) {
 		for b.Loop() {
-			var cursor string
-			for message := range newReader(b, client.Server{URLs: urls}).Stream(newContext(b), client.StreamOptions{}) {
-				cursor = message.Cursor
+			var last client.Message
+			var err error
+			for last, err = range newReader(b, client.Server{URLs: urls}).Stream(newContext(b), client.StreamOptions{}) {
 			}
-			require.Equal(b, head.String(), cursor)
+			require.NoError(b, err)
+			require.Equal(b, head.String(), last.Cursor)
 		}
 		b.ReportMetric(float64(b.N)*benchmarkEventCount/b.Elapsed().Seconds(), "events/s")
 	})

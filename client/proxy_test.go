@@ -21,6 +21,8 @@ type socket struct {
 	*websocket.Conn
 }
 
+func closeSocket(conn *websocket.Conn) { _ = conn.CloseNow() }
+
 func (s socket) send(messages ...*wire.ServerMessage) {
 	data, _ := proto.Marshal(&wire.ServerEnvelope{Messages: messages})
 	_ = s.Write(s.ctx, websocket.MessageBinary, data)
@@ -34,7 +36,7 @@ func (s socket) receive(envelope proto.Message) bool {
 func newSocketHandler(t *testing.T, serve func(device socket)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if conn, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{wire.Subprotocol}}); err == nil {
-			defer conn.CloseNow()
+			defer closeSocket(conn)
 			conn.SetReadLimit(-1)
 			serve(socket{t.Context(), conn})
 		}
@@ -62,11 +64,11 @@ func startProxy(t *testing.T, url string, rules proxyRules) []string {
 		if err != nil {
 			return
 		}
-		defer conn.CloseNow()
+		defer closeSocket(conn)
 		conn.SetReadLimit(-1)
 		node, connectionNumber := socket{device.ctx, conn}, connectionCount.Add(1)
 		go func() {
-			defer device.CloseNow()
+			defer closeSocket(device.Conn)
 			for envelope := new(wire.ServerEnvelope); node.receive(envelope); {
 				for _, message := range envelope.GetMessages() {
 					if rules.forwardDown == nil || rules.forwardDown(connectionNumber, message) {
