@@ -78,8 +78,8 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	case tableCount > 0 && version != sqliteSchemaVersion:
 		return nil, fmt.Errorf("schema version is %d, this SDK supports %d: %w", version, sqliteSchemaVersion, ErrInvalid)
 	}
-	_, err = d.connection.ExecContext(context.Background(), `PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-		PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -16384`)
+	_, err = d.connection.ExecContext(context.Background(), `PRAGMA page_size = 16384; PRAGMA journal_mode = WAL;
+		PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -16384`)
 	if err != nil {
 		return nil, err
 	}
