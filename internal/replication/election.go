@@ -112,10 +112,7 @@ func (h *Host) runFollowerTimers(r *replica) {
 }
 
 func (r *replica) canCampaign() bool {
-	// A leader that is being removed could commit with a majority that a recovering
-	// replica no longer asks. Of two voters, though, it may be the only electable one.
-	isLeaving := len(r.members.voters) > 2 && slices.Contains(r.listPendingChanges(raftpb.ConfChangeRemoveNode), uint64(r.id))
-	return r.members.hasVoter(r.id) && r.isCaughtUp() && !isLeaving
+	return r.members.hasVoter(r.id) && r.isCaughtUp()
 }
 
 // checkPreVote reports whether r may answer a pre-vote from p. A replica that

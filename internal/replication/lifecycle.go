@@ -18,9 +18,8 @@ type remnant struct {
 	members   membership
 	// damage is set until a snapshot replaces the damaged data. Meanwhile the node
 	// reports the term and the committed entry that it had reached.
-	damage    error
-	term      uint64
-	committed storage.EntryID
+	damage error
+	term   uint64
 }
 
 func (known *remnant) getRemovedID() replicaID {
@@ -50,7 +49,7 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 		switch {
 		case group.damage != nil:
 			h.recordDamage(group.id, group.replicaID, remnant{
-				members: group.members, damage: group.damage, term: group.term, committed: group.members.entry,
+				members: group.members, damage: group.damage, term: group.term,
 			})
 		case group.log != nil:
 			h.createReplica(group.id, group.replicaID, group.log, group.members.entry)
@@ -144,7 +143,7 @@ func (h *Host) discardReplica(r *replica, damage error) {
 	}
 	h.closeReplica(r)
 	h.recordDamage(r.group, r.id, remnant{
-		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(), committed: r.members.entry,
+		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(),
 	})
 }
 

@@ -91,15 +91,15 @@ func decodeMembershipChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	return change
 }
 
-// listPendingChanges returns the replicas that entries after r.members change in the given way.
-func (r *replica) listPendingChanges(changeType raftpb.ConfChangeType) []uint64 {
+// listPendingMembers returns the replicas that entries after r.members add, promote or demote.
+func (r *replica) listPendingMembers() []uint64 {
 	var replicaIDs []uint64
 	for _, entry := range r.log.listEntriesAfter(r.members.entry.Index) {
 		if entry.GetType() != raftpb.EntryConfChangeV2 {
 			continue
 		}
 		for _, change := range decodeMembershipChange(entry).GetChanges() {
-			if change.GetType() == changeType {
+			if change.GetType() != raftpb.ConfChangeRemoveNode {
 				replicaIDs = append(replicaIDs, change.GetNodeId())
 			}
 		}
@@ -110,6 +110,13 @@ func (r *replica) listPendingChanges(changeType raftpb.ConfChangeType) []uint64 
 // isBehind reports whether a log that ends at a is less complete, in Raft's order, than one that ends at b.
 func isBehind(a, b storage.EntryID) bool {
 	return a.Term < b.Term || (a.Term == b.Term && a.Index < b.Index)
+}
+
+func selectMoreComplete(a, b storage.EntryID) storage.EntryID {
+	if isBehind(a, b) {
+		return b
+	}
+	return a
 }
 
 func getEntryID(entry *raftpb.Entry) storage.EntryID {

@@ -50,7 +50,9 @@ func (h *Host) reconcileMembers(r *replica) {
 	case surplusVoter != nil && (hasExtraVoter || (readyLearner != nil && !surplusVoter.isResponsive)) && r.canRemove(surplusVoter):
 		// A failed voter leaves before the promotion: in a group of four it would
 		// raise the majority to all three of the others.
-		h.proposeChange(r, raftpb.ConfChangeRemoveNode, surplusVoter.id)
+		// It becomes a learner first, which recovering replicas still ask: until one more
+		// entry commits, it can be elected by voters that have not applied this one.
+		h.proposeChange(r, raftpb.ConfChangeAddLearnerNode, surplusVoter.id)
 	case readyLearner != nil:
 		h.proposeChange(r, raftpb.ConfChangeAddNode, readyLearner.id)
 	case isComplete && !slices.Contains(r.target, h.nodeID):

@@ -15,7 +15,7 @@ import (
 // acknowledgements. An empty disk is the oldest possible copy, so the same rules
 // create a cluster, restart a node and refill a wiped one. spec/recovery.pml models them.
 //
-//  1. The replica ignores Raft until every other voter of the newest known
+//  1. The replica ignores Raft until every other replica of the newest known
 //     membership has answered a probe of this start. Whoever received a forgotten
 //     vote or acknowledgement is among them.
 //  2. It adopts the highest term in the answers and votes only in later terms.
@@ -53,14 +53,14 @@ func (r *replica) getNewestMembership() membership {
 // listRequiredNodes returns the nodes whose answers rule 1 needs, including this one.
 func (r *replica) listRequiredNodes() []uint64 {
 	newest := r.getNewestMembership()
-	voters := slices.Clone(newest.voters)
+	members := newest.listReplicas()
 	for _, answer := range r.recovery.answers {
-		// A promotion takes effect on each replica at a different time.
+		// A change takes effect on each replica at a different time.
 		if answer.LastIndex > newest.entry.Index {
-			voters = append(voters, answer.PendingVoters...)
+			members = append(members, answer.PendingMembers...)
 		}
 	}
-	return listNodes(voters)
+	return listNodes(members)
 }
 
 // listAwaitedNodes returns the required nodes that have not answered.
@@ -101,16 +101,20 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 		known = *stored
 	}
 	reply := &replicationpb.ProbeReply{Group: group}
+	var last storage.EntryID
 	if r := h.replicas.get(group); r != nil {
 		known.term = max(known.term, r.hardState.GetTerm())
 		known.members = selectNewerMembership(known.members, r.getNewestMembership())
-		if isBehind(known.committed, r.log.last) {
-			known.committed = r.log.last
+		reply.PendingMembers = r.listPendingMembers()
+		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
+		// While it lags in applying, it cannot be sure that it still is one.
+		if r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit() {
+			last = r.log.last
 		}
-		reply.PendingVoters = r.listPendingChanges(raftpb.ConfChangeAddNode)
 	}
 	reply.Term, reply.Membership = known.term, known.members.encode()
-	reply.LastIndex, reply.LastTerm = known.committed.Index, known.committed.Term
+	last = selectMoreComplete(last, known.members.entry)
+	reply.LastIndex, reply.LastTerm = last.Index, last.Term
 	return reply
 }
 
@@ -124,11 +128,14 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	if id.nodeID() != p.nodeID {
 		return
 	}
+	r := h.replicas.get(probe.Group)
+	if r != nil {
+		h.processReplica(r)
+	}
 	reply := h.describeGroup(probe.Group)
 	reply.Nonce = probe.Nonce
 	h.sendProbeReply(p, reply)
-	r := h.replicas.get(probe.Group)
-	if r == nil {
+	if r == nil || r.isClosed {
 		return
 	}
 	h.handleLeaderlessPeer(r, p)
@@ -148,7 +155,8 @@ func (h *Host) confirmLearner(r *replica, probe *replicationpb.Probe) {
 	id := replicaID(probe.ReplicaId)
 	reply := h.describeGroup(r.group)
 	reply.Nonce = probe.Nonce
-	reply.IsLearnerConfirmed = r.members.hasLearner(id) && !slices.Contains(reply.PendingVoters, probe.ReplicaId)
+	reply.IsLearnerConfirmed = r.members.hasLearner(id) && slices.Contains(r.target, id.nodeID()) &&
+		!slices.Contains(reply.PendingMembers, probe.ReplicaId)
 	h.sendProbeReply(h.getPeer(id.nodeID()), reply)
 }
 
@@ -165,7 +173,7 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 		h.removeReplica(r)
 		return
 	}
-	if !slices.Equal(previous.voters, r.recovery.newest.voters) {
+	if !slices.Equal(previous.listReplicas(), r.recovery.newest.listReplicas()) {
 		r.probeTime = h.scheduleScan(h.now)
 	}
 	h.learnCommit(r, members.entry)
@@ -211,14 +219,9 @@ func (h *Host) evaluateAnswers(r *replica) {
 // may have ended in entries that were never committed and no longer exist.
 func (h *Host) updateLogFloor(r *replica) {
 	c := &r.recovery
-	c.logFloor = storage.EntryID{}
-	if known := h.remnants[r.group]; known != nil {
-		c.logFloor = known.committed
-	}
-	for _, answer := range c.answers {
-		if last := (storage.EntryID{Index: answer.LastIndex, Term: answer.LastTerm}); isBehind(c.logFloor, last) {
-			c.logFloor = last
-		}
+	c.logFloor = c.newest.entry
+	for _, nodeID := range r.listRequiredNodes() {
+		c.logFloor = selectMoreComplete(c.logFloor, storage.EntryID{Index: c.answers[nodeID].GetLastIndex(), Term: c.answers[nodeID].GetLastTerm()})
 	}
 }
 

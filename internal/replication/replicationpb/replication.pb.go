@@ -527,15 +527,16 @@ type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The probe's nonce, or 0 in an unsolicited notice of a membership change.
-	Nonce      uint64      `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term       uint64      `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// From a voter, the end of its log. From others, which cannot lead, a committed entry.
 	LastIndex  uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm   uint64      `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
-	// Replicas that entries after membership.index promote.
-	PendingVoters []uint64 `protobuf:"varint,7,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
+	// Replicas that entries after membership.index add or promote.
+	PendingMembers []uint64 `protobuf:"varint,7,rep,packed,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
 	// The sender confirmed its leadership after the probe arrived, and the
-	// probing replica has never been a voter.
+	// probing replica is a learner that is yet to be promoted.
 	IsLearnerConfirmed bool `protobuf:"varint,8,opt,name=is_learner_confirmed,json=isLearnerConfirmed,proto3" json:"is_learner_confirmed,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -613,9 +614,9 @@ func (x *ProbeReply) GetMembership() *Membership {
 	return nil
 }
 
-func (x *ProbeReply) GetPendingVoters() []uint64 {
+func (x *ProbeReply) GetPendingMembers() []uint64 {
 	if x != nil {
-		return x.PendingVoters
+		return x.PendingMembers
 	}
 	return nil
 }
@@ -1079,7 +1080,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xa4\x02\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xa6\x02\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1090,8 +1091,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12A\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2!.lineal.replication.v1.MembershipR\n" +
-	"membership\x12%\n" +
-	"\x0epending_voters\x18\a \x03(\x04R\rpendingVoters\x120\n" +
+	"membership\x12'\n" +
+	"\x0fpending_members\x18\a \x03(\x04R\x0ependingMembers\x120\n" +
 	"\x14is_learner_confirmed\x18\b \x01(\bR\x12isLearnerConfirmed\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
