@@ -24,11 +24,14 @@ const (
 	// DefaultPartitionCount gives each of 300 nodes about ten replicas, and costs three nodes little.
 	DefaultPartitionCount = 1024
 	// MaxPartitionCount bounds the memory and the timer scans of a node that holds every partition.
-	MaxPartitionCount = 1 << 16
+	MaxPartitionCount = 1 << 14
 	// DefaultReplicaCount tolerates the loss of one node.
 	DefaultReplicaCount = 3
 	// MaxReplicaCount tolerates the loss of three nodes.
 	MaxReplicaCount = 7
+
+	// placementSalt makes the order of nodes for placement independent of their order in elections.
+	placementSalt = 1 << 16
 )
 
 // ErrInvalid marks a configuration or request that is refused as given.
@@ -55,6 +58,8 @@ type Node struct {
 	// FailureDomain names the nodes that may fail together. Empty means a domain of its own.
 	FailureDomain string    `json:"failure_domain,omitempty"`
 	State         NodeState `json:"state"`
+	// Version is the version of the Map that last changed the node.
+	Version uint64 `json:"version"`
 }
 
 func (n Node) sharesDomain(other Node) bool {
@@ -78,10 +83,21 @@ type Map struct {
 
 // assignment is the placement of one group.
 type assignment struct {
-	// replicas holds the group, as far as the controller knows.
-	replicas []uint64
-	// target, if not nil, is where the group is moving to.
-	target []uint64
+	// Index is the group's index in Map.groups.
+	Index int `json:"i"`
+	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
+	Replicas []uint64 `json:"r"`
+	Target   []uint64 `json:"t,omitempty"`
+	// Version is the version of the Map that last changed the assignment.
+	Version uint64 `json:"v"`
+}
+
+// getDestination returns the nodes that hold the group once any move has finished.
+func (a assignment) getDestination() []uint64 {
+	if a.Target != nil {
+		return a.Target
+	}
+	return a.Replicas
 }
 
 // NewInitialMap returns the map of a new cluster. Every initial node computes it from
@@ -103,12 +119,25 @@ func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error)
 		if node.ID == 0 || node.ID > replication.MaxNodeID || (index > 0 && node.ID == m.nodes[index-1].ID) {
 			return nil, fmt.Errorf("node ID %d is repeated or outside the range 1 to %d: %w", node.ID, replication.MaxNodeID, ErrInvalid)
 		}
-		m.nodes[index].State = NodeActive
+		m.nodes[index].State, m.nodes[index].Version = NodeActive, m.Version
 		description = fmt.Appendf(description, " %d %q %q", node.ID, node.PeerAddress, node.FailureDomain)
 	}
 	m.ClusterID = strconv.FormatUint(xxh3.Hash(description), 16)
+	if domainCount, requiredCount := countDomains(m.nodes), min(replicaCount, len(nodes)); domainCount < requiredCount {
+		return nil, fmt.Errorf("%d replicas need as many failure domains, but the nodes are in %d: %w", requiredCount, domainCount, ErrInvalid)
+	}
 	m.placeInitialReplicas()
 	return m, nil
+}
+
+func countDomains(nodes []Node) int {
+	domainCount := 0
+	for index, node := range nodes {
+		if !slices.ContainsFunc(nodes[:index], node.sharesDomain) {
+			domainCount++
+		}
+	}
+	return domainCount
 }
 
 // placeInitialReplicas gives each replica to the node with the fewest, in a domain that
@@ -120,24 +149,24 @@ func (m *Map) placeInitialReplicas() {
 	replicaCounts := make([]int, len(m.nodes))
 	for groupIndex := range m.groups {
 		var chosen []Node
+		group := assignment{Index: groupIndex, Version: m.Version}
 		for len(chosen) < min(m.ReplicaCount, len(m.nodes)) {
-			bestIndex := -1
-			var bestKey [3]uint64
+			bestIndex, bestHash := -1, uint64(0)
 			for index, node := range m.nodes {
-				key := [3]uint64{0, uint64(replicaCounts[index]), replication.HashGroupAndNode(uint64(groupIndex)+MaxPartitionCount, node.ID)}
-				if slices.ContainsFunc(chosen, node.sharesDomain) {
-					// With too few domains, replicas that share one are better than fewer replicas.
-					key[0] = 1
+				if (bestIndex >= 0 && replicaCounts[index] > replicaCounts[bestIndex]) || slices.ContainsFunc(chosen, node.sharesDomain) {
+					continue
 				}
-				if (bestIndex < 0 || slices.Compare(key[:], bestKey[:]) < 0) && !slices.Contains(m.groups[groupIndex].replicas, node.ID) {
-					bestIndex, bestKey = index, key
+				hash := replication.HashGroupAndNode(uint64(groupIndex)+placementSalt, node.ID)
+				if bestIndex < 0 || replicaCounts[index] < replicaCounts[bestIndex] || hash < bestHash {
+					bestIndex, bestHash = index, hash
 				}
 			}
 			replicaCounts[bestIndex]++
 			chosen = append(chosen, m.nodes[bestIndex])
-			m.groups[groupIndex].replicas = append(m.groups[groupIndex].replicas, m.nodes[bestIndex].ID)
+			group.Replicas = append(group.Replicas, m.nodes[bestIndex].ID)
 		}
-		slices.Sort(m.groups[groupIndex].replicas)
+		slices.Sort(group.Replicas)
+		m.groups[groupIndex] = group
 	}
 }
 
@@ -174,8 +203,8 @@ func (m *Map) Replicas(group uint64) []uint64 {
 	if groupIndex < 0 {
 		return nil
 	}
-	nodeIDs := slices.Clip(m.groups[groupIndex].replicas)
-	for _, nodeID := range m.groups[groupIndex].target {
+	nodeIDs := slices.Clip(m.groups[groupIndex].Replicas)
+	for _, nodeID := range m.groups[groupIndex].Target {
 		if !slices.Contains(nodeIDs, nodeID) {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
@@ -187,8 +216,8 @@ func (m *Map) Replicas(group uint64) []uint64 {
 func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 	var groups []replication.Group
 	for groupIndex, group := range m.groups {
-		if slices.Contains(group.replicas, nodeID) {
-			groups = append(groups, replication.Group{ID: m.getGroupID(groupIndex), Nodes: group.replicas})
+		if slices.Contains(group.Replicas, nodeID) {
+			groups = append(groups, replication.Group{ID: m.getGroupID(groupIndex), Nodes: group.Replicas})
 		}
 	}
 	return groups

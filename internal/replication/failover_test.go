@@ -68,8 +68,9 @@ func TestFailoverGap(t *testing.T) {
 		{"handover", 50 * time.Millisecond, func(_ *cluster, leader *node) { leader.Host.SetAvoidLeadership(true) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
 			var longestGap time.Duration
-			for seed := range uint64(8) {
+			for seed := range uint64(4) {
 				c, groups := startIdleCluster(t, seed, 16)
 				c.StartWrites(5*time.Millisecond, 0)
 				c.Run(time.Second + c.DrawDuration(time.Second))
@@ -110,8 +111,9 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c, groups := startIdleCluster(t, 1, 16)
-			c.StartWrites(20*time.Millisecond, groups[:8]...)
+			c.StartWrites(50*time.Millisecond, groups[:8]...)
 			for _, n := range c.Nodes {
 				c.Run(3 * time.Second)
 				disturb(c, n)

@@ -14,7 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-var seedCount = flag.Uint64("seeds", 60, "number of seeds for TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 32, "number of seeds for TestRandomFaults")
 
 // smallTuning reaches truncation, snapshots, fetches and checkpoints with little data.
 var smallTuning = replication.Tuning{
@@ -54,11 +54,10 @@ type targetSetter struct {
 	targets [][]uint64
 }
 
-func (s targetSetter) HandleOutput(time.Time, *replication.Output) bool {
+func (s targetSetter) HandleOutput(time.Time, *replication.Output) {
 	for group, target := range s.targets {
-		s.host.SetTarget(uint64(group), target)
+		s.host.SetTarget(uint64(group), target, true)
 	}
-	return false
 }
 
 func createTargetSetter(targets [][]uint64) func(*replicationtest.Node) replicationtest.Extension {

@@ -102,8 +102,9 @@ type Host struct {
 	replicas      orderedMap[*replica]
 	dirtyReplicas []*replica
 	// remnants holds what is known of groups whose replica was removed or damaged.
-	remnants map[uint64]*remnant
-	peers    orderedMap[*peer]
+	remnants  map[uint64]*remnant
+	peers     orderedMap[*peer]
+	hasOutbox bool
 
 	lanes     lanes
 	disk      diskHealth
@@ -132,7 +133,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
 	h.clock = NewClock(now, 2*h.tuning.PingInterval)
-	h.incarnation = h.drawNonce()
+	h.incarnation = h.DrawNonce()
 	h.lanes.barrierCounts = map[uint64]int{}
 	h.restoreGroups(stored, config.InitialGroups)
 	return h, nil
@@ -162,8 +163,13 @@ func (h *Host) Flush(now time.Time) Output {
 	return output
 }
 
-// Deadline returns the time of the next Flush in the absence of input.
-func (h *Host) Deadline() time.Time { return h.clock.ConvertToTime(h.scanTime) }
+// Deadline returns the time of the next Flush in the absence of further input.
+func (h *Host) Deadline() time.Time {
+	if h.hasOutbox || len(h.dirtyReplicas) > 0 || len(h.output.Controls) > 0 {
+		return h.clock.ConvertToTime(h.now)
+	}
+	return h.clock.ConvertToTime(h.scanTime)
+}
 
 // runTimers scans all peers and replicas. A scan costs about 10 ns per quiescent
 // replica, less than maintaining a heap on the path of every proposal.
@@ -200,7 +206,8 @@ func (h *Host) isDue(deadline time.Duration) bool {
 	return false
 }
 
-func (h *Host) drawNonce() uint64 { return h.random.Uint64() | 1 }
+// DrawNonce returns an odd random number from the seed of this start.
+func (h *Host) DrawNonce() uint64 { return h.random.Uint64() | 1 }
 
 // drawJitter returns a random duration below limit.
 func (h *Host) drawJitter(limit time.Duration) time.Duration {

@@ -63,7 +63,7 @@ func (h *Host) beginLeadership(r *replica) {
 		term:              r.hardState.GetTerm(),
 		contactTime:       h.now,
 		heartbeatTime:     h.scheduleScan(h.now + h.tuning.HeartbeatInterval),
-		idleHeartbeatTime: h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval),
+		idleHeartbeatTime: h.alignWithPings(h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    h.now + h.tuning.CheckpointInterval/10 + h.drawJitter(h.tuning.CheckpointInterval),
 	}
 	h.updateFollowers(r)
@@ -193,7 +193,7 @@ func (h *Host) advanceLeader(r *replica) {
 	}
 	h.evictEntries(r, 0)
 	h.finishReads(r)
-	if r.target != nil {
+	if r.shouldReconcile {
 		h.reconcileMembers(r)
 	}
 }
@@ -254,13 +254,16 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	}
 	isSettled := r.isSettled()
 	if h.now >= l.idleHeartbeatTime {
-		l.idleHeartbeatTime = h.now + h.tuning.IdleHeartbeatInterval
+		l.idleHeartbeatTime = h.alignWithPings(h.now + h.tuning.IdleHeartbeatInterval)
 		h.truncateLog(r, 1)
-	} else if isSettled {
+		h.stepLocal(r, raftpb.MsgBeat)
+	} else if !isSettled {
+		h.stepLocal(r, raftpb.MsgBeat)
+	}
+	if isSettled {
 		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
 		return
 	}
-	h.stepLocal(r, raftpb.MsgBeat)
 	h.repeatTransfer(r)
 	l.heartbeatTime = h.scheduleScan(h.now + h.tuning.HeartbeatInterval<<min(l.retryCount/4, 3))
 	l.retryCount++

@@ -104,10 +104,15 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 	}
 }
 
+// alignWithPings returns the time of the first pings after deadline. Work that is due then shares their envelopes.
+func (h *Host) alignWithPings(deadline time.Duration) time.Duration {
+	return deadline.Truncate(h.tuning.PingInterval) + h.tuning.PingInterval
+}
+
 func (h *Host) runPeerTimers() {
 	isPingDue := h.isDue(h.pingTime)
 	if isPingDue {
-		h.pingTime = h.scheduleScan(h.now + h.tuning.PingInterval)
+		h.pingTime = h.scheduleScan(h.alignWithPings(h.now))
 	}
 	for _, p := range h.peers.values {
 		if p.isReceiving && h.isDue(p.receiveTime+h.tuning.PeerTimeout) {
@@ -169,7 +174,7 @@ func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 		h.setPeerLive(p, false)
 		p.incarnation, p.holdTime = envelope.Incarnation, 0
 	}
-	if isRestart || !p.isReceiving {
+	if (isRestart || !p.isReceiving) && (envelope.IsWatching || h.isWatching(p)) {
 		// The peer counts this node as live only once it knows that it is heard.
 		h.reserveOutbox(p, 0)
 	}
@@ -198,13 +203,17 @@ func (h *Host) reserveOutbox(p *peer, dataSize int) *replicationpb.Envelope {
 		h.sealEnvelope(p)
 	}
 	if p.outbox == nil {
-		p.outbox = &replicationpb.Envelope{Version: formatVersion}
+		p.outbox, h.hasOutbox = &replicationpb.Envelope{Version: formatVersion}, true
 	}
 	p.outboxSize += dataSize + messageOverhead
 	return p.outbox
 }
 
 func (h *Host) sealEnvelopes() {
+	if !h.hasOutbox {
+		return
+	}
+	h.hasOutbox = false
 	for _, p := range h.peers.values {
 		if p.outbox != nil {
 			h.sealEnvelope(p)

@@ -6,14 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// SetTarget names the nodes that should hold group. While this node leads the
-// group, it changes the membership one replica at a time until it matches. A
-// replica without a leader also probes these nodes. A nil target stops both.
-func (h *Host) SetTarget(group uint64, nodeIDs []uint64) {
-	if r := h.replicas.get(group); r != nil && !slices.Equal(r.target, nodeIDs) {
-		r.target = nodeIDs
+// SetTarget names the nodes that should hold group. A replica without a leader
+// probes them. If shouldReconcile, a leader changes the membership, one replica at
+// a time, until it matches.
+func (h *Host) SetTarget(group uint64, nodeIDs []uint64, shouldReconcile bool) {
+	if r := h.replicas.get(group); r != nil && (!slices.Equal(r.target, nodeIDs) || r.shouldReconcile != shouldReconcile) {
+		r.target, r.shouldReconcile = nodeIDs, shouldReconcile
 		h.markDirty(r)
-		h.scheduleScan(h.now)
 	}
 }
 

@@ -186,6 +186,11 @@ func TestAnyDamagedValueIsRepaired(t *testing.T) {
 		}))
 		isLastKey = keyCount == keyIndex+2
 		require.NoError(t, n.Engine.Write(&batch, true))
+		if _, err := storage.Open(n.Engine, storage.Options{}); err != nil {
+			// The node refuses to start, and the operator empties its disk.
+			require.ErrorIs(t, err, eventlog.ErrCorrupt)
+			n.Engine = kv.NewMemory()
+		}
 		n.Start()
 		c.Run(time.Second)
 		if err := n.DB.Verify(t.Context(), 0); errors.Is(err, eventlog.ErrCorrupt) {

@@ -43,7 +43,8 @@ type replica struct {
 
 	recovery recovery
 	// target lists the nodes that should hold the group, or is nil.
-	target []uint64
+	target          []uint64
+	shouldReconcile bool
 	// replicatedIndex is an index up to which every replica has the log.
 	replicatedIndex uint64
 
@@ -76,7 +77,7 @@ func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied s
 		group: group, id: id, raft: node, log: log, hardState: log.hardState,
 		applied: applied, hasData: applied.Index > 0, reported: Leadership{Group: group},
 		appendTime: -busyDuration, probeTime: h.scheduleScan(h.now),
-		recovery: recovery{isComparing: true, nonce: h.drawNonce(), startTime: h.now},
+		recovery: recovery{isComparing: true, nonce: h.DrawNonce(), startTime: h.now},
 	}
 	if isWiped := applied.Index <= initialEntry.Index; (isWiped && planted.IsActive(planted.VoteWithWipedDisk)) || (!isWiped && planted.IsActive(planted.VoteWithOldDisk)) {
 		r.recovery.isComparing = false

@@ -62,7 +62,7 @@ func (h *Host) queueSnapshot(r *replica, to replicaID) {
 	}
 	f := r.leader.findFollower(to.nodeID())
 	if f != nil && !slices.ContainsFunc(slices.Concat(h.snapshots.waiting, h.snapshots.outgoing), func(t *outgoingSnapshot) bool { return t.to == f }) {
-		h.snapshots.waiting = append(h.snapshots.waiting, &outgoingSnapshot{id: h.drawNonce(), replica: r, to: f, term: r.leader.term})
+		h.snapshots.waiting = append(h.snapshots.waiting, &outgoingSnapshot{id: h.DrawNonce(), replica: r, to: f, term: r.leader.term})
 	}
 }
 

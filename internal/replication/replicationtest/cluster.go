@@ -19,8 +19,8 @@ import (
 
 // Extension is logic that runs beside a node's Host.
 type Extension interface {
-	// HandleOutput follows every Flush of the Host, and reports whether it gave the Host new input.
-	HandleOutput(now time.Time, output *replication.Output) bool
+	// HandleOutput follows every Flush of the Host.
+	HandleOutput(now time.Time, output *replication.Output)
 }
 
 // Options configures a Cluster.
@@ -280,8 +280,8 @@ func (n *Node) flush() {
 		})
 	}
 	n.checkOutput(&output)
-	if n.Extension != nil && n.Extension.HandleOutput(n.Now(), &output) {
-		n.Wake()
+	if n.Extension != nil {
+		n.Extension.HandleOutput(n.Now(), &output)
 	}
 	n.scheduleFlush(max(n.Host.Deadline().Sub(n.Now()), time.Microsecond))
 }

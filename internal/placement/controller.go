@@ -1,0 +1,237 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// loadTimeConstant smooths the reported loads, so that a burst moves nothing.
+const loadTimeConstant = 20 * time.Second
+
+// controller turns reports and requests into new versions of the Map. It exists for
+// one term of the metadata group's leader and has at most one proposal outstanding.
+// All its own state is soft: a successor rebuilds it from one round of reports.
+type controller struct {
+	nodeID uint64
+	config Config
+	// current is the committed map. proposed, if not nil, is the next one.
+	current, proposed *Map
+
+	startTime time.Duration
+	nodes     map[uint64]*nodeHealth
+	// groups has the indexes of Map.groups.
+	groups []groupHealth
+	// planTime is the time of the next plan, and leaderPlanTime of the next one for leaders.
+	planTime, lastPlanTime, leaderPlanTime time.Duration
+
+	requests []receivedRequest
+	// responses wait for the proposed map.
+	responses []outgoingMessage
+	outbox    []outgoingMessage
+}
+
+type nodeHealth struct {
+	// reportTime starts as the time at which the controller first knew the node.
+	reportTime  time.Duration
+	hasReported bool
+	// availableTime is the start of the node's current run of reports that say it is available.
+	availableTime time.Duration
+	mapVersion    uint64
+	settings      *Node
+}
+
+type groupHealth struct {
+	leader     uint64
+	reportTime time.Duration
+	load       float64
+	isDegraded bool
+	// arrivedVersion is the version of the map whose target the group has reached.
+	arrivedVersion uint64
+	// Load does not move the group again before cooldownTime.
+	cooldownTime time.Duration
+}
+
+type receivedRequest struct {
+	from, id uint64
+	request  Request
+}
+
+type outgoingMessage struct {
+	to      uint64
+	message message
+}
+
+func newController(now time.Duration, nodeID uint64, current *Map, config Config) *controller {
+	c := &controller{nodeID: nodeID, config: config, current: current, startTime: now, nodes: map[uint64]*nodeHealth{}, groups: make([]groupHealth, len(current.groups))}
+	for index := range c.groups {
+		c.groups[index].reportTime = now
+	}
+	return c
+}
+
+func (c *controller) getNodeHealth(now time.Duration, nodeID uint64) *nodeHealth {
+	if c.nodes[nodeID] == nil {
+		c.nodes[nodeID] = &nodeHealth{reportTime: now}
+	}
+	return c.nodes[nodeID]
+}
+
+func (c *controller) getSilenceLimit() time.Duration {
+	return silentReportCount * c.current.getReportInterval()
+}
+
+func (c *controller) isLive(now time.Duration, health *nodeHealth) bool {
+	return health.hasReported && now-health.reportTime < c.getSilenceLimit()
+}
+
+func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
+	if _, isMember := c.current.FindNode(from); !isMember {
+		return
+	}
+	health := c.getNodeHealth(now, from)
+	if !incoming.IsAvailable || !c.isLive(now, health) {
+		health.availableTime = now
+	}
+	health.reportTime, health.hasReported, health.mapVersion, health.settings = now, true, incoming.MapVersion, incoming.Node
+	for _, led := range incoming.LedGroups {
+		groupIndex := c.current.findGroupIndex(led.Group)
+		if groupIndex < 0 {
+			continue
+		}
+		group := &c.groups[groupIndex]
+		weight := min(1, float64(now-group.reportTime)/float64(loadTimeConstant))
+		group.load += weight * (float64(led.Load) - group.load)
+		group.leader, group.reportTime, group.isDegraded = from, now, led.IsDegraded
+		if led.HasArrived {
+			group.arrivedVersion = incoming.MapVersion
+			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
+		}
+	}
+	c.queueInstruction(from, message{})
+}
+
+// queueInstruction sends outgoing together with the changes that the node lacks.
+func (c *controller) queueInstruction(to uint64, outgoing message) *instruction {
+	outgoing.Instruction = &instruction{Controller: c.nodeID, MapVersion: c.current.Version}
+	if health := c.nodes[to]; health != nil && health.hasReported {
+		outgoing.Instruction.Delta = c.current.buildDelta(health.mapVersion)
+	}
+	c.outbox = append(c.outbox, outgoingMessage{to, outgoing})
+	return outgoing.Instruction
+}
+
+func (c *controller) receiveRequest(from, id uint64, request Request) {
+	if len(c.requests) < maxPendingRequestCount {
+		c.requests = append(c.requests, receivedRequest{from, id, request})
+	}
+}
+
+// flush takes the committed map, and returns any map to propose and the messages to send.
+func (c *controller) flush(now time.Duration, committed *Map) (proposal *Map, messages []outgoingMessage) {
+	if committed.Version > c.current.Version {
+		c.publishMap(committed)
+	}
+	if c.proposed == nil && (now >= c.planTime || len(c.requests) > 0) {
+		c.planChanges(now)
+		proposal = c.proposed
+	}
+	if c.proposed == nil {
+		for _, response := range c.responses {
+			c.queueInstruction(response.to, response.message)
+		}
+		c.responses = nil
+	}
+	messages, c.outbox = c.outbox, nil
+	return proposal, messages
+}
+
+// publishMap tells the nodes that a change concerns. The others get it with the answer to their next report.
+func (c *controller) publishMap(committed *Map) {
+	concerned := map[uint64]bool{}
+	for _, group := range committed.buildDelta(c.current.Version).Groups {
+		for _, nodeID := range slices.Concat(c.current.groups[group.Index].Replicas, group.getDestination()) {
+			concerned[nodeID] = true
+		}
+	}
+	c.current, c.proposed = committed, nil
+	for _, nodeID := range slices.Sorted(maps.Keys(concerned)) {
+		c.queueInstruction(nodeID, message{})
+	}
+	for _, response := range c.responses {
+		c.queueInstruction(response.to, response.message)
+	}
+	c.responses = nil
+}
+
+func (c *controller) planChanges(now time.Duration) {
+	next := c.current.clone(c.current.Version + 1)
+	for _, node := range c.current.nodes {
+		if settings := c.getNodeHealth(now, node.ID).settings; settings != nil {
+			next.updateNode(mergeSettings(node, *settings))
+		}
+	}
+	for _, received := range c.requests {
+		answer := c.handleRequest(now, next, received.request)
+		c.responses = append(c.responses, outgoingMessage{received.from, message{RequestID: received.id, Response: answer}})
+	}
+	c.requests = nil
+	if now >= c.planTime {
+		c.planTime, c.lastPlanTime = now+c.current.getReportInterval(), now
+		// Until every live node has reported, silence means nothing.
+		if now-c.startTime >= c.getSilenceLimit() {
+			c.planPlacement(now, next)
+		}
+	}
+	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 {
+		c.proposed = next
+	}
+}
+
+func (c *controller) planPlacement(now time.Duration, next *Map) {
+	c.settleMoves(now, next)
+	p := c.newPlanner(now, next)
+	p.repairGroups()
+	p.balanceReplicas()
+	if now < c.leaderPlanTime {
+		return
+	}
+	for _, node := range p.balanceLeaders() {
+		c.queueInstruction(node.ID, message{}).Transfers = node.transfers
+		// Reports that are already on their way show the old leaders.
+		c.leaderPlanTime = now + 3*c.current.getReportInterval()
+	}
+}
+
+// settleMoves ends the moves that have finished, and cancels those that cannot finish.
+func (c *controller) settleMoves(now time.Duration, next *Map) {
+	for index, group := range next.groups {
+		if group.Target == nil {
+			continue
+		}
+		// A restarted replica waits for every member, so a dead learner must not stay for long.
+		timeout := 3 * c.getSilenceLimit()
+		isDestinationUnusable := slices.ContainsFunc(group.Target, func(nodeID uint64) bool {
+			node, _ := next.FindNode(nodeID)
+			return !slices.Contains(group.Replicas, nodeID) && (node.State != NodeActive || now-c.getNodeHealth(now, nodeID).reportTime > timeout)
+		})
+		if health := c.groups[index]; health.arrivedVersion >= group.Version {
+			next.updateGroup(index, group.Target, nil)
+		} else if isDestinationUnusable || now-health.reportTime > timeout {
+			c.config.Logger.Warn("cancelling a move", "group", next.getGroupID(index), "replicas", group.Replicas, "target", group.Target)
+			next.updateGroup(index, group.Replicas, nil)
+		}
+	}
+}
+
+// updateNode and updateGroup change a map that is not published yet.
+func (m *Map) updateNode(node Node) {
+	if listed, _ := m.FindNode(node.ID); listed != node {
+		node.Version = m.Version
+		m.setNode(node)
+	}
+}
+
+func (m *Map) updateGroup(groupIndex int, replicas, target []uint64) {
+	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, Version: m.Version}
+}

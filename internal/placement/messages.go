@@ -1,0 +1,117 @@
+package placement
+
+// message travels in a Host's control messages, which may be lost. Every sender repeats what matters.
+type message struct {
+	FormatVersion int          `json:"format_version"`
+	Report        *report      `json:"report,omitempty"`
+	Instruction   *instruction `json:"instruction,omitempty"`
+	Request       *Request     `json:"request,omitempty"`
+	Response      *response    `json:"response,omitempty"`
+	RequestID     uint64       `json:"request_id,omitempty"`
+}
+
+// report is a node's periodic message to the controller, and its sign of life.
+type report struct {
+	MapVersion uint64 `json:"map_version"`
+	// Node is set if the node's own settings differ from the map.
+	Node *Node `json:"node,omitempty"`
+	// IsAvailable means that the node can take replicas and leaderships.
+	IsAvailable bool          `json:"is_available,omitempty"`
+	LedGroups   []groupReport `json:"led_groups,omitempty"`
+}
+
+type groupReport struct {
+	Group uint64 `json:"g"`
+	// Load is the group's write load since the last report; see measureLoad.
+	Load uint64 `json:"l,omitempty"`
+	// HasArrived means that the membership equals the group's target in the reporter's map.
+	HasArrived bool `json:"a,omitempty"`
+	// IsDegraded means that a replica lags, or that the membership differs from the map.
+	IsDegraded bool `json:"d,omitempty"`
+}
+
+// instruction answers a report, or passes on a change at once.
+type instruction struct {
+	// Controller is the node that the sender believes to lead the metadata group, or 0.
+	Controller uint64 `json:"controller,omitempty"`
+	// MapVersion is the version of the sender's map.
+	MapVersion uint64     `json:"map_version"`
+	Delta      *delta     `json:"delta,omitempty"`
+	Transfers  []transfer `json:"transfers,omitempty"`
+}
+
+// transfer asks a leader to hand a group over.
+type transfer struct {
+	Group uint64 `json:"group"`
+	To    uint64 `json:"to"`
+}
+
+// Action is what a Request asks for.
+type Action string
+
+// The actions. Each may be repeated.
+const (
+	// ActionJoin adds Request.Node. Without an ID it gets that of the node with the same peer address, or a new one.
+	ActionJoin Action = "join"
+	// ActionDrain moves all replicas off a node. ActionActivate undoes it.
+	ActionDrain    Action = "drain"
+	ActionActivate Action = "activate"
+	// ActionRemove retires a node that is drained or down. A down node's replicas are rebuilt at once.
+	ActionRemove Action = "remove"
+	// ActionDescribe changes nothing.
+	ActionDescribe Action = "describe"
+)
+
+// Request is an operator's or a joining node's request to the controller.
+type Request struct {
+	Action Action `json:"action"`
+	// Node needs only an ID, except for ActionJoin.
+	Node Node `json:"node"`
+}
+
+type response struct {
+	NodeID  uint64         `json:"node_id,omitempty"`
+	Refusal string         `json:"refusal,omitempty"`
+	Status  *ClusterStatus `json:"status,omitempty"`
+}
+
+// Result is the outcome of Manager.Submit.
+type Result struct {
+	RequestID uint64
+	// Err wraps ErrInvalid for a refusal, or ErrUnavailable if the outcome is unknown.
+	Err error
+	// NodeID is the node that the request concerned, and Map includes the change.
+	NodeID uint64
+	Map    *Map
+	// Status is set for ActionDescribe.
+	Status *ClusterStatus
+}
+
+// ClusterStatus is the controller's view of the cluster.
+type ClusterStatus struct {
+	Controller uint64       `json:"controller"`
+	MapVersion uint64       `json:"map_version"`
+	Nodes      []NodeStatus `json:"nodes"`
+	// MovingGroupCount counts the groups with a move in progress.
+	MovingGroupCount int `json:"moving_group_count"`
+	// LeaderlessGroupCount counts the groups that no node has recently reported to lead.
+	LeaderlessGroupCount int `json:"leaderless_group_count"`
+	// DegradedGroupCount counts the groups with a replica that lags or is down.
+	DegradedGroupCount int `json:"degraded_group_count"`
+	// MisplacedGroupCount counts the groups with too few replicas, with two in one
+	// failure domain, or with one on a lost, draining or removed node.
+	MisplacedGroupCount int `json:"misplaced_group_count"`
+}
+
+// NodeStatus is the controller's view of one node.
+type NodeStatus struct {
+	Node
+	IsLive        bool    `json:"is_live"`
+	SilentSeconds float64 `json:"silent_seconds"`
+	// ReplicaCount includes the replicas that are arriving and leaving. A node is drained at 0.
+	ReplicaCount int `json:"replica_count"`
+	LeaderCount  int `json:"leader_count"`
+	// The loads are in bytes per second, with a fixed cost per Raft entry.
+	ReplicaLoad uint64 `json:"replica_load"`
+	LeaderLoad  uint64 `json:"leader_load"`
+}
