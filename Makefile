@@ -1,34 +1,49 @@
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 TOOLS := $(CURDIR)/.tools
+NODE_MODULES := node_modules/.package-lock.json
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build demo test test-go lint lint-go generate clean
+.PHONY: build build-typescript demo test test-go test-typescript lint lint-go lint-typescript generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
 
+build-typescript: $(NODE_MODULES)
+	npm run build
+
 demo: build
 	scripts/demo.sh
 
-test: test-go
+test: test-go test-typescript
 
-test-go:
+# The harness's fault run includes TypeScript devices.
+test-go: build-typescript
 	go test -timeout 40m $(GO_TEST_FLAGS) ./...
 
-lint: lint-go
+test-typescript: build build-typescript
+	npm test
+
+lint: lint-go lint-typescript
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
 
-generate: $(TOOLS)/buf
+lint-typescript: build-typescript
+	npm run lint
+
+generate: $(TOOLS)/buf $(NODE_MODULES)
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go
 	PATH="$(TOOLS):$$PATH" buf generate
+	$(TOOLS)/buf generate --template sdk/client/buf.gen.yaml
 
 clean:
-	rm -rf bin .demo $(TOOLS)
+	rm -rf bin .demo $(TOOLS) node_modules sdk/*/dist
+
+$(NODE_MODULES): package-lock.json
+	npm ci
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)

@@ -1,0 +1,167 @@
+import type { StorageBackend } from "./storage/database.js";
+import type {
+  Decision,
+  LogEvent,
+  Message,
+  NewEvent,
+  Outcome,
+  Page,
+  PageOptions,
+  RebaseFunction,
+  Reducer,
+  Snapshot,
+  Status,
+  StreamOptions,
+  Untyped,
+  View,
+  WaitOptions,
+} from "./types.js";
+
+/** Stands for the end of the confirmed log, wherever a cursor is expected. */
+export const HEAD = "head";
+
+/** Leaves a pending event as it was committed. */
+export function keep(): { readonly kind: "keep" } {
+  return { kind: "keep" };
+}
+
+/** Gives a pending event the type, payload and conflict keys of replacement. */
+export function replace<Events = Untyped>(replacement: NoInfer<NewEvent<Events>>): Decision<Events> {
+  return { kind: "replace", replacement };
+}
+
+/** Withdraws a pending event. Its outcome carries reason. */
+export function drop(reason: string): { readonly kind: "drop"; readonly reason: string } {
+  return { kind: "drop", reason };
+}
+
+/** Says how to reach a cluster. */
+export interface Server {
+  /** Nodes or load balancers, such as "https://sync.example.com". They are tried in random order. */
+  readonly urls: readonly string[];
+  /**
+   * Returns an access token. It is called for the first request, before the token expires and
+   * after a node rejects it. Failures are retried with backoff.
+   */
+  readonly getToken?: ((signal: AbortSignal) => string | Promise<string>) | undefined;
+  /** Opens a WebSocket. The default is the platform's, and the package `ws` on Node.js. */
+  readonly createSocket?: (url: string, subprotocol: string) => Socket;
+  /** Reads over HTTP, with streamed response bodies. The default is the platform's. */
+  readonly fetch?: (url: string, init: { headers: Record<string, string>; signal: AbortSignal }) => Promise<Response>;
+}
+
+/** The part of the WebSocket standard that the SDK uses. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: "open" | "close" | "error" | "message", listener: (event: object) => void): void;
+  send(data: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+}
+
+export interface StoreOptions<Events = Untyped, Values = Untyped> {
+  readonly storeId: string;
+  /** Identifies the device. The default is random. The storage keeps it. */
+  readonly clientId?: string | undefined;
+  /** indexedDbStorage(name), sqliteStorage(openDriver), sqliteFileStorage(path) or memoryStorage(). */
+  readonly storage: StorageBackend;
+  /** A store without a server stays offline. */
+  readonly server?: Server | undefined;
+
+  /** Builds the view. It must not call the store. By default the view stays as it is. */
+  readonly reduce?: Reducer<Events, Values> | undefined;
+  /** Checks each pending event against those before it. It must not call the store. The default keeps all. */
+  readonly rebase?: RebaseFunction<Events, Values> | undefined;
+  /** Is asked whether to pass a confirmed event on which `reduce` threw. By default sync stops before it. */
+  readonly skipEvent?: ((event: LogEvent<Events>, error: unknown) => boolean) | undefined;
+
+  /**
+   * Receives each batch of confirmed events, in log order, once the view includes it. After a crash,
+   * the events since the last checkpoint arrive again. Among tabs, it runs only in the owner.
+   */
+  readonly onConfirmed?: ((events: LogEvent<Events>[]) => void) | undefined;
+  /**
+   * Receives the outcome of every commit, in commit order, including commits from before a restart.
+   * A crash can repeat the latest outcomes but never loses one. Among tabs, it runs only in the owner.
+   */
+  readonly onOutcome?: ((outcome: Outcome<Events>) => void) | undefined;
+
+  /** The initial state of a new storage. An existing storage ignores it. */
+  readonly start?: Snapshot<Events> | undefined;
+  /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
+  readonly startOffline?: boolean | undefined;
+  /** How many bytes of the latest confirmed events to keep for offline streams and recovery. The default is 1 MiB. */
+  readonly retainedSize?: number | undefined;
+  /** Bounds the pending events, in bytes. The default is 256 MiB. */
+  readonly maxPendingSize?: number | undefined;
+}
+
+/** Stands for one committed event until its outcome is known. */
+export interface Receipt<Events = Untyped> {
+  /** The event's ID, the same in the log, in streams and in its outcome. */
+  readonly id: string;
+  /** Returns the final outcome. If the signal or sync ends first, it throws and the event stays pending. */
+  wait(options?: WaitOptions): Promise<Outcome<Events>>;
+}
+
+/** Reads a store's log. The result of createReader reads confirmed events from the server and keeps no state. */
+export interface Reader<Events = Untyped> {
+  /**
+   * Yields the log as messages. The cursor of any message resumes there, also after a restart.
+   * A slow consumer never delays sync.
+   */
+  stream(options?: StreamOptions<Events>): AsyncGenerator<Message<Events>, void>;
+  /** Returns the next messages of the stream that options describe, or a backward page. */
+  readPage(options?: PageOptions<Events>): Promise<Page<Events>>;
+}
+
+/**
+ * A device's copy of one event log. Its view is always the result of a prefix of the confirmed log
+ * followed by the device's pending events. Every commit gets one final outcome, in commit order.
+ */
+export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events> {
+  readonly storeId: string;
+  readonly clientId: string;
+
+  /**
+   * Adds a pending event without waiting for the network. On return it is durable in the local storage
+   * and visible in the view. After the error `storage` it may or may not be pending at the next open;
+   * after any other error it was not committed.
+   */
+  commit(event: NewEvent<Events>): Promise<Receipt<Events>>;
+  /** Commits events in order and stores all of them or none. Each is then rebased and confirmed on its own. */
+  commitAll(events: readonly NewEvent<Events>[]): Promise<Receipt<Events>[]>;
+
+  /** Returns the result of query on the view of the confirmed and the pending events. */
+  query<Result>(query: (view: View<Values>) => Result): Result;
+  /** Returns the result of query on the view of the confirmed events up to cursor. */
+  queryConfirmed<Result>(query: (view: View<Values>, cursor: string) => Result): Result;
+  /** Returns the pending events as the view shows them: rebased, and without those that the rebase drops. */
+  getPendingEvents(): LogEvent<Events>[];
+  getStatus(): Status;
+
+  /** Calls listener after each change of the status or the view, until the returned function is called. */
+  subscribe(listener: () => void): () => void;
+  /** Yields the status at once and after each change. A slow consumer gets only the latest. It ends on close. */
+  changes(options?: WaitOptions): AsyncGenerator<Status, void>;
+  /** Yields the result of query at once, and again whenever it differs structurally. It ends on close. */
+  watch<Result>(query: (view: View<Values>) => Result, options?: WaitOptions): AsyncGenerator<Result, void>;
+  /** Waits until the store is live, has every event that it has heard of and has none pending. */
+  waitUntilSynced(options?: WaitOptions): Promise<void>;
+
+  /** Closes the connection, for all tabs, until goOnline. */
+  goOffline(): void;
+  goOnline(): void;
+  /** Skips the backoff and replaces a silent connection. A browser's `online` event calls it. */
+  notifyNetworkAvailable(): void;
+
+  /**
+   * Returns the `start` for a new storage with the same clientId, after a `history_mismatch`. Its pending
+   * events are this client's retained confirmed events and then its pending ones, with their IDs.
+   */
+  getRecoverySnapshot(): Snapshot<Events>;
+  /** Returns the latest confirmed events of all clients; see `retainedSize`. */
+  getRetainedEvents(): LogEvent<Events>[];
+
+  /** Stops sync and saves a last checkpoint. Pending events stay in the storage. It throws if the storage failed. */
+  close(): Promise<void>;
+}

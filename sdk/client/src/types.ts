@@ -1,0 +1,209 @@
+// The data types of the public API. Two type parameters recur:
+//
+//   Events maps each event type to its payload:  { job_claimed: { job: number } }
+//   Values maps the view's keys to their values: { [key: `job/${string}`]: Job }
+
+export type Json = null | boolean | number | string | readonly Json[] | { readonly [key: string]: Json | undefined };
+
+/** The default of both type parameters: any name, any JSON value. */
+export type Untyped = Record<string, Json>;
+
+/** One entry of a store's log, as a union over the event types. It is frozen, with its payload. */
+export type LogEvent<Events = Untyped> = {
+  [Type in keyof Events & string]: {
+    /** The sequence number, or 0 until the event is confirmed. */
+    readonly seq: number;
+    readonly clientId: string;
+    readonly id: string;
+    readonly type: Type;
+    /** The parsed payload. Its declared type is not checked at run time. */
+    readonly data: Events[Type];
+    /** The payload byte for byte, with the numbers that `data` may have rounded. */
+    readonly dataJson: string;
+    /** Null is the whole store; an empty list conflicts with nothing. */
+    readonly conflictKeys: readonly string[] | null;
+  };
+}[keyof Events & string];
+
+/** An event to commit. Its payload is a value or JSON text; if both are given, they must be equal. */
+export type NewEvent<Events = Untyped> = {
+  [Type in keyof Events & string]: {
+    readonly type: Type;
+    /** The default is the whole store; an empty list conflicts with nothing. */
+    readonly conflictKeys?: readonly string[] | null | undefined;
+  } & ({ readonly data: Events[Type] } | { readonly dataJson: string });
+}[keyof Events & string];
+
+type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key extends keyof Values & string
+  ? Key extends `${Prefix}${string}`
+    ? [key: Key, value: Values[Key]]
+    : Prefix extends Key
+      ? [key: Key, value: Values[Key]]
+      : never
+  : never;
+
+/** Reads the key-value state. It is valid only until the function that received it returns. */
+export interface View<Values = Untyped> {
+  get<Key extends keyof Values & string>(key: Key): Values[Key] | undefined;
+  /** Returns the entries whose keys start with prefix, in ascending order of their UTF-16 code units. */
+  scan<Prefix extends string>(prefix: Prefix): EntryWithPrefix<Values, Prefix>[];
+}
+
+/** A View that a reducer can change. */
+export interface Transaction<Values = Untyped> extends View<Values> {
+  /** Stores value, which must be JSON data, and freezes it so that a rollback can restore it. */
+  set<Key extends keyof Values & string>(key: Key, value: Values[Key]): void;
+  delete(key: keyof Values & string): void;
+}
+
+/**
+ * Applies one event to the view. It must be synchronous, deterministic and free of other effects,
+ * because its runs on unconfirmed events are rolled back. Throwing discards its writes.
+ */
+export type Reducer<Events = Untyped, Values = Untyped> = (
+  transaction: Transaction<Values>,
+  event: LogEvent<Events>,
+) => void;
+
+/**
+ * Decides what becomes of a pending event on top of view. It runs whenever earlier events change,
+ * always on the event as it was committed, and only its last result counts.
+ */
+export type RebaseFunction<Events = Untyped, Values = Untyped> = (
+  view: View<Values>,
+  event: LogEvent<Events>,
+) => Decision<Events>;
+
+/** The result of a RebaseFunction: see keep, replace and drop. */
+export type Decision<Events = Untyped> =
+  | { readonly kind: "keep" }
+  | { readonly kind: "replace"; readonly replacement: NewEvent<Events> }
+  | { readonly kind: "drop"; readonly reason: string };
+
+/**
+ * - `confirmed`: the event is in the log and durable on a majority.
+ * - `dropped`: the rebase function withdrew it.
+ * - `refused`: the device's own reducer or rebase function threw on it, or its replacement was invalid.
+ */
+export type OutcomeKind = "confirmed" | "dropped" | "refused";
+
+/** The final result of a commit. */
+export interface Outcome<Events = Untyped> {
+  readonly kind: OutcomeKind;
+  /** The version in the log if the event is confirmed, and else the event as it was committed. */
+  readonly event: LogEvent<Events>;
+  /** Whether the version in the log differs from the committed one. */
+  readonly isReplaced: boolean;
+  /** Why the event was dropped or refused. */
+  readonly reason: string;
+}
+
+/** One element of a stream or a page, as plain data. `cursor` resumes after it. */
+export type Message<Events = Untyped> = { readonly cursor: string } & MessageBody<Events>;
+
+export type MessageBody<Events = Untyped> =
+  /** Appends to the confirmed list. If there are pending events, this is the first of them, unchanged. */
+  | { readonly kind: "confirmed"; readonly event: LogEvent<Events> }
+  /** Appends to the pending list. */
+  | { readonly kind: "pending"; readonly event: LogEvent<Events> }
+  /** Retracts the last entries of the pending list, oldest first. */
+  | { readonly kind: "rollback"; readonly eventIds: readonly string[] }
+  /** Reports that one retracted event will never be confirmed. */
+  | { readonly kind: "dropped" | "refused"; readonly eventIds: readonly [string]; readonly reason: string }
+  /** Only advances the cursor, past events that the filter skipped. */
+  | { readonly kind: "progress" }
+  /** The stream has reached the server's head. */
+  | { readonly kind: "caught_up" }
+  /** Newer events may exist but cannot be read now. `caught_up` follows the recovery. */
+  | { readonly kind: "stale"; readonly reason: string };
+
+/** Selects events. An event must match one value of each non-empty list. */
+export interface Filter<Events = Untyped> {
+  readonly types?: readonly (keyof Events & string)[];
+  readonly clientIds?: readonly string[];
+  /** Matches the events that name one of these keys. */
+  readonly conflictKeys?: readonly string[];
+}
+
+export interface WaitOptions {
+  /** Ends the call, which then throws the signal's reason. */
+  readonly signal?: AbortSignal | undefined;
+}
+
+interface ReadOptions<Events> extends WaitOptions {
+  /** A cursor or HEAD. The default is the start of the log. */
+  readonly after?: string | undefined;
+  /** Adds the device's pending events. It needs a Store. */
+  readonly includePending?: boolean;
+  readonly filter?: Filter<Events>;
+}
+
+export interface StreamOptions<Events = Untyped> extends ReadOptions<Events> {
+  /** Waits for new events instead of ending at the head. */
+  readonly isLive?: boolean;
+}
+
+export interface PageOptions<Events = Untyped> extends ReadOptions<Events> {
+  /** A cursor or HEAD asks for a backward page: the confirmed events up to there, newest first. */
+  readonly before?: string | undefined;
+  /** Bounds the number of messages. The default is 100 and the maximum 10,000. */
+  readonly limit?: number;
+}
+
+/** A bounded part of a stream. It may be short, or even empty, before the end. */
+export interface Page<Events = Untyped> {
+  readonly messages: Message<Events>[];
+  /** The `after`, or for a backward page the `before`, of the next page. */
+  readonly cursor: string;
+  /** Whether the page reached the head, or for a backward page the start. */
+  readonly isEnd: boolean;
+}
+
+export type ConnectionState =
+  /** The app has turned sync off, or gave no URLs. */
+  | "offline"
+  /** Dialing, or waiting to retry. */
+  | "connecting"
+  /** The token source failed or a node rejected the token. The store retries with backoff. */
+  | "unauthenticated"
+  /** Reading missed events. */
+  | "catching_up"
+  /** Events arrive as they are confirmed. */
+  | "live"
+  /** The node has no contact with a majority of the replicas. */
+  | "stale"
+  /** Sync has ended for good: `closed`, `storage`, `reducer`, `history_mismatch` or `store_deleted`. */
+  | "stopped";
+
+/** The progress of sync. A store returns the same object until a field changes. */
+export interface Status {
+  readonly state: ConnectionState;
+  /** The address of the current connection, if there is one. */
+  readonly url: string | undefined;
+  /** The device's position in the confirmed log. */
+  readonly cursor: string;
+  /** The sequence number of `cursor`. */
+  readonly seq: number;
+  /** The last confirmed event that the device has heard of. */
+  readonly headSeq: number;
+  /** `headSeq` minus `seq`. */
+  readonly lag: number;
+  /** The share, from 0 to 1, that has been read of the events that were missing when last live or opened. */
+  readonly catchUpProgress: number;
+  /** The number of commits without an outcome. */
+  readonly pendingCount: number;
+  /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
+  readonly isOwner: boolean;
+  /** The latest obstacle to sync, until it is overcome. */
+  readonly lastError: import("./errors.js").LinealError | undefined;
+}
+
+/** A state from which a store can start without reading the log up to it. */
+export interface Snapshot<Events = Untyped> {
+  /** The default is the start of the log. */
+  readonly cursor?: string;
+  /** The reducer's state at `cursor`, as `view.scan("")` returns it. */
+  readonly view?: Iterable<readonly [key: string, value: unknown]>;
+  /** This client's events that follow `cursor`, with their IDs. */
+  readonly pending?: readonly LogEvent<Events>[];
+}
