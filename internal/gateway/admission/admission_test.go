@@ -31,7 +31,7 @@ func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
 		}
 		readers.Wait()
 		require.Positive(t, slices.Min(readCounts))
-		require.LessOrEqual(t, slices.Max(readCounts[1:])-slices.Min(readCounts[1:]), 4)
+		require.InEpsilon(t, slices.Max(readCounts[1:]), slices.Min(readCounts[1:]), 0.15)
 		require.Greater(t, readCounts[0], slices.Max(readCounts[1:]))
 		require.Empty(t, lane.stores)
 		time.Sleep(2 * laneIdleTimeout) // the bubble fails if the lane's goroutine remains
@@ -55,7 +55,7 @@ func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 }
 
 func TestControllerFindsSpareCapacity(t *testing.T) {
-	for _, capacity := range []float64{0, 50 << 20, 2 << 30} {
+	for _, capacity := range []float64{0, 2 << 30, 8 << 30} {
 		controller, total := newRateController(), 0.0
 		const tickCount = 5000
 		for range tickCount {
@@ -66,13 +66,14 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 			controller.update(delay, 0, true)
 			total += controller.bytesPerS
 		}
-		require.InEpsilon(t, max(capacity, minLaneRate), total/tickCount, 0.2)
+		require.InEpsilon(t, max(capacity, controller.minBytesPerS), total/tickCount, 0.2)
 	}
 }
 
 func TestControllerKeepsNetworkQueueShort(t *testing.T) {
-	const capacity, feedbackTickCount, tickCount = 400 << 20, 20, 10_000
+	const feedbackTickCount, tickCount = 20, 10_000
 	controller, queuedSize, sentSize := newRateController(), 0.0, 0.0
+	capacity := 25 * controller.minBytesPerS
 	delays := make([]time.Duration, feedbackTickCount)
 	for index := range tickCount {
 		controller.update(0, delays[index], true)

@@ -1,11 +1,13 @@
 package admission
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
-	// minLaneRate guarantees progress on a saturated node, at about 1% of a core.
-	minLaneRate     = 8 << 20
-	initialLaneRate = 32 << 20
+	// minRatePerCore guarantees progress on a saturated node, at about 1% of its processors.
+	minRatePerCore = 4 << 20
 	// maxSchedulingDelay is above the 1 ms by which a timer of an idle process may be late.
 	maxSchedulingDelay = 2500 * time.Microsecond
 	// With these factors, the rate settles where about one tick in 12 is late.
@@ -21,14 +23,15 @@ const (
 
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
-	bytesPerS float64
+	bytesPerS, minBytesPerS float64
 	// The network's delay last reduced the rate from congestedRate, quietTickCount ticks ago.
 	congestedRate  float64
 	quietTickCount int
 }
 
 func newRateController() rateController {
-	return rateController{bytesPerS: initialLaneRate, quietTickCount: networkHoldTickCount}
+	minBytesPerS := float64(minRatePerCore * runtime.GOMAXPROCS(0))
+	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, quietTickCount: networkHoldTickCount}
 }
 
 // update takes the observations of one tick. isExhausted means that the rate was the limit.
@@ -47,5 +50,5 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 	case isExhausted:
 		c.bytesPerS *= rateIncrease
 	}
-	c.bytesPerS = max(c.bytesPerS, minLaneRate)
+	c.bytesPerS = max(c.bytesPerS, c.minBytesPerS)
 }
