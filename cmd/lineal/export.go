@@ -7,17 +7,17 @@ import (
 	"os"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/term"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiclient"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/jsonlines"
+	"github.com/wistera/lineal/internal/parallel"
 )
 
-// exportQueueSize bounds the blocks that are downloaded but not yet encoded.
-const exportQueueSize = 4
+// exportLookahead bounds the blocks that are encoded ahead of the output.
+const exportLookahead = 4
 
 type exportCommand struct {
 	Store     string      `arg:"" help:"ID of the store."`
@@ -102,47 +102,39 @@ func (c *exportCommand) copyEvents(ctx context.Context, job *export, start apiwi
 	return err
 }
 
-// copyBlocks downloads and decompresses on one core, and encodes on another.
+// encodedBlock holds the lines of the selected events of a block.
+type encodedBlock struct {
+	text       []byte
+	eventCount int
+	end        eventlog.Cursor
+}
+
 func (e *export) copyBlocks(ctx context.Context, endSeq uint64) error {
-	stages, ctx := errgroup.WithContext(ctx)
-	blocks := make(chan eventlog.Block, exportQueueSize)
-	query := apiwire.Query{UntilSeq: &endSeq}.ResumeAt(e.cursor)
-	stages.Go(func() error {
-		defer close(blocks)
-		for block, err := range e.client.ReadBlocks(ctx, e.storeID, query) {
-			if err != nil {
-				return err
-			}
-			select {
-			case blocks <- block:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	blocks := e.client.ReadBlocks(ctx, e.storeID, apiwire.Query{UntilSeq: &endSeq}.ResumeAt(e.cursor))
+	for encoded, err := range parallel.Map(ctx, blocks, exportLookahead, e.encodeBlock) {
+		if err == nil {
+			err = e.writeEvents(encoded.text, encoded.eventCount, encoded.end)
 		}
-		return nil
-	})
-	stages.Go(func() error {
-		var text []byte
-		var records []eventlog.Record
-		for block := range blocks {
-			var err error
-			if records, err = block.AppendRecords(records[:0], block.Start.Seq); err != nil {
-				return err
-			}
-			text = text[:0]
-			eventCount := 0
-			for index := range records {
-				if event := &records[index].Event; e.filter.Matches(event) {
-					text, eventCount = jsonlines.AppendLine(text, event, nil), eventCount+1
-				}
-			}
-			if err := e.writeEvents(text, eventCount, block.End); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
-		return nil
-	})
-	return stages.Wait()
+	}
+	return nil
+}
+
+func (e *export) encodeBlock(block eventlog.Block) (encodedBlock, error) {
+	const syntaxSize = 96
+	encoded := encodedBlock{text: make([]byte, 0, block.PlainSize+syntaxSize*block.EventCount()), end: block.End}
+	reader := eventlog.NewReader(block.Data)
+	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
+		if event := &reader.Record.Event; e.filter.Matches(event) {
+			event.Seq = seq
+			encoded.text, encoded.eventCount = jsonlines.AppendLine(encoded.text, event, nil), encoded.eventCount+1
+		}
+	}
+	return encoded, reader.Err()
 }
 
 func (e *export) copyLiveEvents(ctx context.Context) error {

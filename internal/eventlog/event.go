@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Limits, the same on every interface.
@@ -111,7 +113,8 @@ func validateData(data []byte) error {
 		return fmt.Errorf("data has %d bytes, maximum %d: %w", len(data), MaxDataSize, ErrTooLarge)
 	case !utf8.Valid(data):
 		return fmt.Errorf("data is not UTF-8: %w", ErrInvalid)
-	case !json.Valid(data):
+	case !jsontext.Value(data).IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)):
+		// It accepts what json.Valid does, at several times the speed.
 		return fmt.Errorf("data is not JSON (%w): %w", json.Unmarshal(data, new(json.RawMessage)), ErrInvalid)
 	case data[0] <= ' ' || data[len(data)-1] <= ' ':
 		// A JSON document that embeds the payload could not preserve it.

@@ -16,7 +16,7 @@ import (
 )
 
 // pushMemoryFactor is the peak memory of a push as a multiple of its body: the
-// body, the decoder's copies and the records.
+// body in a buffer of up to twice its size, and the records, singly and joined.
 const pushMemoryFactor = 4
 
 // pendingPush is a push whose events get their results in one or more appends.

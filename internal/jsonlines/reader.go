@@ -21,13 +21,15 @@ import (
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/parallel"
 )
 
 const (
 	// chunkSize is the amount of text that one goroutine parses.
 	chunkSize = 256 << 10
 	// maxChunkCount bounds the chunks in memory.
-	maxChunkCount = 16
+	maxChunkCount = 32
+	minLineSize   = len(`{"type":"t","data":1}`)
 )
 
 // Line is a valid event and its line number, from 1.
@@ -43,8 +45,11 @@ type Defaults struct {
 	NewID func() string
 }
 
-// parsedChunk holds the lines of a chunk that precede its first error.
-type parsedChunk struct {
+// chunk holds whole lines, as text and then parsed.
+type chunk struct {
+	text        []byte
+	firstNumber int
+	// lines holds the events that precede err.
 	lines []Line
 	err   error
 }
@@ -54,81 +59,59 @@ type parsedChunk struct {
 // source may still be running.
 func Read(ctx context.Context, source io.Reader, defaults Defaults) iter.Seq2[*Line, error] {
 	return func(yield func(*Line, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		results := make(chan chan parsedChunk, min(runtime.GOMAXPROCS(0), maxChunkCount))
-		go splitChunks(ctx, source, defaults, results)
-		for ctx.Err() == nil {
-			var result chan parsedChunk
-			select {
-			case result = <-results:
-			case <-ctx.Done():
-			}
-			if result == nil {
-				break
-			}
-			chunk := <-result
-			for index := range chunk.lines {
-				if !yield(&chunk.lines[index], nil) {
+		for parsed, err := range parallel.Map(ctx, splitChunks(source), min(2*runtime.GOMAXPROCS(0), maxChunkCount), defaults.parseChunk) {
+			for index := range parsed.lines {
+				if !yield(&parsed.lines[index], nil) {
 					return
 				}
 			}
-			if chunk.err != nil {
-				yield(nil, chunk.err)
+			if err = cmp.Or(err, parsed.err); err != nil {
+				yield(nil, err)
 				return
 			}
 		}
-		if ctx.Err() != nil {
-			yield(nil, ctx.Err())
-		}
 	}
 }
 
-func splitChunks(ctx context.Context, source io.Reader, defaults Defaults, results chan<- chan parsedChunk) {
-	defer close(results)
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(source, chunkSize), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, 64<<10), apiwire.MaxLineSize)
-	for lineCount, isEnd := 0, false; !isEnd; {
-		text, firstNumber := make([]byte, 0, chunkSize+chunkSize/16), lineCount+1
-		for len(text) < chunkSize && !isEnd {
-			if isEnd = !scanner.Scan(); !isEnd {
-				text, lineCount = append(append(text, scanner.Bytes()...), '\n'), lineCount+1
+func splitChunks(source io.Reader) iter.Seq2[chunk, error] {
+	return func(yield func(chunk, error) bool) {
+		scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(source, chunkSize), unicode.BOMOverride(transform.Nop)))
+		scanner.Buffer(make([]byte, 64<<10), apiwire.MaxLineSize)
+		for lineCount, isEnd := 0, false; !isEnd; {
+			next := chunk{text: make([]byte, 0, chunkSize+chunkSize/16), firstNumber: lineCount + 1}
+			for len(next.text) < chunkSize && !isEnd {
+				if isEnd = !scanner.Scan(); !isEnd {
+					next.text, lineCount = append(append(next.text, scanner.Bytes()...), '\n'), lineCount+1
+				}
+			}
+			if next.err = scanner.Err(); errors.Is(next.err, bufio.ErrTooLong) {
+				next.err = fmt.Errorf("line %d has more than %d bytes: %w", lineCount+1, apiwire.MaxLineSize, eventlog.ErrTooLarge)
+			}
+			if !yield(next, nil) {
+				return
 			}
 		}
-		readError := scanner.Err()
-		if errors.Is(readError, bufio.ErrTooLong) {
-			readError = fmt.Errorf("line %d has more than %d bytes: %w", lineCount+1, apiwire.MaxLineSize, eventlog.ErrTooLarge)
-		}
-		result := make(chan parsedChunk, 1)
-		select {
-		case results <- result:
-		case <-ctx.Done():
-			return
-		}
-		go func() {
-			lines, err := parseChunk(text, firstNumber, defaults)
-			// A failed read also causes a parse error, by cutting its line short.
-			result <- parsedChunk{lines, cmp.Or(readError, err)}
-		}()
 	}
 }
 
-func parseChunk(text []byte, firstNumber int, defaults Defaults) ([]Line, error) {
-	var lines []Line
-	number := firstNumber - 1
-	for content := range bytes.Lines(text) {
+func (d Defaults) parseChunk(c chunk) (chunk, error) {
+	c.lines = make([]Line, 0, min(bytes.Count(c.text, []byte("\n")), chunkSize/minLineSize))
+	number := c.firstNumber - 1
+	for content := range bytes.Lines(c.text) {
 		number++
 		// Concatenated files have a byte order mark in the middle.
 		if content = bytes.TrimPrefix(content, []byte("\uFEFF")); len(bytes.TrimSpace(content)) == 0 {
 			continue
 		}
-		event, err := parseLine(content, defaults)
+		event, err := parseLine(content, d)
 		if err != nil {
-			return lines, fmt.Errorf("line %d: %w", number, err)
+			// A failed read comes first: it causes a parse error by cutting its line short.
+			c.err = cmp.Or(c.err, fmt.Errorf("line %d: %w", number, err))
+			break
 		}
-		lines = append(lines, Line{event, number})
+		c.lines = append(c.lines, Line{event, number})
 	}
-	return lines, nil
+	return c, nil
 }
 
 func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {

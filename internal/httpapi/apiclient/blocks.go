@@ -3,13 +3,18 @@ package apiclient
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/parallel"
 )
+
+// blockLookahead bounds the blocks that are decompressed ahead of the consumer.
+const blockLookahead = 4
 
 // ReadBlocks yields the log from query's start to its end, by default the head at
 // the time of the call. The blocks are uncompressed, verified and consecutive, and
@@ -24,9 +29,10 @@ func (c *Client) ReadBlocks(ctx context.Context, storeID string, query apiwire.Q
 				return err
 			}
 			defer response.Body.Close()
-			body := bufio.NewReader(response.Body)
-			for !read.isComplete() {
-				block, err := readNextBlock(body, *read.query.Cursor, *read.query.UntilSeq)
+			for block, err := range parallel.Map(ctx, splitBlocks(response.Body), blockLookahead, eventlog.Block.Decompress) {
+				if err == nil {
+					block, err = trimBlock(block, *read.query.Cursor, *read.query.UntilSeq)
+				}
 				if err != nil {
 					return fmt.Errorf("read block after seq %d from %s: %w", read.query.Cursor.Seq, current.baseURL, err)
 				}
@@ -35,8 +41,9 @@ func (c *Client) ReadBlocks(ctx context.Context, storeID string, query apiwire.Q
 					return nil
 				}
 			}
-			// Reading the end of the body lets the transport reuse the connection.
-			_, _ = io.CopyN(io.Discard, body, 1)
+			if !read.isComplete() {
+				return fmt.Errorf("blocks from %s end at seq %d: %w", current.baseURL, read.query.Cursor.Seq, io.ErrUnexpectedEOF)
+			}
 			return nil
 		})
 		if err != nil {
@@ -45,14 +52,23 @@ func (c *Client) ReadBlocks(ctx context.Context, storeID string, query apiwire.Q
 	}
 }
 
-// readNextBlock returns the part of the next block that lies between cursor and untilSeq.
-func readNextBlock(body *bufio.Reader, cursor eventlog.Cursor, untilSeq uint64) (eventlog.Block, error) {
-	block, err := apiwire.ReadBlock(body, eventlog.MaxPlainSize)
-	if err != nil {
-		return eventlog.Block{}, err
+func splitBlocks(body io.Reader) iter.Seq2[eventlog.Block, error] {
+	return func(yield func(eventlog.Block, error) bool) {
+		for reader := bufio.NewReader(body); ; {
+			block, err := apiwire.ReadBlock(reader, eventlog.MaxPlainSize)
+			if errors.Is(err, io.EOF) || !yield(block, err) || err != nil {
+				return
+			}
+		}
 	}
-	if block, err = block.SliceAfter(cursor.Seq); err != nil {
-		return eventlog.Block{}, err
+}
+
+// trimBlock returns the part of a verified block that lies between cursor and untilSeq.
+func trimBlock(block eventlog.Block, cursor eventlog.Cursor, untilSeq uint64) (_ eventlog.Block, err error) {
+	if block.Start != cursor {
+		if block, err = block.SliceAfter(cursor.Seq); err != nil {
+			return eventlog.Block{}, err
+		}
 	}
 	if block.Start != cursor || block.End.Seq == cursor.Seq {
 		return eventlog.Block{}, fmt.Errorf("block does not continue cursor %s: %w", cursor, eventlog.ErrCorrupt)

@@ -36,6 +36,7 @@ func FuzzEventRoundTrip(f *testing.F) {
 		if event.Validate() != nil {
 			t.Skip()
 		}
+		require.True(t, json.Valid(data))
 		for _, framing := range []Framing{FramingDocument, FramingLine} {
 			text := AppendEvent(nil, &event, nil, framing)
 			require.False(t, bytes.ContainsAny(text, string(framing)))
@@ -61,25 +62,27 @@ func TestParsePushRefusals(t *testing.T) {
 	withEvents := func(events string) string { return `{"client_id":"c","base_seq":0,"events":[` + events + `]}` }
 	for body, expected := range map[string]string{
 		``:                       "incomplete",
-		`[]`:                     "expected an object",
-		`{"client_id":x}`:        "malformed JSON at byte 14",
+		`[]`:                     "expected {",
+		`{"client_id":x}`:        "malformed JSON at byte 13",
 		withEvents(event) + `{}`: "followed by",
-		`{"client_id":"c","events":[` + event + `]}`: "neither base_seq nor base_cursor",
-		`{"client_id":"c","base_seq":-1}`:            `field "base_seq" cannot be a JSON number -1`,
-		`{"client_id":7,"base_seq":0}`:               `field "client_id" cannot be a JSON number`,
-		`{"client_id":"c","base_cursor":"x"}`:        "not a version 1 cursor",
-		`{"client_id":"c","base_seq":0,"events":{}}`: "events is not an array",
-		`{"base_seq":0,"events":[` + event + `]}`:    "client_id is empty",
+		`{"client_id":"c","events":[` + event + `]}`:                   "neither base_seq nor base_cursor",
+		`{"client_id":"c","base_seq":-1}`:                              `base_seq: found "-1", expected a non-negative integer`,
+		`{"client_id":7,"base_seq":0}`:                                 `client_id: found "7", expected a string`,
+		`{"client_id":"c","base_cursor":"x"}`:                          "not a version 1 cursor",
+		`{"client_id":"c","base_seq":0,"events":{}}`:                   `events: found "{}", expected [`,
+		`{"base_seq":0,"events":[` + event + `]}`:                      "client_id is empty",
+		`{"client_id":"c","client_id":"d"}`:                            `field "client_id" is given twice`,
+		`{"Client_ID":"c"}`:                                            "unknown field",
 		withEvents(``):                                                 "no events",
-		withEvents(event + `,` + event):                                `events[0] and events[1] both have id "a"`,
-		withEvents(event + `,{"id":"b","type":"t"}`):                   `events[1]: event "b" has no data`,
+		withEvents(event + `,` + event):                                `indexes 0 and 1 both have id "a"`,
+		withEvents(event + `,{"id":"b","type":"t"}`):                   `events: index 1: event "b" has no data`,
 		withEvents(`{"id":"a","type":"t","data":1,"conflictKeys":[]}`): `unknown field "conflictKeys"`,
 		withEvents(`{"id":"a","type":"t","data":1,"client_id":"d"}`):   `has client_id "d", expected "c"`,
 		withEvents(`{"id":"a","type":"t","data":1,"data_text":"2"}`):   "data and data_text differ",
 		withEvents(`{"id":"\ud800","type":"t","data":1}`):              "unpaired surrogate",
 		withEvents(`{"id":"\udc00\ud800","type":"t","data":1}`):        "unpaired surrogate",
 		withEvents("{\"id\":\"\xff\",\"type\":\"t\",\"data\":1}"):      "not UTF-8",
-		withEvents(strings.Repeat(`{},`, 100_000) + `{}`):              "events has more than 1024 elements",
+		withEvents(strings.Repeat(`{"data":1},`, 100_000) + `{}`):      "events: more than 1024 elements",
 	} {
 		_, err := ParsePush([]byte(body))
 		assert.ErrorContains(t, err, expected, "%.200s", body)

@@ -83,37 +83,45 @@ func replaceLineBreaks(data []byte) []byte {
 	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r"), []byte(" ")), []byte("\n"), []byte(" "))
 }
 
-// eventObject is the JSON form of an event on every interface.
-type eventObject struct {
-	Seq          uint64          `json:"seq"`
-	ClientID     exactString     `json:"client_id"`
-	ID           exactString     `json:"id"`
-	Type         exactString     `json:"type"`
-	Data         json.RawMessage `json:"data"`
-	DataText     exactString     `json:"data_text"`
-	ConflictKeys json.RawMessage `json:"conflict_keys"`
-	Cursor       eventlog.Cursor `json:"cursor"`
-}
-
-func (o *eventObject) decode() (Event, error) {
-	event := eventlog.Event{Seq: o.Seq, ClientID: string(o.ClientID), ID: string(o.ID), Type: string(o.Type), Data: o.Data}
-	if o.DataText != "" {
-		event.Data = []byte(o.DataText)
-		if o.Data != nil && !haveEqualTokens(o.Data, event.Data) {
-			return Event{}, newInvalidError("data and data_text differ; remove data_text after editing data")
+// decodeEvent returns an event whose Data may be a slice of data.
+func decodeEvent(data []byte, isStrict bool) (event Event, err error) {
+	var dataText string
+	err = scanObject(data, isStrict, func(name, value []byte) (err error) {
+		switch string(name) {
+		case "seq":
+			event.Seq, err = decodeNumber(value)
+		case "client_id":
+			event.ClientID, err = decodeString(value)
+		case "id":
+			event.ID, err = decodeString(value)
+		case "type":
+			event.Type, err = decodeString(value)
+		case "data":
+			event.Data = value
+		case "data_text":
+			dataText, err = decodeString(value)
+		case "conflict_keys":
+			event.ConflictKeys, err = decodeList(value, eventlog.MaxKeyCount, decodeString)
+		case "cursor":
+			var cursor *eventlog.Cursor
+			if cursor, err = decodeCursor(value); cursor != nil {
+				event.Cursor = *cursor
+			}
+		default:
+			err = errUnknownField
 		}
+		return err
+	})
+	switch {
+	case err != nil:
+	case dataText != "" && event.Data != nil && !haveEqualTokens(event.Data, []byte(dataText)):
+		err = newInvalidError("data and data_text differ; remove data_text after editing data")
+	case dataText != "":
+		event.Data = []byte(dataText)
+	case event.Data == nil:
+		err = newInvalidError("event %.256q has no data", event.ID)
 	}
-	if event.Data == nil {
-		return Event{}, newInvalidError("event %.256q has no data", event.ID)
-	}
-	keys, err := decodeList[exactString]("conflict_keys", o.ConflictKeys, eventlog.MaxKeyCount)
-	if keys != nil {
-		event.ConflictKeys = make(eventlog.Scope, len(keys))
-		for index, key := range keys {
-			event.ConflictKeys[index] = string(key)
-		}
-	}
-	return Event{event, o.Cursor}, err
+	return event, err
 }
 
 func haveEqualTokens(first, second []byte) bool {
@@ -124,20 +132,15 @@ func haveEqualTokens(first, second []byte) bool {
 
 // UnmarshalJSON decodes an event of a response, in which later versions may add fields.
 func (e *Event) UnmarshalJSON(data []byte) (err error) {
-	var object eventObject
-	if err = json.Unmarshal(data, &object); err == nil {
-		*e, err = object.decode()
-	}
+	*e, err = decodeEvent(data, false)
+	e.Data = bytes.Clone(e.Data)
 	return err
 }
 
-// ParseEvent decodes an event that a user wrote. The result shares no memory with
-// data, and the caller must validate it.
+// ParseEvent decodes an event that a user wrote, and refuses unknown fields, which
+// are usually misspelled ones. The result shares memory with data, and the caller
+// must validate it.
 func ParseEvent(data []byte) (eventlog.Event, error) {
-	var object eventObject
-	if err := decodeStrictly(data, &object); err != nil {
-		return eventlog.Event{}, err
-	}
-	event, err := object.decode()
+	event, err := decodeEvent(data, true)
 	return event.Event, err
 }

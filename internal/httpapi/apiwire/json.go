@@ -2,122 +2,170 @@ package apiwire
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"strings"
-	"unicode/utf8"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wistera/lineal/internal/eventlog"
 )
 
-// decodeStrictly decodes exactly one JSON value and refuses unknown fields, which
-// are usually misspelled ones.
-func decodeStrictly(data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return describeJSONError(err)
+// This file parses with jsontext, not encoding/json, which matches field names in any
+// case, accepts repeated fields, and turns distinct malformed IDs into equal ones.
+
+var errUnknownField = errors.New("unknown field")
+
+// scanner splits one JSON object or array into its raw values.
+type scanner struct {
+	decoder jsontext.Decoder
+	buffer  bytes.Buffer
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+// scanValues calls visit with each raw value in data, which must be an object or an
+// array as opening says. Names count as values. The values are slices of data.
+func scanValues(data []byte, opening jsontext.Kind, visit func(value []byte) error) error {
+	s := scanners.Get().(*scanner)
+	// Payloads may have duplicate names and unpaired surrogates.
+	s.buffer = *bytes.NewBuffer(data)
+	s.decoder.Reset(&s.buffer, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	defer func() {
+		s.buffer = bytes.Buffer{}
+		s.decoder.Reset(&s.buffer)
+		scanners.Put(s)
+	}()
+	token, err := s.decoder.ReadToken()
+	if err == nil && token.Kind() != opening {
+		return newInvalidError("found %.32q, expected %c", bytes.TrimSpace(data), opening)
 	}
-	if rest := bytes.TrimSpace(data[decoder.InputOffset():]); len(rest) > 0 {
-		return newInvalidError("JSON value is followed by %.16q at byte %d", rest, decoder.InputOffset())
+	for err == nil && s.decoder.PeekKind() != '}' && s.decoder.PeekKind() != ']' {
+		var value jsontext.Value
+		if value, err = s.decoder.ReadValue(); err == nil {
+			end := int(s.decoder.InputOffset())
+			if err := visit(data[end-len(value) : end : end]); err != nil {
+				return err
+			}
+		}
+	}
+	if err == nil {
+		_, err = s.decoder.ReadToken()
+	}
+	if err != nil {
+		return describeSyntaxError(err)
+	}
+	if rest := bytes.TrimLeft(data[s.decoder.InputOffset():], " \t\r\n"); len(rest) > 0 {
+		return newInvalidError("JSON value is followed by %.16q at byte %d", rest, len(data)-len(rest))
 	}
 	return nil
 }
 
-// describeJSONError replaces the Go type names in the errors of encoding/json.
-func describeJSONError(err error) error {
-	if errors.Is(err, eventlog.ErrInvalid) || errors.Is(err, eventlog.ErrTooLarge) {
-		return err
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+func describeSyntaxError(err error) error {
+	syntaxError, isMatch := errors.AsType[*jsontext.SyntacticError](err)
+	if !isMatch || errors.Is(err, io.ErrUnexpectedEOF) {
 		return newInvalidError("JSON value is incomplete")
 	}
-	if syntaxError, isMatch := errors.AsType[*json.SyntaxError](err); isMatch {
-		return newInvalidError("malformed JSON at byte %d: %v", syntaxError.Offset, err)
-	}
-	if typeError, isMatch := errors.AsType[*json.UnmarshalTypeError](err); isMatch {
-		if typeError.Field == "" {
-			return newInvalidError("found a JSON %.64s, expected an object", typeError.Value)
-		}
-		return newInvalidError("field %q cannot be a JSON %.64s", typeError.Field, typeError.Value)
-	}
-	return newInvalidError("%.256s", strings.TrimPrefix(err.Error(), "json: "))
+	return newInvalidError("malformed JSON at byte %d: %v", syntaxError.ByteOffset, syntaxError.Err)
 }
 
-// exactString is a string that decodes without loss. encoding/json replaces invalid
-// UTF-8 and unpaired surrogates with U+FFFD, which would make distinct IDs equal.
-type exactString string
-
-var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]|\\.`)
-
-func (s *exactString) UnmarshalJSON(data []byte) error {
-	if !utf8.Valid(data) {
-		return newInvalidError("string %.64q is not UTF-8", data)
-	}
-	if data[0] == '"' && bytes.IndexByte(data, '\\') < 0 {
-		*s = exactString(data[1 : len(data)-1])
-		return nil
-	}
-	if err := json.Unmarshal(data, (*string)(s)); err != nil || !strings.ContainsRune(string(*s), utf8.RuneError) {
-		return err
-	}
-	const unpairedMatchSize = len(`\ud8`)
-	for match := escapePattern.FindIndex(data); match != nil; match = escapePattern.FindIndex(data) {
-		if match[1]-match[0] == unpairedMatchSize {
-			return newInvalidError("string %.64q has an unpaired surrogate", *s)
+// scanObject calls decodeField with each field of the object in data. It returns
+// errUnknownField for a name that it does not know, which is an error if isStrict.
+func scanObject(data []byte, isStrict bool, decodeField func(name, value []byte) error) error {
+	var name []byte
+	decodedNames := make([][]byte, 0, 8)
+	return scanValues(data, '{', func(value []byte) (err error) {
+		if name == nil {
+			name, err = unquote(value)
+			return err
 		}
-		data = data[match[1]:]
-	}
-	return nil
+		if slices.ContainsFunc(decodedNames, func(decoded []byte) bool { return bytes.Equal(decoded, name) }) {
+			return newInvalidError("field %q is given twice", name)
+		}
+		switch err = decodeField(name, value); {
+		case err == nil:
+			decodedNames = append(decodedNames, name)
+		case !errors.Is(err, errUnknownField):
+			return fmt.Errorf("%s: %w", name, err)
+		case isStrict:
+			return newInvalidError("unknown field %.64q", name)
+		}
+		name = nil
+		return nil
+	})
 }
 
 // decodeList decodes a JSON array, or null as nil. It stops at maxCount elements,
 // because an element takes far more memory than its shortest encoding.
-func decodeList[T any](field string, data []byte, maxCount int) ([]T, error) {
-	if len(data) == 0 || string(data) == "null" {
+func decodeList[T any](data []byte, maxCount int, decodeElement func([]byte) (T, error)) ([]T, error) {
+	if isNull(data) {
 		return nil, nil
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if token, _ := decoder.Token(); token != json.Delim('[') {
-		return nil, newInvalidError("%s is not an array", field)
-	}
 	elements := []T{}
-	for index := 0; decoder.More(); index++ {
-		if index == maxCount {
-			return nil, fmt.Errorf("%s has more than %d elements: %w", field, maxCount, eventlog.ErrTooLarge)
+	err := scanValues(data, '[', func(value []byte) error {
+		if len(elements) == maxCount {
+			return fmt.Errorf("more than %d elements: %w", maxCount, eventlog.ErrTooLarge)
 		}
-		elements = append(elements, *new(T))
-		if err := decoder.Decode(&elements[index]); err != nil {
-			return nil, fmt.Errorf("%s[%d]: %w", field, index, describeJSONError(err))
+		element, err := decodeElement(value)
+		if err != nil {
+			return fmt.Errorf("index %d: %w", len(elements), err)
 		}
-	}
-	return elements, nil
+		elements = append(elements, element)
+		return nil
+	})
+	return elements, err
 }
 
-// appendString appends value, which must be UTF-8, as a JSON string. Unlike
-// json.Marshal it allocates nothing, and exports call it several times per event.
-func appendString(text []byte, value string) []byte {
-	const hexDigits = "0123456789abcdef"
-	text = append(text, '"')
-	startIndex := 0
-	for index := range len(value) {
-		character := value[index]
-		if character >= ' ' && character != '"' && character != '\\' {
-			continue
-		}
-		text, startIndex = append(text, value[startIndex:index]...), index+1
-		switch character {
-		case '"', '\\':
-			text = append(text, '\\', character)
-		case '\n':
-			text = append(text, `\n`...)
-		default:
-			text = append(text, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xf])
-		}
+func isNull(value []byte) bool { return string(value) == "null" }
+
+// unquote leaves the check for UTF-8 to the caller, unless value has escapes.
+func unquote(value []byte) ([]byte, error) {
+	if value[0] != '"' {
+		return nil, newInvalidError("found %.32q, expected a string", value)
 	}
-	return append(append(text, value[startIndex:]...), '"')
+	if bytes.IndexByte(value, '\\') < 0 {
+		return value[1 : len(value)-1], nil
+	}
+	text, err := jsontext.AppendUnquote(nil, value)
+	if err != nil {
+		return nil, newInvalidError("string %.64q has an unpaired surrogate or is not UTF-8", value)
+	}
+	return text, nil
+}
+
+// decodeString decodes null as the empty string.
+func decodeString(value []byte) (string, error) {
+	if isNull(value) {
+		return "", nil
+	}
+	text, err := unquote(value)
+	return string(text), err
+}
+
+// decodeNumber decodes null as 0.
+func decodeNumber(value []byte) (uint64, error) {
+	number, err := strconv.ParseUint(string(value), 10, 64)
+	if err != nil && !isNull(value) {
+		return 0, newInvalidError("found %.32q, expected a non-negative integer", value)
+	}
+	return number, nil
+}
+
+// decodeCursor decodes null as nil.
+func decodeCursor(value []byte) (*eventlog.Cursor, error) {
+	token, err := decodeString(value)
+	if err != nil || isNull(value) {
+		return nil, err
+	}
+	cursor, err := eventlog.ParseCursor(token)
+	return &cursor, err
+}
+
+// appendString appends value, which must be UTF-8, as a JSON string.
+func appendString(text []byte, value string) []byte {
+	text, _ = jsontext.AppendQuote(text, value) // It fails only for invalid UTF-8.
+	return text
 }

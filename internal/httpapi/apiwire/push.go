@@ -2,7 +2,6 @@ package apiwire
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
@@ -64,41 +63,42 @@ func (p *Push) EncodeBody() []byte {
 	return append(body, "]}"...)
 }
 
-// ParsePush decodes and validates the body of a push. In the result, BaseSeq and
-// the ClientID of each event are always set.
+// ParsePush decodes and validates the body of a push. The result shares memory with
+// body. Its BaseSeq and the ClientID of each event are always set.
 func ParsePush(body []byte) (Push, error) {
-	var object struct {
-		ClientID   exactString      `json:"client_id"`
-		BaseSeq    *uint64          `json:"base_seq"`
-		BaseCursor *eventlog.Cursor `json:"base_cursor"`
-		Events     json.RawMessage  `json:"events"`
-		Turn       string           `json:"turn"`
-	}
-	if err := decodeStrictly(body, &object); err != nil {
-		return Push{}, err
-	}
-	push := Push{ClientID: string(object.ClientID), BaseCursor: object.BaseCursor, Turn: object.Turn}
-	switch {
-	case object.BaseSeq == nil && object.BaseCursor == nil:
-		return Push{}, newInvalidError("push has neither base_seq nor base_cursor")
-	case object.BaseCursor == nil:
-		push.BaseSeq = *object.BaseSeq
-	case object.BaseSeq != nil && *object.BaseSeq != object.BaseCursor.Seq:
-		return Push{}, newInvalidError("base_seq is %d, but base_cursor is at seq %d", *object.BaseSeq, object.BaseCursor.Seq)
-	default:
-		push.BaseSeq = object.BaseCursor.Seq
-	}
-	objects, err := decodeList[eventObject]("events", object.Events, eventlog.MaxPushEventCount)
-	if err != nil {
-		return Push{}, err
-	}
-	for index := range objects {
-		event, err := objects[index].decode()
-		if err != nil {
-			return Push{}, fmt.Errorf("events[%d]: %w", index, err)
+	var push Push
+	var hasBaseSeq bool
+	err := scanObject(body, true, func(name, value []byte) (err error) {
+		switch string(name) {
+		case "client_id":
+			push.ClientID, err = decodeString(value)
+		case "base_seq":
+			push.BaseSeq, err = decodeNumber(value)
+			hasBaseSeq = !isNull(value)
+		case "base_cursor":
+			push.BaseCursor, err = decodeCursor(value)
+		case "turn":
+			push.Turn, err = decodeString(value)
+		case "events":
+			push.Events, err = decodeList(value, eventlog.MaxPushEventCount, ParseEvent)
+		default:
+			err = errUnknownField
 		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return Push{}, err
+	case push.BaseCursor == nil && !hasBaseSeq:
+		return Push{}, newInvalidError("push has neither base_seq nor base_cursor")
+	case push.BaseCursor != nil && hasBaseSeq && push.BaseSeq != push.BaseCursor.Seq:
+		return Push{}, newInvalidError("base_seq is %d, but base_cursor is at seq %d", push.BaseSeq, push.BaseCursor.Seq)
+	case push.BaseCursor != nil:
+		push.BaseSeq = push.BaseCursor.Seq
+	}
+	for index := range push.Events {
+		event := &push.Events[index]
 		event.Seq, event.ClientID = 0, cmp.Or(event.ClientID, push.ClientID)
-		push.Events = append(push.Events, event.Event)
 	}
 	return push, push.validate()
 }
@@ -110,20 +110,22 @@ func (p *Push) validate() error {
 	if len(p.Events) == 0 {
 		return newInvalidError("push has no events")
 	}
-	if len(p.Turn) > eventlog.MaxNameSize {
-		return newInvalidError("turn has %d bytes, maximum %d", len(p.Turn), eventlog.MaxNameSize)
+	if p.Turn != "" {
+		if err := eventlog.ValidateName("turn", p.Turn); err != nil {
+			return err
+		}
 	}
 	indexByID := make(map[string]int, len(p.Events))
 	for index := range p.Events {
 		event := &p.Events[index]
 		if err := event.Validate(); err != nil {
-			return fmt.Errorf("events[%d]: %w", index, err)
+			return fmt.Errorf("events: index %d: %w", index, err)
 		}
 		if event.ClientID != p.ClientID {
-			return newInvalidError("events[%d] has client_id %q, expected %q", index, event.ClientID, p.ClientID)
+			return newInvalidError("events: index %d has client_id %q, expected %q", index, event.ClientID, p.ClientID)
 		}
 		if firstIndex, isRepeated := indexByID[event.ID]; isRepeated {
-			return newInvalidError("events[%d] and events[%d] both have id %q", firstIndex, index, event.ID)
+			return newInvalidError("events: indexes %d and %d both have id %q", firstIndex, index, event.ID)
 		}
 		indexByID[event.ID] = index
 	}

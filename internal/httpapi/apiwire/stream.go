@@ -138,7 +138,7 @@ func decodeMessage(kind Kind, id string, data []byte) (Message, error) {
 		err = json.Unmarshal(data, &position)
 	}
 	if err != nil {
-		return Message{}, fmt.Errorf("stream message at seq %d: %w", cursor.Seq, describeJSONError(err))
+		return Message{}, fmt.Errorf("stream message at seq %d: %w", cursor.Seq, err)
 	}
 	return Message{Kind: kind, Event: event.Event, Cursor: cursor, HeadSeq: position.HeadSeq}, nil
 }
