@@ -89,7 +89,7 @@ const (
 
 func TestAccessMatrix(t *testing.T) {
 	f := startAuthenticatedFixture(t)
-	require.NoError(t, f.importEvents(storeID, 0, generateEvents(1)))
+	require.NoError(t, f.importEvents(0, generateEvents(1)))
 	blocks := buildBlocks(generateEvents(1), 1)
 
 	mintRule := func(rule auth.Rule, clientID string) string {
@@ -165,7 +165,7 @@ func TestAccessMatrix(t *testing.T) {
 		if credential.level >= writeAccess {
 			expectedCount = 2
 		}
-		assert.Len(t, f.readPages(storeID, apiwire.Query{Cursor: &start}), expectedCount, "events pushed with token %q", name)
+		assert.Len(t, f.readPages(apiwire.Query{Cursor: &start}), expectedCount, "events pushed with token %q", name)
 	}
 	for _, path := range []string{"/healthz", "/readyz"} {
 		assert.Equal(t, http.StatusOK, f.send(http.MethodGet, path, "").status)
@@ -192,7 +192,7 @@ func TestStreamEndsAtTokenExpiry(t *testing.T) {
 	for message, err := range reader.Stream(f.ctx, storeID, apiwire.Query{UntilSeq: new(uint64(1))}) {
 		require.NoError(t, err)
 		if message.Kind == apiwire.KindStale {
-			require.NoError(t, f.pushEvents(storeID, events))
+			require.NoError(t, f.pushEvents(events))
 		}
 		if message.Kind == apiwire.KindEvent {
 			assert.Equal(t, events[0], message.Event)

@@ -53,7 +53,7 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 			return err
 		}
 		encoded, seq = apiwire.AppendBlock(encoded[:0], block), block.End.Seq
-		if err := s.writeBody(current, encoded); err != nil {
+		if err := current.writeBody(encoded); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 		return err
 	}
 	if !block.IsCompressed || read.IsLocal {
-		return s.writeBody(current, apiwire.AppendBlock(nil, block))
+		return current.writeBody(apiwire.AppendBlock(nil, block))
 	}
 	// A relative reference keeps a proxy's path prefix.
 	current.response.Header().Set("Location", "blocks/"+block.End.String())
@@ -109,11 +109,10 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 			Message: fmt.Sprintf("no sealed block of store %q ends at seq %d on this node", current.storeID, end.Seq),
 		}
 	}
-	body, memory := apiwire.AppendBlock(nil, block), reservation{budget: s.responseBudget}
-	if err := memory.growTo(cap(body)); err != nil {
+	body := apiwire.AppendBlock(nil, block)
+	if err := current.responseMemory.growTo(cap(body)); err != nil {
 		return err
 	}
-	defer memory.release()
 	setContentHeaders(current.response, apiwire.BlocksContentType)
 	current.response.Header().Set("Cache-Control", "private, max-age=31536000, immutable")
 	// Replicas may compress the same events differently, so If-Range needs a hash of the bytes.

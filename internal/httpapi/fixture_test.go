@@ -77,14 +77,14 @@ func (f *fixture) send(method, path, body string, headers ...string) reply {
 	return reply{response.StatusCode, response.Header, string(content)}
 }
 
-func (f *fixture) requireError(actual reply, status int, code string) *apiwire.Error {
+func (f *fixture) requireError(actual reply, status int, code string) apiwire.Error {
 	f.t.Helper()
 	require.Equal(f.t, status, actual.status, actual.body)
 	var body apiwire.ErrorResponse
 	require.NoError(f.t, json.Unmarshal([]byte(actual.body), &body))
 	require.Equal(f.t, code, body.Error.Code, actual.body)
 	require.NotEmpty(f.t, body.Error.Message)
-	return body.Error
+	return *body.Error
 }
 
 // generateEvents returns the events 1 to eventCount. About 500 fill a block.
@@ -99,7 +99,7 @@ func generateEvents(eventCount int) (events []eventlog.Event) {
 	return events
 }
 
-func (f *fixture) importEvents(storeID string, afterSeq uint64, events []eventlog.Event) error {
+func (f *fixture) importEvents(afterSeq uint64, events []eventlog.Event) error {
 	importer, err := f.client.NewImporter(f.ctx, storeID, afterSeq)
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (f *fixture) importEvents(storeID string, afterSeq uint64, events []eventlo
 }
 
 // pushEvents pushes each event at its Seq.
-func (f *fixture) pushEvents(storeID string, events []eventlog.Event) error {
+func (f *fixture) pushEvents(events []eventlog.Event) error {
 	for index, event := range events {
 		if _, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: event.ClientID, BaseSeq: event.Seq - 1, Events: events[index : index+1]}); err != nil {
 			return err
@@ -123,12 +123,12 @@ func (f *fixture) pushEvents(storeID string, events []eventlog.Event) error {
 // fillStore leaves sealed blocks and an unsealed tail.
 func (f *fixture) fillStore(eventCount int) []eventlog.Event {
 	events, importCount := generateEvents(eventCount), eventCount-20
-	require.NoError(f.t, f.importEvents(storeID, 0, events[:importCount]))
-	require.NoError(f.t, f.pushEvents(storeID, events[importCount:]))
+	require.NoError(f.t, f.importEvents(0, events[:importCount]))
+	require.NoError(f.t, f.pushEvents(events[importCount:]))
 	return events
 }
 
-func (f *fixture) readPages(storeID string, query apiwire.Query) (events []eventlog.Event) {
+func (f *fixture) readPages(query apiwire.Query) (events []eventlog.Event) {
 	f.t.Helper()
 	for {
 		page, err := f.client.ReadPage(f.ctx, storeID, query)
@@ -142,7 +142,7 @@ func (f *fixture) readPages(storeID string, query apiwire.Query) (events []event
 	}
 }
 
-func (f *fixture) readStream(storeID string, query apiwire.Query) (events []eventlog.Event) {
+func (f *fixture) readStream(query apiwire.Query) (events []eventlog.Event) {
 	f.t.Helper()
 	query.IsUntilHead = query.UntilSeq == nil
 	for message, err := range f.client.Stream(f.ctx, storeID, query) {
@@ -154,7 +154,7 @@ func (f *fixture) readStream(storeID string, query apiwire.Query) (events []even
 	return events
 }
 
-func (f *fixture) readBlocks(client *apiclient.Client, storeID string, query apiwire.Query) (events []eventlog.Event) {
+func (f *fixture) readBlocks(client *apiclient.Client, query apiwire.Query) (events []eventlog.Event) {
 	f.t.Helper()
 	for block, err := range client.ReadBlocks(f.ctx, storeID, query) {
 		require.NoError(f.t, err)

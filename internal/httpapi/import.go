@@ -44,11 +44,9 @@ type blockImport struct {
 }
 
 func (s *Server) serveImport(ctx context.Context, current *exchange) error {
-	memory := reservation{budget: s.requestBudget}
-	if err := memory.growTo(importMemorySize); err != nil {
+	if err := current.requestMemory.growTo(importMemorySize); err != nil {
 		return err
 	}
-	defer memory.release()
 	head, err := s.clusterLog.readHead(ctx, current.storeID)
 	if err != nil {
 		return err

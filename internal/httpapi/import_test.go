@@ -41,14 +41,14 @@ func encodeBlocks(blocks ...eventlog.Block) string {
 func TestImportResumes(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	events := generateEvents(3000)
-	require.NoError(t, f.importEvents(storeID, 0, events[:700]))
+	require.NoError(t, f.importEvents(0, events[:700]))
 	// A retry may cut its blocks elsewhere than the first attempt.
 	retried := f.send(http.MethodPost, importPath, encodeBlocks(buildBlocks(events[:1500], 30)...))
 	require.Equal(t, http.StatusOK, retried.status, retried.body)
-	require.NoError(t, f.importEvents(storeID, 0, events[:2000]))
-	require.NoError(t, f.importEvents(storeID, 0, events[:900]))
-	require.NoError(t, f.importEvents(storeID, 1900, events[1900:]))
-	requireEvents(t, events, f.readBlocks(f.client, storeID, apiwire.Query{}))
+	require.NoError(t, f.importEvents(0, events[:2000]))
+	require.NoError(t, f.importEvents(0, events[:900]))
+	require.NoError(t, f.importEvents(1900, events[1900:]))
+	requireEvents(t, events, f.readBlocks(f.client, apiwire.Query{}))
 
 	results, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: events[9].ClientID, Events: events[9:10]})
 	require.NoError(t, err)
@@ -61,29 +61,29 @@ func TestConcurrentEqualImportsSucceed(t *testing.T) {
 	events := generateEvents(8000)
 	var importers errgroup.Group
 	for range 2 {
-		importers.Go(func() error { return f.importEvents(storeID, 0, events) })
+		importers.Go(func() error { return f.importEvents(0, events) })
 	}
 	require.NoError(t, importers.Wait())
-	requireEvents(t, events, f.readBlocks(f.client, storeID, apiwire.Query{}))
+	requireEvents(t, events, f.readBlocks(f.client, apiwire.Query{}))
 }
 
 func TestImportSurvivesLeaderFailure(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	events, leaderIndex := generateEvents(40_000), f.FindLeader(storeID)
 	var importer errgroup.Group
-	importer.Go(func() error { return f.importEvents(storeID, 0, events) })
+	importer.Go(func() error { return f.importEvents(0, events) })
 	_, err := f.client.ReadPage(f.ctx, storeID, apiwire.Query{Limit: 1, Wait: apiwire.MaxWait})
 	require.NoError(t, err)
 	f.Stop(leaderIndex)
 	require.NoError(t, importer.Wait())
-	requireEvents(t, events, f.readBlocks(f.client, storeID, apiwire.Query{}))
+	requireEvents(t, events, f.readBlocks(f.client, apiwire.Query{}))
 }
 
 func TestImportRefusals(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	events := generateEvents(30)
 	blocks := buildBlocks(events, 10)
-	require.NoError(t, f.importEvents(storeID, 0, events[:10]))
+	require.NoError(t, f.importEvents(0, events[:10]))
 	changeSecondBlock := func(change func(*eventlog.Event)) string {
 		changed := slices.Clone(events)
 		change(&changed[15])
@@ -107,7 +107,7 @@ func TestImportRefusals(t *testing.T) {
 		f.requireError(f.send(http.MethodPost, importPath, body), http.StatusConflict, wire.CodeHistoryMismatch)
 	}
 	for _, other := range [][]eventlog.Event{events[1:], events[1:5]} {
-		assert.ErrorIs(t, f.importEvents(storeID, 0, other), eventlog.ErrHistoryMismatch)
+		assert.ErrorIs(t, f.importEvents(0, other), eventlog.ErrHistoryMismatch)
 	}
-	requireEvents(t, events[:10], f.readPages(storeID, apiwire.Query{}))
+	requireEvents(t, events[:10], f.readPages(apiwire.Query{}))
 }

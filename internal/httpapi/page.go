@@ -46,7 +46,7 @@ func (s *Server) servePage(ctx context.Context, current *exchange) error {
 		} else {
 			err = page.addNextBlock(ctx)
 		}
-		if err != nil {
+		if err = cmp.Or(err, current.responseMemory.growTo(cap(page.body))); err != nil {
 			return err
 		}
 	}
@@ -58,7 +58,7 @@ func (s *Server) servePage(ctx context.Context, current *exchange) error {
 	body := page.finishBody()
 	setContentHeaders(current.response, jsonContentType)
 	current.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	return s.writeBody(current, body)
+	return current.writeBody(body)
 }
 
 func (p *pageBuilder) isFull() bool {

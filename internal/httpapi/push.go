@@ -30,9 +30,7 @@ type pendingPush struct {
 }
 
 func (s *Server) servePush(ctx context.Context, current *exchange) error {
-	memory := &reservation{budget: s.requestBudget}
-	defer memory.release()
-	push, err := readPush(current.request, memory)
+	push, err := readPush(current.request, &current.requestMemory)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func TestPushDuplicates(t *testing.T) {
 		changed := f.send(http.MethodPost, eventsPath, `{"client_id":"c","base_seq":5,"events":[{"id":"x","type":"t","data":1},{"id":"b",`+content+`}]}`)
 		assert.EqualValues(t, 2, f.requireError(changed, http.StatusConflict, wire.CodeEventIDConflict).Seq)
 	}
-	assert.Len(t, f.readPages(storeID, apiwire.Query{}), 5, "a refused push commits nothing")
+	assert.Len(t, f.readPages(apiwire.Query{}), 5, "a refused push commits nothing")
 }
 
 func TestPushOfDroppedEvent(t *testing.T) {
@@ -111,7 +111,7 @@ func TestPushWithTurnsStarvesNoWriter(t *testing.T) {
 		})
 	}
 	require.NoError(t, writers.Wait())
-	events := f.readPages(storeID, apiwire.Query{})
+	events := f.readPages(apiwire.Query{})
 	require.Len(t, events, writerCount*pushCount)
 	for _, event := range events {
 		assert.Equal(t, fmt.Sprint(event.Seq-1), string(event.Data), "each event directly follows its base")
@@ -143,7 +143,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	f.requireError(f.send(http.MethodGet, "/a/events", ""), http.StatusNotFound, apiwire.CodeNotFound)
 	f.requireError(f.send(http.MethodPut, eventsPath, ""), http.StatusMethodNotAllowed, apiwire.CodeMethodNotAllowed)
 	f.requireError(f.push("c", 1, "a"), http.StatusConflict, wire.CodeHistoryMismatch)
-	assert.Empty(t, f.readPages(storeID, apiwire.Query{}))
+	assert.Empty(t, f.readPages(apiwire.Query{}))
 }
 
 func TestPushRateLimit(t *testing.T) {

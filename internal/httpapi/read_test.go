@@ -32,21 +32,21 @@ func TestReadRangesAndFilters(t *testing.T) {
 	for _, bounds := range [][2]uint64{{0, 1600}, {3, 4}, {490, 1590}, {1595, 1600}, {1600, 1600}} {
 		forward := apiwire.Query{AfterSeq: &bounds[0], UntilSeq: &bounds[1], Limit: 333}
 		expected := slices.Clone(events[bounds[0]:bounds[1]])
-		requireEvents(t, expected, f.readPages(storeID, forward))
-		requireEvents(t, expected, f.readStream(storeID, forward))
-		requireEvents(t, expected, f.readBlocks(f.client, storeID, forward))
+		requireEvents(t, expected, f.readPages(forward))
+		requireEvents(t, expected, f.readStream(forward))
+		requireEvents(t, expected, f.readBlocks(f.client, forward))
 		slices.Reverse(expected)
-		requireEvents(t, expected, f.readPages(storeID, apiwire.Query{IsBackward: true, AfterSeq: &bounds[1], UntilSeq: &bounds[0], Limit: 333}))
+		requireEvents(t, expected, f.readPages(apiwire.Query{IsBackward: true, AfterSeq: &bounds[1], UntilSeq: &bounds[0], Limit: 333}))
 	}
 
 	filter := apiwire.Filter{Types: []string{"type-1", "type-2"}, ClientIDs: []string{"device-0"}, ConflictKeys: []string{"job/1"}}
 	expected := selectEvents(events, func(event eventlog.Event) bool {
 		return (event.Seq%7 == 1 || event.Seq%7 == 2) && event.Seq%3 == 0 && (event.Seq%5 == 2 || event.Seq%5 == 3)
 	})
-	requireEvents(t, expected, f.readPages(storeID, apiwire.Query{Filter: filter, Limit: 7}))
-	requireEvents(t, expected, f.readStream(storeID, apiwire.Query{Filter: filter}))
+	requireEvents(t, expected, f.readPages(apiwire.Query{Filter: filter, Limit: 7}))
+	requireEvents(t, expected, f.readStream(apiwire.Query{Filter: filter}))
 	slices.Reverse(expected)
-	requireEvents(t, expected, f.readPages(storeID, apiwire.Query{Filter: filter, Limit: 7, IsBackward: true}))
+	requireEvents(t, expected, f.readPages(apiwire.Query{Filter: filter, Limit: 7, IsBackward: true}))
 
 	backward, err := f.client.ReadPage(f.ctx, storeID, apiwire.Query{IsBackward: true, Limit: 100})
 	require.NoError(t, err)
@@ -58,7 +58,7 @@ func TestReadRangesAndFilters(t *testing.T) {
 
 func TestFilteredPageBoundsItsScan(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	require.NoError(t, f.importEvents(storeID, 0, generateEvents(10_000)))
+	require.NoError(t, f.importEvents(0, generateEvents(10_000)))
 	for _, isBackward := range []bool{false, true} {
 		page, err := f.client.ReadPage(f.ctx, storeID, apiwire.Query{IsBackward: isBackward, Filter: apiwire.Filter{Types: []string{"absent"}}})
 		require.NoError(t, err)
@@ -76,7 +76,7 @@ func TestPageWaitsForMatchingEvent(t *testing.T) {
 
 	events := generateEvents(5)
 	var writer errgroup.Group
-	writer.Go(func() error { return f.pushEvents(storeID, events) })
+	writer.Go(func() error { return f.pushEvents(events) })
 	query.Wait = apiwire.MaxWait
 	page, err = f.client.ReadPage(f.ctx, storeID, query.ResumeAt(page.Cursor))
 	require.NoError(t, err)
@@ -94,7 +94,7 @@ func TestPositionsOfAnotherHistory(t *testing.T) {
 		}
 		return cursor
 	}
-	require.Len(t, f.readPages(storeID, apiwire.Query{}.ResumeAt(computeCursor(storeID, events[:60]))), 40)
+	require.Len(t, f.readPages(apiwire.Query{}.ResumeAt(computeCursor(storeID, events[:60]))), 40)
 	mismatches := []reply{f.send(http.MethodGet, eventsPath+"?after_seq=101", ""), f.send(http.MethodGet, "/v1/stores/crew/blocks?until_seq=101", "")}
 	for _, cursor := range []eventlog.Cursor{
 		computeCursor("other", nil), computeCursor("other", events), computeCursor(storeID, events[1:60]), computeCursor(storeID, generateEvents(120)),
@@ -143,13 +143,22 @@ func TestPlainStreamHasOnlyEvents(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("id: %s\n", second), line, "a reconnect must not start at a later head")
 }
 
+func TestIdleStreamSendsKeepAlives(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	response := f.open(http.MethodGet, "/v1/stores/crew/stream", "")
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Text() != ": keep-alive"; {
+		require.True(t, lines.Scan(), "%v", lines.Err())
+	}
+}
+
 // Every cursor that a filtered reader gets, also as it turns live, resumes exactly.
 func TestFilteredStreamResumesFromEveryCursor(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	events := generateEvents(1300)
-	require.NoError(t, f.importEvents(storeID, 0, events[:1200]))
+	require.NoError(t, f.importEvents(0, events[:1200]))
 	var writer errgroup.Group
-	writer.Go(func() error { return f.pushEvents(storeID, events[1200:]) })
+	writer.Go(func() error { return f.pushEvents(events[1200:]) })
 
 	query := apiwire.Query{UntilSeq: new(uint64(1300)), Filter: apiwire.Filter{Types: []string{"type-1"}, ClientIDs: []string{"device-1"}}}
 	expected := selectEvents(events, func(event eventlog.Event) bool { return event.Seq%21 == 1 })
@@ -167,7 +176,7 @@ func TestFilteredStreamResumesFromEveryCursor(t *testing.T) {
 			expected = expected[1:]
 		}
 		f.client = f.newClient(apiclient.Config{URLs: []string{f.URL(index % 3)}})
-		requireEvents(t, expected, f.readStream(storeID, query.ResumeAt(message.Cursor)))
+		requireEvents(t, expected, f.readStream(query.ResumeAt(message.Cursor)))
 	}
 	assert.Empty(t, expected)
 }
@@ -192,18 +201,18 @@ func TestStreamSurvivesFaults(t *testing.T) {
 		}
 	}
 	readUntil(apiwire.KindCaughtUp, 0)
-	require.NoError(t, f.pushEvents(storeID, events[:10]))
+	require.NoError(t, f.pushEvents(events[:10]))
 	readUntil(apiwire.KindEvent, 10)
 
 	f.Isolate(0)
-	require.NoError(t, f.pushEvents(storeID, events[10:20]))
+	require.NoError(t, f.pushEvents(events[10:20]))
 	readUntil(apiwire.KindStale, 10)
 	readUntil(apiwire.KindCaughtUp, 20)
 
 	f.Heal()
 	f.WaitUntilReady()
 	f.Stop(1)
-	require.NoError(t, f.pushEvents(storeID, events[20:]))
+	require.NoError(t, f.pushEvents(events[20:]))
 	readUntil(apiwire.KindEvent, 30)
 	requireEvents(t, events, received)
 }
@@ -244,7 +253,7 @@ func TestLocalReadsUseOnlyTheOwnReplica(t *testing.T) {
 		query := apiwire.Query{IsLocal: true, Limit: 1}
 		if _, err := local.ReadPage(f.ctx, storeID, query); err != nil {
 			require.ErrorIs(t, err, apiwire.ErrNoReplica)
-			requireEvents(t, events, f.readBlocks(local, storeID, apiwire.Query{}))
+			requireEvents(t, events, f.readBlocks(local, apiwire.Query{}))
 			continue
 		}
 		f.WaitUntil(func(ctx context.Context) error {
@@ -252,7 +261,7 @@ func TestLocalReadsUseOnlyTheOwnReplica(t *testing.T) {
 			return err
 		})
 		f.Isolate(index)
-		requireEvents(t, events, f.readBlocks(local, storeID, query))
+		requireEvents(t, events, f.readBlocks(local, query))
 		f.Heal()
 		replicaCount++
 	}

@@ -90,6 +90,8 @@ type exchange struct {
 	request  *http.Request
 	storeID  string
 	grant    *auth.Grant
+	// These are released at the end of the request.
+	requestMemory, responseMemory reservation
 	// hasResponded means that an error can no longer become the status.
 	hasResponded bool
 }
@@ -151,6 +153,9 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		return
 	}
 	current := &exchange{response: response, request: request, storeID: storeID}
+	current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
+	defer current.requestMemory.release()
+	defer current.responseMemory.release()
 	code := "ok"
 	if err := s.runEndpoint(current, target); err != nil && request.Context().Err() == nil {
 		failure := classifyError(err)

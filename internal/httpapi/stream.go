@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway"
@@ -44,9 +45,9 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	current.response.Header().Set("X-Accel-Buffering", "no")
 
 	stream := &eventStream{logRead: read, cursor: read.start, sentCursor: read.start}
-	if err = s.runStream(ctx, current, stream, follower); err != nil && current.hasResponded {
+	if err = stream.run(ctx, current, follower); err != nil && current.hasResponded {
 		reason := classifyError(cmp.Or(context.Cause(ctx), err))
-		_ = s.writeBody(current, apiwire.AppendStreamError(nil, reason, read.HasSignals)) // The client may be gone.
+		_ = current.writeBody(apiwire.AppendStreamError(nil, reason, read.HasSignals)) // The client may be gone.
 	}
 	return err
 }
@@ -70,33 +71,47 @@ func parseStreamQuery(request *http.Request) (apiwire.Query, error) {
 	return query.ResumeAt(cursor), nil
 }
 
-func (s *Server) runStream(ctx context.Context, current *exchange, stream *eventStream, follower *gateway.Follower) error {
+func (s *eventStream) run(ctx context.Context, current *exchange, follower *gateway.Follower) error {
 	var text []byte
-	if stream.IsFromHead {
+	if s.IsFromHead {
 		// Without an ID, a reconnect would start at a later head and skip events.
-		text = stream.appendSignal(text, apiwire.KindProgress)
+		text = s.appendSignal(text, apiwire.KindProgress)
 	}
 	for {
-		if err := s.writeBody(current, text); err != nil {
+		if err := current.flushText(text); err != nil || s.isComplete(s.cursor) {
 			return err
 		}
-		if err := http.NewResponseController(current.response).Flush(); err != nil || stream.isComplete(stream.cursor) {
+		batch, err := waitForBatch(ctx, current, follower)
+		if err == nil {
+			text, err = s.encodeBatch(batch)
+		}
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		waitContext, cancel := context.WithTimeout(ctx, apiwire.KeepAliveInterval)
-		batch, err := follower.Next(waitContext)
-		isIdle := err != nil && waitContext.Err() != nil
-		cancel()
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case isIdle:
-			text, err = []byte(": keep-alive\n\n"), nil
-		case err == nil:
-			text, err = stream.encodeBatch(batch)
-		}
-		if err != nil {
-			return err
+	}
+}
+
+func (e *exchange) flushText(text []byte) error {
+	if err := e.writeBody(text); err != nil {
+		return err
+	}
+	return http.NewResponseController(e.response).Flush()
+}
+
+// waitForBatch sends keep-alives without interrupting follower, which would lose
+// its position in the queue of the catch-up lane.
+func waitForBatch(ctx context.Context, current *exchange, follower *gateway.Follower) (batch gateway.Batch, err error) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		batch, err = follower.Next(ctx)
+	}()
+	for {
+		select {
+		case <-finished:
+			return batch, err
+		case <-time.After(apiwire.KeepAliveInterval):
+			_ = current.flushText([]byte(": keep-alive\n\n")) // A failed write cancels ctx.
 		}
 	}
 }

@@ -23,6 +23,9 @@ const (
 	stallTimeout = 30 * time.Second
 	// writeChunkSize is the part of a response that must be written within stallTimeout.
 	writeChunkSize = minTransferRate * int(stallTimeout/time.Second)
+	// unreservedSize is the buffer that any request may hold, so that large transfers
+	// cannot block ordinary pushes and live streams. The connection limit bounds their sum.
+	unreservedSize = 16 << 10
 )
 
 // pacedBody fails once the time spent waiting for a request body exceeds what its
@@ -80,7 +83,7 @@ type reservation struct {
 
 // growTo refuses instead of waiting: requests that each hold a part could deadlock.
 func (r *reservation) growTo(size int) error {
-	if size <= r.size {
+	if size <= max(r.size, unreservedSize) {
 		return nil
 	}
 	if !r.budget.TryAcquire(int64(size - r.size)) {
@@ -138,13 +141,12 @@ func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
 
 // writeBody sends the next part of a response, which holds its share of the memory
 // budget for as long as the client takes to read it.
-func (s *Server) writeBody(current *exchange, data []byte) error {
-	memory := reservation{budget: s.responseBudget}
-	if err := memory.growTo(cap(data)); err != nil {
+func (e *exchange) writeBody(data []byte) error {
+	if err := e.responseMemory.growTo(cap(data)); err != nil {
 		return err
 	}
-	defer memory.release()
-	current.hasResponded = true
-	_, err := pacedWriter{current.response}.Write(data)
+	defer e.responseMemory.release()
+	e.hasResponded = true
+	_, err := pacedWriter{e.response}.Write(data)
 	return err
 }

@@ -78,7 +78,7 @@ func TestBodiesShareTheBudget(t *testing.T) {
 
 	announced, err := read(strings.NewReader(""), maxSize)
 	require.NoError(t, err)
-	assert.LessOrEqual(t, announced.size, 1<<10, "a Content-Length alone reserves next to nothing")
+	assert.Zero(t, announced.size, "a Content-Length alone reserves nothing")
 	_, err = read(strings.NewReader(""), maxSize+1)
 	require.ErrorIs(t, err, eventlog.ErrTooLarge)
 
@@ -86,6 +86,8 @@ func TestBodiesShareTheBudget(t *testing.T) {
 	require.NoError(t, err)
 	second, err := read(strings.NewReader(largest), -1)
 	require.ErrorIs(t, err, errOverloaded)
+	_, err = read(strings.NewReader(largest[:unreservedSize/2]), -1)
+	require.NoError(t, err, "a small body does not need the exhausted budget")
 	first.release()
 	second.release()
 	_, err = read(strings.NewReader(largest+"x"), -1)
