@@ -28,9 +28,11 @@ const (
 	maxPreloadEventCount = 1_000_000
 	// maxConnectingCount bounds the devices that connect at one time before time 0.
 	maxConnectingCount = 2048
-	// A generator is the bottleneck above this share of its cores, or if its p99 lag
-	// exceeds both minSignificantLagMs and maxLagShare of a group's p99 excess latency.
-	maxCoreShare, minSignificantLagMs, maxLagShare = 0.85, 3, 0.25
+	// A generator is the bottleneck above maxCoreShare of its cores, or if its p99 lag
+	// exceeds maxLagShare of a group's p99 excess latency. That limit is clamped,
+	// because timers are never exact and because a stalled generator inflates the excess.
+	maxCoreShare, maxLagShare    = 0.85, 0.25
+	minLagLimitMs, maxLagLimitMs = 3, 100
 )
 
 // generator runs one share of a workload's stores in this process.
@@ -210,8 +212,8 @@ func (g *generator) addResults() {
 		g.statistics[index].addTo(groups[index], &generator.LagMs, w.Networks)
 	}
 	lagMs, coreCount := generator.LagMs.Quantile(0.99), runtime.GOMAXPROCS(0)
-	isLagging := lagMs > minSignificantLagMs && slices.ContainsFunc(groups, func(group *report.Group) bool {
-		return group.ExcessMs.Count() > 0 && lagMs > maxLagShare*group.ExcessMs.Quantile(0.99)
+	isLagging := slices.ContainsFunc(groups, func(group *report.Group) bool {
+		return group.ExcessMs.Count() > 0 && lagMs > min(max(maxLagShare*group.ExcessMs.Quantile(0.99), minLagLimitMs), maxLagLimitMs)
 	})
 	if generator.IsBottleneck = isLagging || generator.CPUCores > maxCoreShare*float64(coreCount); generator.IsBottleneck {
 		g.report.Notes = append(g.report.Notes, fmt.Sprintf("Generator %d was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",
