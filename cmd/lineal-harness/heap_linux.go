@@ -14,7 +14,7 @@ func getMachineMemorySize() int64 {
 	if unix.Sysinfo(&info) != nil {
 		return 0
 	}
-	return int64(info.Totalram) * int64(info.Unit) //nolint:unconvert // The types differ between architectures.
+	return int64(info.Totalram) * int64(info.Unit)
 }
 
 // requestHugePages marks the first size bytes of the heap for transparent huge pages,

@@ -27,8 +27,8 @@ func newTestModel(roundTripMs float64, stalls timeline, outages ...Outage) *Mode
 	return model
 }
 
-func newInterval(startMs, endMs time.Duration) workload.Interval {
-	return workload.Interval{Start: startMs * millisecond, End: endMs * millisecond}
+func newInterval(startMs, endMs int) workload.Interval {
+	return workload.Interval{Start: time.Duration(startMs) * millisecond, End: time.Duration(endMs) * millisecond}
 }
 
 func TestQueueAppliesRateDelayAndStalls(t *testing.T) {

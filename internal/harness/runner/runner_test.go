@@ -64,10 +64,10 @@ func newTestRecord(seq uint64) client.Record {
 func TestAckGapsCountOnlyTimeWithWaitingEvents(t *testing.T) {
 	var line timeline
 	// Event 3 waits from 900 ms, although event 2 is confirmed before it.
-	for index, times := range [][2]time.Duration{{0, 10}, {1000, 1400}, {900, 1401}} {
+	for index, times := range [][2]time.Duration{{0, 10 * millisecond}, {1000 * millisecond, 1400 * millisecond}, {900 * millisecond, 1401 * millisecond}} {
 		record := newTestRecord(uint64(index + 1))
-		line.addCommit(record.Data, timedEvent{serverTime: times[0] * millisecond})
-		line.addDelivery(times[1]*millisecond, []client.Record{record})
+		line.addCommit(record.Data, timedEvent{serverTime: times[0]})
+		line.addDelivery(times[1], []client.Record{record})
 		line.addDelivery(time.Hour, []client.Record{record})
 	}
 	require.Equal(t, []report.AckGap{{StartS: 0.9, DurationMs: 500}, {StartS: 1.4, DurationMs: 1}}, line.listAckGaps(100*millisecond))
@@ -91,8 +91,8 @@ func TestLatenciesExcludeOnlyWhatTheFormatExcludes(t *testing.T) {
 	s := newTestStore(t, workload.OfflineRule{FirstDevice: 2, DeviceCount: 1, From: 6 * time.Second, UntilSeconds: workload.NewConstant(7)})
 	s.devices[2].catchUps[0].endTime = 8 * time.Second
 	// In the warm-up, measured, with device 2 offline, with device 2 catching up, measured.
-	for index, scheduledTime := range []time.Duration{1000, 5000, 6500, 7500, 8500} {
-		scheduledTime *= millisecond
+	for index, seconds := range []float64{1, 5, 6.5, 7.5, 8.5} {
+		scheduledTime := workload.ToDuration(seconds)
 		records, now := []client.Record{newTestRecord(uint64(index + 1))}, scheduledTime+50*millisecond
 		s.timeline.addCommit(records[0].Data, timedEvent{scheduledTime: scheduledTime, serverTime: scheduledTime + 10*millisecond, isSampled: true})
 		for _, d := range s.devices {
