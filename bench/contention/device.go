@@ -45,6 +45,8 @@ type device struct {
 	offer            *wire.Offer
 	minSeq           uint64
 	retryTime        time.Duration
+	busyTime         time.Duration // when its CPU is free again
+	wakeTime         time.Time
 }
 
 func newDevice(m *model, index int) *device {
@@ -97,10 +99,19 @@ func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 
 func (d *device) send(message *wire.ClientMessage) {
 	m := d.model
-	d.transmit(&d.up, proto.Size(message), func() {
-		m.sequencer.Receive(m.getTime(), d.origin, d.clientID, d.link.GetRoundTrip(m.now), message)
-		m.scheduleDeadline(&m.wakeTime, m.getTime().Add(loopInterval), m.flushSequencer)
+	// About half of the queue differs from the previous replay.
+	d.spendCPU(len(d.snapshot.queue) / 2)
+	connection := d.origin
+	m.schedule(d.busyTime, func() {
+		d.transmit(&d.up, proto.Size(message), func() {
+			m.sequencer.Receive(m.getTime(), connection, d.clientID, d.link.GetRoundTrip(m.now), message)
+			m.scheduleDeadline(&m.wakeTime, m.getTime().Add(loopInterval), m.flushSequencer)
+		})
 	})
+}
+
+func (d *device) spendCPU(eventCount int) {
+	d.busyTime = max(d.busyTime, d.model.now) + time.Duration(eventCount)*d.model.options.EventCost
 }
 
 func (d *device) deliver(messages []*wire.ServerMessage, size int) {
@@ -109,6 +120,7 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 		if d.origin.NodeID%receiverStride == 0 && !d.isPoor() {
 			d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
 		}
+		defer d.spendCPU(int(delivered.revision - d.snapshot.revision + delivered.headSeq - d.snapshot.headSeq))
 		d.snapshot = delivered
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
@@ -139,6 +151,12 @@ func (d *device) commit(scheduled *workload.Event) {
 }
 
 func (d *device) flush() {
+	const pauseInterval = 10 * time.Second
+	m := d.model
+	if d.busyTime = max(d.busyTime, m.now.Truncate(pauseInterval)+m.options.Pause); d.busyTime > m.now {
+		m.scheduleDeadline(&d.wakeTime, origin.Add(d.busyTime), d.flush)
+		return
+	}
 	for len(d.pending) > 0 && (d.pending[0].isDropped || (d.pending[0].seq != 0 && d.pending[0].seq <= d.snapshot.headSeq)) {
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
 		d.model.resolvedCount++

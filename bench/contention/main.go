@@ -24,6 +24,8 @@ type options struct {
 	Seed          int64             `help:"Replaces the workload's seed."`
 	JobCount      int               `help:"Replaces the number of jobs; fewer jobs give more conflicts."`
 	Duration      time.Duration     `help:"Replaces the workload's duration."`
+	EventCost     time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
+	Pause         time.Duration     `help:"Time for which all devices stop, every 10 s."`
 	FlushInterval time.Duration     `default:"10ms" help:"Interval of the fan-out."`
 }
 
@@ -39,7 +41,7 @@ func main() {
 	group.PreloadEvents, group.OfflineRules = workload.NewConstant(0), nil
 	w.Seed, w.Duration, group.JobCount = cmp.Or(options.Seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
 	store := app.NewStore(workload.NewGenerator(w).NewStore(0, 0), "store", options.ConflictScope)
-	m := newModel(store, config, options.FlushInterval)
+	m := newModel(store, config, options)
 	m.run()
 
 	counters, eventCount := config.Counters, float64(m.scheduledCount)

@@ -51,11 +51,11 @@ type model struct {
 	outcomes  map[eventlog.EventKey]eventlog.Outcome
 	wakeTime  time.Time
 
-	flushInterval time.Duration
-	update        *wire.Update // not yet sent
-	queue         tentative.Queue
-	log           []*event
-	snapshot      *snapshot
+	options  options
+	update   *wire.Update // not yet sent
+	queue    tentative.Queue
+	log      []*event
+	snapshot *snapshot
 	// revisions lists the confirmed events that set each key of the view.
 	revisions  map[string][]*event
 	app        *app.Device
@@ -68,10 +68,10 @@ type model struct {
 	scheduledCount, resolvedCount, frameSize int
 }
 
-func newModel(store *app.Store, config sequencer.Config, flushInterval time.Duration) *model {
+func newModel(store *app.Store, config sequencer.Config, options options) *model {
 	head := eventlog.StartCursor(store.ID)
 	m := &model{
-		store: store, flushInterval: flushInterval, queue: tentative.Queue{Term: 1, Head: head},
+		store: store, options: options, queue: tentative.Queue{Term: 1, Head: head},
 		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, events: map[string]*event{}, revisions: map[string][]*event{},
 		app:      store.NewDevice(0, new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0)),
 		snapshot: &snapshot{},
@@ -172,5 +172,5 @@ func (m *model) flushGateway() {
 		}
 		d.outbox = nil
 	}
-	m.schedule(m.now+m.flushInterval, m.flushGateway)
+	m.schedule(m.now+m.options.FlushInterval, m.flushGateway)
 }

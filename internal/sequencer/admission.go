@@ -19,8 +19,8 @@ func (s *Sequencer) markWaiting(c *chain) {
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
 func (s *Sequencer) admitWaitingChains(now time.Time) {
-	var slowChains []*chain
-	for _, c := range s.waiting {
+	var slowChains, admitted []*chain
+	for index, c := range s.waiting {
 		s.proposeUnblockedItems(c)
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
@@ -31,11 +31,16 @@ func (s *Sequencer) admitWaitingChains(now time.Time) {
 			s.deferChain(now, c)
 			slowChains = append(slowChains, c)
 		case s.hasWindowRoom():
-			s.enqueueEntry(now, c)
+			s.enqueueEntry(now, c, s.config.WindowSize)
+			// With a long backlog it must not keep the first claim on the window.
+			admitted, s.waiting[index] = append(admitted, c), nil
 		}
 	}
 	s.admitSlowChains(now, slowChains)
-	s.waiting = slices.DeleteFunc(s.waiting, func(c *chain) bool {
+	s.waiting = slices.DeleteFunc(append(s.waiting, admitted...), func(c *chain) bool {
+		if c == nil {
+			return true
+		}
 		c.isWaiting = c.queuedCount < len(c.items)
 		return !c.isWaiting
 	})
@@ -76,15 +81,16 @@ func (s *Sequencer) hasWindowRoom() bool {
 	return s.entryCount < s.config.WindowEntryCount && s.queuedSize < s.config.WindowSize
 }
 
-// enqueueEntry moves waiting items of c into the queue, as one entry.
-func (s *Sequencer) enqueueEntry(now time.Time, c *chain) {
+// enqueueEntry moves waiting items of c into the queue, as one entry, until
+// the queue has maxQueuedSize bytes.
+func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {
 	if c.isDeferred = false; c.queuedCount == 0 {
 		c.entryTime, c.timeout = now, 0
 	}
 	c.timeout = max(c.timeout, s.getOfferTimeout(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < s.config.WindowSize
+		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < maxQueuedSize
 		if !hasRoom && (!c.isAppend || last == nil) {
 			break
 		}

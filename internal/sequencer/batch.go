@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
@@ -75,7 +74,6 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 	s.unproposedSize -= len(first.record.Bytes)
 	delete(s.unproposed, first.record.Key())
 	c.link.recordProgress()
-	c.waitStartTime = time.Time{}
 	if len(c.items) == 0 {
 		c.isEvicted, c.isDeferred = false, false
 		if c.isAppend {

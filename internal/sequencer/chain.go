@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/wire"
@@ -19,9 +18,10 @@ type item struct {
 	record eventlog.Record
 	// scope covers the scope of every version so far, because the decision to
 	// replace or drop an event depends on the scope that it had before.
-	scope eventlog.Scope
-	chain *chain
-	turn  *turn
+	scope    eventlog.Scope
+	chain    *chain
+	turn     *turn
+	pushTime time.Time
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -68,10 +68,7 @@ type chain struct {
 	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
 	// isDeferred marks a chain that is too slow to enter now. It gets probes.
-	isDeferred bool
-	// waitStartTime is its first deferral since its last commit. It is not part of
-	// link, which the commits of a fast clone would reset.
-	waitStartTime time.Time
+	isDeferred    bool
 	groupEndIndex uint64 // the chain index after its part of the last slow group
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
@@ -215,15 +212,14 @@ func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, 
 func (s *Sequencer) addItems(c *chain, items []*item) {
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
+		added.chain, added.pushTime = c, c.activeTime
 		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
-			added.supersededCount = earlier.supersededCount + 1
-			c.waitStartTime = deadline.Earliest(c.waitStartTime, earlier.chain.waitStartTime)
+			added.supersededCount, added.pushTime = earlier.supersededCount+1, earlier.pushTime
 		}
 		if s.supersedeItem(added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
-		added.chain = c
 		s.unproposed[added.record.Key()] = added
 		c.items = append(c.items, added)
 		c.size += len(added.record.Bytes)

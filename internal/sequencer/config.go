@@ -38,7 +38,7 @@ type Config struct {
 	SlowFactor                  float64
 	SlowRoundTrip, SlowInterval time.Duration
 	// A group takes links of up to GroupFactor times that threshold. The limit doubles
-	// with each AgingInterval that a device has waited, which ends in an exclusive turn.
+	// with each AgingInterval that an event has waited, which ends in an exclusive turn.
 	GroupFactor   float64
 	AgingInterval time.Duration
 	// An offer's timeout is TimeoutFactor times the device's round trip or the
@@ -54,7 +54,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
-		WindowEntryCount: 1000, WindowSize: 2 << 20, ChainWindowSize: 128 << 10,
+		WindowEntryCount: 1000, WindowSize: 768 << 10, ChainWindowSize: 64 << 10,
 		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,

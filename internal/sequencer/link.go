@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"maps"
-	"slices"
 	"strings"
 	"time"
 )
@@ -24,7 +23,8 @@ type link struct {
 	sampleTime time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
-	admissionTime time.Time // the client enters the queue no earlier
+	admissionTime time.Time     // the client enters the queue no earlier
+	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
 }
 
@@ -65,8 +65,6 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 
 type linkTable struct {
 	byClientID map[string]*link
-	median     time.Duration
-	medianTime time.Time
 }
 
 func (t *linkTable) getLink(now time.Time, clientID string) *link {
@@ -83,17 +81,4 @@ func (t *linkTable) removeIdleLinks(cutoff time.Time) {
 	maps.DeleteFunc(t.byClientID, func(_ string, l *link) bool {
 		return l.activeTime.Before(cutoff) && l.admissionTime.Before(cutoff)
 	})
-}
-
-// getMedianRoundTrip is at most a second old.
-func (t *linkTable) getMedianRoundTrip(now time.Time) time.Duration {
-	if now.Sub(t.medianTime) >= time.Second && len(t.byClientID) > 0 {
-		roundTrips := make([]time.Duration, 0, len(t.byClientID))
-		for _, l := range t.byClientID {
-			roundTrips = append(roundTrips, l.roundTrip)
-		}
-		slices.Sort(roundTrips)
-		t.median, t.medianTime = roundTrips[(len(roundTrips)-1)/2], now
-	}
-	return t.median
 }

@@ -40,7 +40,7 @@ func (s *Sequencer) sendOffers(now time.Time) {
 			}
 		}
 		if len(c.offers) > 0 && !c.isEvicted {
-			if deadline := c.getOfferDeadline(); deadline.After(now) {
+			if deadline := s.getOfferDeadline(now, c); deadline.After(now) {
 				s.setDeadline(deadline)
 			} else if s.isBlocking(c) {
 				s.setDeadline(now) // an item was admitted behind it in this flush
@@ -70,12 +70,13 @@ func (s *Sequencer) sendOffer(now time.Time, c *chain) {
 	s.effects.Messages = append(s.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})
 }
 
-func (c *chain) getOfferDeadline() time.Time {
+func (s *Sequencer) getOfferDeadline(now time.Time, c *chain) time.Time {
+	timeout := min(max(c.timeout, scaleDuration(s.getSlowThreshold(now), s.config.TimeoutFactor)), s.config.MaxTimeout)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
-		return c.entryTime.Add(c.timeout)
+		return c.entryTime.Add(timeout)
 	}
-	return c.offers[0].sendTime.Add(c.timeout)
+	return c.offers[0].sendTime.Add(timeout)
 }
 
 // isBlocking reports whether another device waits for the replay of c. If none
@@ -101,7 +102,7 @@ func (s *Sequencer) isBlocking(c *chain) bool {
 
 func (s *Sequencer) evictOverdueChains(now time.Time) {
 	for _, c := range s.active {
-		if len(c.offers) == 0 || c.isEvicted || c.getOfferDeadline().After(now) || !s.isBlocking(c) {
+		if len(c.offers) == 0 || c.isEvicted || s.getOfferDeadline(now, c).After(now) || !s.isBlocking(c) {
 			continue
 		}
 		s.config.Counters.EvictionCount++

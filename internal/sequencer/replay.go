@@ -65,7 +65,7 @@ func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, versions []*wi
 		minIndex = index + 1
 	}
 	// Growth within the window is bounded too, because it is published at once.
-	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && s.queuedSize+growth > s.config.WindowSize+wire.MaxChainSize) {
+	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && s.queuedSize+growth > 2*s.config.WindowSize+wire.MaxChainSize) {
 		s.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
 		return nil, false
 	}

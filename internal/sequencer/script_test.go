@@ -137,6 +137,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "configure":
 		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
 		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
+		command.MaybeScanArgs(t, "window-size", &s.config.WindowSize)
 		command.MaybeScanArgs(t, "max-lag", &s.config.MaxLagEventCount)
 		s.startTerm(s.sequencer.term)
 	case "fail-over":

@@ -60,7 +60,8 @@ type Sequencer struct {
 	turns        []*turn  // oldest first
 	deferred     []deferredAppend
 
-	slowAdmissionTime, sweepTime, deadline time.Time
+	slowThreshold                                             time.Duration
+	slowThresholdTime, slowAdmissionTime, sweepTime, deadline time.Time
 
 	changes    tentative.ChangeList
 	needsReset bool

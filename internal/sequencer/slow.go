@@ -9,11 +9,33 @@ import (
 	"github.com/wistera/lineal/internal/planted"
 )
 
-// probeInterval is the least time between two probes of a deferred chain.
-const probeInterval = 100 * time.Millisecond
+const (
+	// probeInterval is the least time between two probes of a deferred chain.
+	probeInterval     = 100 * time.Millisecond
+	thresholdLifetime = 50 * time.Millisecond
+)
 
+// getSlowThreshold returns the round trip above which a link counts as slow. It
+// also follows the current delays of the fastest quarter of the links: if they
+// are late too, the cause is common to all, and evictions would only add work.
 func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
-	return max(s.config.SlowRoundTrip, scaleDuration(s.links.getMedianRoundTrip(now), s.config.SlowFactor))
+	linkCount := len(s.links.byClientID)
+	if now.Sub(s.slowThresholdTime) < thresholdLifetime || linkCount == 0 {
+		return s.slowThreshold
+	}
+	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
+	for _, c := range s.active {
+		c.link.delay = max(c.link.delay, c.estimateDelay(now))
+	}
+	for _, l := range s.links.byClientID {
+		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
+		l.delay = 0
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(delays)
+	typical := max(roundTrips[(linkCount-1)/2], delays[(linkCount-1)/4])
+	s.slowThreshold, s.slowThresholdTime = max(s.config.SlowRoundTrip, scaleDuration(typical, s.config.SlowFactor)), now
+	return s.slowThreshold
 }
 
 // estimateDelay predicts how long c takes to answer an offer. An unanswered offer
@@ -33,13 +55,14 @@ func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
 }
 
 // getDelayLimit returns the longest round trip that the store waits for on behalf
-// of c. It grows while c waits, so that no writer starves.
+// of c. It grows with the age of the first event of c, so that no writer starves
+// and a backlog that has waited once drains without waiting again.
 func (s *Sequencer) getDelayLimit(now time.Time, c *chain) time.Duration {
-	factor := s.config.GroupFactor
-	if start := c.waitStartTime; !start.IsZero() && !planted.IsActive(planted.StarveSlowWriter) {
-		factor *= math.Exp2(min(float64(now.Sub(start))/float64(s.config.AgingInterval), 16))
+	doublingCount := min(float64(now.Sub(c.items[0].pushTime))/float64(s.config.AgingInterval), 16)
+	if planted.IsActive(planted.StarveSlowWriter) {
+		doublingCount = 0
 	}
-	return scaleDuration(s.getSlowThreshold(now), factor)
+	return scaleDuration(s.getSlowThreshold(now), s.config.GroupFactor*math.Exp2(doublingCount))
 }
 
 func (s *Sequencer) getOfferTimeout(now time.Time, c *chain) time.Duration {
@@ -49,9 +72,7 @@ func (s *Sequencer) getOfferTimeout(now time.Time, c *chain) time.Duration {
 
 // deferChain keeps c outside the queue and its measurement fresh.
 func (s *Sequencer) deferChain(now time.Time, c *chain) {
-	if c.isDeferred = true; c.waitStartTime.IsZero() {
-		c.waitStartTime = now
-	}
+	c.isDeferred = true
 	if len(c.offers) > 0 {
 		return
 	}
@@ -78,7 +99,8 @@ func (s *Sequencer) admitSlowChains(now time.Time, chains []*chain) {
 	// The likeliest evictions go last, where they invalidate the fewest slow links.
 	slices.SortStableFunc(chains, func(a, b *chain) int { return cmp.Compare(a.estimateDelay(now), b.estimateDelay(now)) })
 	for _, c := range chains {
-		s.enqueueEntry(now, c)
+		// A group has a window of its own, which fast links cannot keep full.
+		s.enqueueEntry(now, c, min(s.queuedSize+s.config.WindowSize/len(chains)+1, 2*s.config.WindowSize))
 		c.groupEndIndex = c.firstIndex + uint64(c.queuedCount)
 		s.slowGroup = append(s.slowGroup, c)
 	}

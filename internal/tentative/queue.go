@@ -36,6 +36,7 @@ func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]event
 		return confirmed, fmt.Errorf("update precedes the first reset: %w", eventlog.ErrInvalid)
 	}
 	previousCount := len(confirmed)
+	confirmed = slices.Grow(confirmed, min(countQueuedConfirmations(update), len(q.Entries)))
 	var err error
 	for _, change := range update.GetChanges() {
 		if confirmed, err = q.applyChange(change, confirmed); err != nil {
@@ -50,6 +51,15 @@ func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]event
 	}
 	q.Revision = update.GetRevision()
 	return confirmed, nil
+}
+
+func countQueuedConfirmations(update *wire.Update) (count int) {
+	for _, change := range update.GetChanges() {
+		if change.GetKind() == wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED {
+			count += int(change.GetCount())
+		}
+	}
+	return count
 }
 
 func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([]eventlog.Record, error) {
