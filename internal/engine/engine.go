@@ -33,12 +33,16 @@ const (
 type Config struct {
 	NodeID uint64
 	// Seed must be new on every start.
-	Seed      uint64
+	Seed uint64
+	// Placement is the initial map, or the one from joining. A newer one from StorePlacement takes precedence.
 	Placement *placement.Map
-	DB        *storage.DB
-	Sequencer sequencer.Config
-	Tuning    replication.Tuning
-	Logger    *slog.Logger
+	// Self and RebuildDelay are optional; see placement.Config.
+	Self         placement.Node
+	RebuildDelay time.Duration
+	DB           *storage.DB
+	Sequencer    sequencer.Config
+	Tuning       replication.Tuning
+	Logger       *slog.Logger
 	// MaxUnappliedSize and ObserveCommit are optional; see leader.Config.
 	MaxUnappliedSize int
 	ObserveCommit    func(latency time.Duration)
@@ -56,12 +60,18 @@ type Output struct {
 	Messages []Message
 	// Tasks go to replication.Disk.Run and then to Engine.Complete.
 	Tasks []*replication.Task
+	// Placement, if not nil, is a new map. It goes to StorePlacement, without urgency.
+	Placement *placement.Map
+	// Results answers Manager.Submit.
+	Results []placement.Result
 }
 
 // Engine is the state of one node.
 type Engine struct {
 	// Host accepts operators' commands and queries. Only the Engine may flush it.
 	Host *replication.Host
+	// Manager accepts requests to change the membership. Only the Engine may pass it the Host's output.
+	Manager *placement.Manager
 	// Leader is exported for its statistics.
 	Leader *leader.Leader
 	// Relay accepts this node's subscriptions and requests.
@@ -71,7 +81,7 @@ type Engine struct {
 
 	config           Config
 	outbox           outbox
-	tasks            []*replication.Task
+	output           Output
 	contactCheckTime time.Time
 }
 
@@ -83,14 +93,27 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
+	current, err := LoadPlacement(config.DB)
+	if err != nil {
+		// The metadata group has the map.
+		cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Warn("ignoring the stored placement", "error", err)
+	}
+	if current == nil || current.Version < config.Placement.Version {
+		current = config.Placement
+	}
+	var initialGroups []replication.Group
+	if config.Placement.IsInitial() {
+		initialGroups = config.Placement.ListGroups(config.NodeID)
+	}
 	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now}
 	e.Host, err = replication.NewHost(now, replication.Config{
-		NodeID: config.NodeID, Seed: random.Uint64(), InitialGroups: config.Placement.ListGroups(config.NodeID),
+		NodeID: config.NodeID, Seed: random.Uint64(), InitialGroups: initialGroups,
 		Logger: config.Logger, Tuning: config.Tuning,
 	}, stored)
 	if err != nil {
 		return nil, fmt.Errorf("start the replicas of node %d: %w", config.NodeID, err)
 	}
+	e.Manager = placement.NewManager(now, e.Host, placement.Config{Map: current, Self: config.Self, RebuildDelay: config.RebuildDelay, Logger: config.Logger})
 	e.Leader = leader.New(leader.Config{
 		Cluster: collaborator{e}, Stores: collaborator{e}, Sequencer: config.Sequencer, Random: random,
 		MaxUnappliedSize: cmp.Or(config.MaxUnappliedSize, defaultMaxUnappliedSize), ObserveCommit: config.ObserveCommit,
@@ -100,7 +123,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 }
 
 // Placement returns the current, immutable map of the cluster.
-func (e *Engine) Placement() *placement.Map { return e.config.Placement }
+func (e *Engine) Placement() *placement.Map { return e.Manager.Map() }
 
 // Receive handles an envelope from another node. It does not modify envelope.
 func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope) error {
@@ -139,8 +162,8 @@ func (e *Engine) Complete(now time.Time, task *replication.Task) error {
 // Flush runs the timers that are due and advances the state machines until none
 // has input left for another.
 func (e *Engine) Flush(now time.Time) Output {
-	clear(e.tasks)
-	e.tasks = e.tasks[:0]
+	clear(e.output.Tasks)
+	e.output = Output{Tasks: e.output.Tasks[:0]}
 	if deadline.IsDue(e.contactCheckTime, now) {
 		e.contactCheckTime = now.Add(contactCheckInterval)
 		for _, partition := range e.Leader.ListPartitions() {
@@ -155,7 +178,8 @@ func (e *Engine) Flush(now time.Time) Output {
 		// The Host is last, so that its disk task includes the proposals of this pass.
 		hasInput = e.flushHost(now) || e.Relay.HasOutput()
 	}
-	return Output{Messages: e.outbox.takeMessages(), Tasks: e.tasks}
+	e.output.Messages = e.outbox.takeMessages()
+	return e.output
 }
 
 // Deadline returns when Flush must be called without further input. It is never zero.
@@ -176,7 +200,10 @@ func (e *Engine) flushHost(now time.Time) bool {
 	for _, envelope := range output.Envelopes {
 		e.outbox.addReplication(envelope)
 	}
-	e.tasks = append(e.tasks, output.Tasks...)
+	e.output.Tasks = append(e.output.Tasks, output.Tasks...)
+	effects := e.Manager.HandleOutput(now, &output)
+	e.output.Placement = cmp.Or(effects.Map, e.output.Placement)
+	e.output.Results = append(e.output.Results, effects.Results...)
 	for _, result := range output.Applied {
 		e.Leader.Apply(now, result)
 	}

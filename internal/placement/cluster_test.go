@@ -145,6 +145,8 @@ func (c *testCluster) joinNodes(nodeCount int) {
 func (c *testCluster) waitUntilSettled() (*placement.ClusterStatus, time.Duration) {
 	c.t.Helper()
 	start, changeTime := c.Elapsed(), c.Elapsed()
+	// Large clusters report less often, and a new controller first waits for several reports.
+	quietDuration := max(15*time.Second, time.Duration(len(c.Nodes))*40*time.Millisecond)
 	var status *placement.ClusterStatus
 	c.RunUntil(10*time.Minute, func() error {
 		c.Run(time.Second)
@@ -156,7 +158,7 @@ func (c *testCluster) waitUntilSettled() (*placement.ClusterStatus, time.Duratio
 			changeTime = c.Elapsed()
 		}
 		status = result.Status
-		if c.Elapsed()-changeTime < 15*time.Second ||
+		if c.Elapsed()-changeTime < quietDuration ||
 			status.MovingGroupCount+status.MisplacedGroupCount+status.LeaderlessGroupCount+status.DegradedGroupCount > 0 {
 			return fmt.Errorf("placement has not settled: %+v", *status)
 		}

@@ -170,6 +170,9 @@ func (m *Map) placeInitialReplicas() {
 	}
 }
 
+// IsInitial reports whether m is the result of NewInitialMap.
+func (m *Map) IsInitial() bool { return m.Version == 1 }
+
 // PartitionCount returns the number of partitions, which never changes.
 func (m *Map) PartitionCount() int { return len(m.groups) - 1 }
 

@@ -54,7 +54,7 @@ type Tuning struct {
 	// RetainedLogSize bounds the bytes of a group's log that stay on disk for a
 	// lagging replica. Four times as much stays during a snapshot. Default 256 MiB.
 	RetainedLogSize int
-	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 32.
+	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 256.
 	TruncationEntryCount int
 	// SnapshotRate bounds the snapshot bytes that a node sends per second. Default 128 MiB.
 	SnapshotRate int
@@ -71,7 +71,7 @@ func (t Tuning) fillDefaults() Tuning {
 		CheckpointInterval:    cmp.Or(t.CheckpointInterval, 5*time.Minute),
 		CacheSize:             cmp.Or(t.CacheSize, 64<<20),
 		RetainedLogSize:       cmp.Or(t.RetainedLogSize, 256<<20),
-		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 32),
+		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 256),
 		SnapshotRate:          cmp.Or(t.SnapshotRate, 128<<20),
 	}
 }

@@ -255,7 +255,7 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	isSettled := r.isSettled()
 	if h.now >= l.idleHeartbeatTime {
 		l.idleHeartbeatTime = h.alignWithPings(h.now + h.tuning.IdleHeartbeatInterval)
-		h.truncateLog(r, 1)
+		h.truncateIdleLog(r)
 		h.stepLocal(r, raftpb.MsgBeat)
 	} else if !isSettled {
 		h.stepLocal(r, raftpb.MsgBeat)

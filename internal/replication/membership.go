@@ -61,7 +61,8 @@ func (m membership) hasVoter(id replicaID) bool   { return slices.Contains(m.vot
 func (m membership) hasLearner(id replicaID) bool { return slices.Contains(m.learners, uint64(id)) }
 
 func (m membership) hasRemoved(id replicaID) bool {
-	return m.entry.Index >= id.creationIndex() && !m.hasVoter(id) && !m.hasLearner(id)
+	// A membership without voters is unknown, not empty.
+	return len(m.voters) > 0 && m.entry.Index >= id.creationIndex() && !m.hasVoter(id) && !m.hasLearner(id)
 }
 
 func selectNewerMembership(a, b membership) membership {

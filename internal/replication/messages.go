@@ -134,6 +134,6 @@ func (h *Host) checkLeaderMessage(r *replica, m *replicationpb.RaftMessage) bool
 		})
 		m.Commit = 0
 	}
-	h.truncateLog(r, 1)
+	h.truncateIdleLog(r)
 	return true
 }

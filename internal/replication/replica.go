@@ -231,6 +231,21 @@ func (h *Host) evictEntries(r *replica, minimumIndex uint64) {
 	h.cacheSize += r.log.cacheSize
 }
 
+// truncateBusyLog truncates in large steps, because each makes storage write its buffered state.
+func (h *Host) truncateBusyLog(r *replica) {
+	if len(r.log.retentionMarks) > 0 && r.log.retentionMarks[0] <= max(r.replicatedIndex, r.log.findRetentionLimit(retentionMarkCount)) {
+		h.truncateLog(r, 1)
+	} else {
+		h.truncateLog(r, h.tuning.TruncationEntryCount)
+	}
+}
+
+func (h *Host) truncateIdleLog(r *replica) {
+	if h.now-r.appendTime >= h.tuning.IdleHeartbeatInterval/4 {
+		h.truncateLog(r, 1)
+	}
+}
+
 // truncateLog deletes the applied entries that every replica has, or that exceed
 // the retained size, if there are at least minimumCount.
 func (h *Host) truncateLog(r *replica, minimumCount int) {

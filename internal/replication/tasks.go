@@ -282,7 +282,7 @@ func (h *Host) completeApply(item *applyItem) {
 		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: item.values})
 	}
 	h.evictEntries(r, 0)
-	h.truncateLog(r, h.tuning.TruncationEntryCount)
+	h.truncateBusyLog(r)
 	if item.getLastEntry().GetType() == checkpointEntryType {
 		h.publishDigest(r, r.applied.Index, item.hash)
 	}
