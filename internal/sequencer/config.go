@@ -37,8 +37,8 @@ type Config struct {
 	// previous group has left.
 	SlowFactor                  float64
 	SlowRoundTrip, SlowInterval time.Duration
-	// A group takes links of up to GroupFactor times that threshold. The limit doubles
-	// with each AgingInterval that an event has waited, which ends in an exclusive turn.
+	// A group takes links of up to GroupFactor times that threshold. The limit has doubled
+	// when an event has waited for AgingInterval, and grows on to an exclusive turn.
 	GroupFactor   float64
 	AgingInterval time.Duration
 	// An offer's timeout is TimeoutFactor times the device's round trip or the
@@ -58,7 +58,7 @@ func DefaultConfig() Config {
 		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,
-		GroupFactor: 1.8, AgingInterval: 10 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
+		GroupFactor: 1.5, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }

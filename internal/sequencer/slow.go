@@ -58,7 +58,9 @@ func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
 // of c. It grows with the age of the first event of c, so that no writer starves
 // and a backlog that has waited once drains without waiting again.
 func (s *Sequencer) getDelayLimit(now time.Time, c *chain) time.Duration {
-	doublingCount := min(float64(now.Sub(c.items[0].pushTime))/float64(s.config.AgingInterval), 16)
+	// The square keeps the limit low for the many devices that recover by themselves.
+	age := float64(now.Sub(c.items[0].pushTime)) / float64(s.config.AgingInterval)
+	doublingCount := min(age*age, 16)
 	if planted.IsActive(planted.StarveSlowWriter) {
 		doublingCount = 0
 	}
