@@ -21,8 +21,8 @@ const (
 	// smallEnvelopeSize is the size up to which an envelope needs no share of the
 	// memory budget.
 	smallEnvelopeSize = 16 << 10
-	// idleTimeout ends a connection that has not answered two pings.
-	idleTimeout = 3 * delivery.MaxHeartbeatInterval
+	// idleTimeout ends a connection that has not answered a ping.
+	idleTimeout = delivery.MaxPingInterval + 30*time.Second
 	// minUploadRate, in bytes per second, limits how long an envelope holds memory.
 	minUploadRate = 8 << 10
 	// maxFieldCount bounds the fields of one message's body, because decoding

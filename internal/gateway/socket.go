@@ -64,9 +64,10 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	}
 	if direct, hasDescriptor := transport.(syscall.Conn); hasDescriptor {
 		if raw, err := direct.SyscallConn(); err == nil {
-			// Without the option, a slow connection is only noticed later.
+			// Neither option affects correctness. Heartbeats make TCP's keep-alives redundant.
 			_ = raw.Control(func(descriptor uintptr) {
 				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+				_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
 			})
 			if transport == conn {
 				s.raw = raw

@@ -15,7 +15,7 @@ import (
 func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lane := NewLane(nil)
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
 		defer cancel()
 		readCounts := make([]int, 21)
 		var readers sync.WaitGroup

@@ -266,7 +266,12 @@ func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	require.Equal(t, MaxHeartbeatInterval, getInterval())
 	require.Zero(t, streams.acquiredCount, "an idle feed holds no stream")
 
-	pingID := device.heartbeats[len(device.heartbeats)-1].GetPingId()
+	var pingID uint64
+	for start := now; pingID == 0; pingID = device.heartbeats[len(device.heartbeats)-1].GetPingId() {
+		now = feed.Deadline()
+		require.LessOrEqual(t, now.Sub(start), MaxPingInterval)
+		require.NoError(t, feed.Flush(now, Input{}))
+	}
 	roundTrip, isValid := MeasureRoundTrip(now.Add(60*time.Millisecond), pingID)
 	require.True(t, isValid)
 	require.InDelta(t, 0.06, roundTrip.Seconds(), 1e-4)

@@ -12,23 +12,31 @@ const (
 	MaxHeartbeatInterval = 20 * time.Second
 	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
 	flushesPerHeartbeat = 10
-	// minPingInterval limits the pongs, each of which costs the node a read.
-	minPingInterval = 2 * time.Second
+	// heartbeatsPerPing limits the pongs, each of which wakes the node for a read.
+	heartbeatsPerPing = 3
+	// MaxPingInterval is the longest time for which a healthy device is silent.
+	MaxPingInterval = heartbeatsPerPing * MaxHeartbeatInterval
+	// deadlineGranularity makes the heartbeats of many idle stores share a wake-up.
+	deadlineGranularity = 100 * time.Millisecond
 )
 
 // heartbeatSchedule shortens the interval while a store is busy, where a half-open
 // connection misses many events and a heartbeat shares the write of a frame.
 type heartbeatSchedule struct {
-	sentAt, pingedAt time.Time
-	interval         time.Duration
-	flushCount       int
+	sentAt                     time.Time
+	interval                   time.Duration
+	flushCount, heartbeatCount int
 }
 
 func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
-	return heartbeatSchedule{sentAt: now, pingedAt: now, interval: MaxHeartbeatInterval}
+	return heartbeatSchedule{sentAt: now, interval: MaxHeartbeatInterval}
 }
 
-func (h *heartbeatSchedule) getDeadline() time.Time { return h.sentAt.Add(h.interval) }
+func (h *heartbeatSchedule) getDeadline() time.Time {
+	deadline := h.sentAt.Add(h.interval)
+	// Truncate would drop the reading of the monotonic clock.
+	return deadline.Add(-(time.Duration(deadline.UnixNano()) % deadlineGranularity))
+}
 
 // advance records a flush and reports whether it must carry a heartbeat.
 func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
@@ -37,9 +45,9 @@ func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 	}
 	elapsed := now.Sub(h.sentAt)
 	switch {
-	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval:
+	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
 		h.interval = min(elapsed.Round(minHeartbeatInterval), MaxHeartbeatInterval)
-	case elapsed >= h.interval:
+	case !now.Before(h.getDeadline()):
 		h.interval = min(3*h.interval, MaxHeartbeatInterval)
 	default:
 		return false
@@ -54,10 +62,9 @@ func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heart
 
 // takePingID returns 0 if no ping is due.
 func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
-	if now.Sub(h.pingedAt) < minPingInterval {
+	if h.heartbeatCount++; h.heartbeatCount%heartbeatsPerPing != 0 {
 		return 0
 	}
-	h.pingedAt = now
 	return encodePingID(now)
 }
 
