@@ -9,13 +9,19 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 )
 
-// entryOverhead approximates the memory of an entry apart from its data, in bytes.
-const entryOverhead = 256
+const (
+	// entryOverhead approximates the memory of an entry apart from its data, in bytes.
+	entryOverhead = 256
+	// readAheadPauseCount is the number of reads without read-ahead after a wasted one.
+	readAheadPauseCount = 1024
+)
 
 type cacheEntry struct {
 	storeID string
 	block   eventlog.Block
 	element *list.Element
+	// isUnused marks a block that was read ahead and has not been requested.
+	isUnused bool
 }
 
 // cache holds sealed blocks, finds them by any of their events, and evicts the
@@ -23,10 +29,11 @@ type cacheEntry struct {
 type cache struct {
 	maxSize int
 
-	mutex   sync.Mutex
-	size    int
-	stores  map[string][]*cacheEntry // ordered by End.Seq
-	recency list.List                // of *cacheEntry, most recent first
+	mutex           sync.Mutex
+	size            int
+	stores          map[string][]*cacheEntry // ordered by End.Seq
+	recency         list.List                // of *cacheEntry, most recent first
+	pausedReadCount int
 }
 
 // searchEntries returns the index of the first entry that ends at or after seq.
@@ -43,11 +50,21 @@ func (c *cache) find(storeID string, seq uint64) (block eventlog.Block, isFound 
 	if index == len(entries) || entries[index].block.Start.Seq >= seq {
 		return eventlog.Block{}, false
 	}
+	entries[index].isUnused = false
 	c.recency.MoveToFront(entries[index].element)
 	return entries[index].block, true
 }
 
-func (c *cache) add(storeID string, block eventlog.Block) {
+// allowReadAhead returns false while so many readers compete for the cache that
+// blocks are evicted before their use, and read-ahead would multiply the reads.
+func (c *cache) allowReadAhead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pausedReadCount = max(c.pausedReadCount-1, 0)
+	return c.pausedReadCount == 0
+}
+
+func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entries := c.stores[storeID]
@@ -55,7 +72,7 @@ func (c *cache) add(storeID string, block eventlog.Block) {
 	if index < len(entries) && entries[index].block.End.Seq == block.End.Seq {
 		return
 	}
-	entry := &cacheEntry{storeID: storeID, block: block}
+	entry := &cacheEntry{storeID: storeID, block: block, isUnused: isReadAhead}
 	entry.element = c.recency.PushFront(entry)
 	c.stores[storeID] = slices.Insert(entries, index, entry)
 	c.size += cap(block.Data) + entryOverhead
@@ -65,6 +82,9 @@ func (c *cache) add(storeID string, block eventlog.Block) {
 }
 
 func (c *cache) remove(entry *cacheEntry) {
+	if entry.isUnused {
+		c.pausedReadCount = readAheadPauseCount
+	}
 	c.recency.Remove(entry.element)
 	c.size -= cap(entry.block.Data) + entryOverhead
 	entries := c.stores[entry.storeID]

@@ -148,6 +148,9 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if seq == 0 {
 		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
 	}
+	if !r.cache.allowReadAhead() {
+		maxSize = 0
+	}
 	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, maxSize)
 	if err != nil {
 		return eventlog.Block{}, err
@@ -155,9 +158,9 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if len(blocks) == 0 || blocks[0].Start.Seq >= seq || blocks[0].End.Seq < seq {
 		return eventlog.Block{}, fmt.Errorf("the first of %d blocks does not hold the event: %w", len(blocks), eventlog.ErrCorrupt)
 	}
-	for _, block := range blocks {
+	for index, block := range blocks {
 		if block.IsCompressed {
-			r.cache.add(storeID, block)
+			r.cache.add(storeID, block, index > 0)
 		}
 	}
 	return blocks[0], nil

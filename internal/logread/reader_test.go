@@ -27,7 +27,7 @@ type testSource struct {
 	records   [][]byte
 	headErr   error
 	readDelay time.Duration
-	readCount atomic.Int32
+	readCount atomic.Int32 // of blocks
 }
 
 func newTestSource() *testSource {
@@ -43,16 +43,18 @@ func (s *testSource) ReadHead(context.Context, string) (eventlog.Cursor, error) 
 	return s.cursors[len(s.records)], s.headErr
 }
 
-func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, _ int) ([]eventlog.Block, error) {
-	s.readCount.Add(1)
+func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, maxSize int) (blocks []eventlog.Block, _ error) {
 	time.Sleep(s.readDelay)
-	start := int(afterSeq) / blockEventCount * blockEventCount
-	records := s.records[start:min(start+blockEventCount, len(s.records))]
-	block := eventlog.NewBlock(s.cursors[start], slices.Concat(records...), len(records))
-	if len(records) == blockEventCount {
-		block = block.Compress()
+	for start := int(afterSeq) / blockEventCount * blockEventCount; start < len(s.records) && (len(blocks) == 0 || maxSize > 0); start += blockEventCount {
+		s.readCount.Add(1)
+		records := s.records[start:min(start+blockEventCount, len(s.records))]
+		block := eventlog.NewBlock(s.cursors[start], slices.Concat(records...), len(records))
+		if len(records) == blockEventCount {
+			block = block.Compress()
+		}
+		blocks = append(blocks, block)
 	}
-	return []eventlog.Block{block}, nil
+	return blocks, nil
 }
 
 func TestVerify(t *testing.T) {
@@ -94,7 +96,7 @@ func TestConcurrentReadersShareReads(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		require.EqualValues(t, 10, source.readCount.Load())
+		require.EqualValues(t, 11, source.readCount.Load())
 	})
 }
 
@@ -110,4 +112,14 @@ func TestCacheStaysWithinSize(t *testing.T) {
 		}
 		require.Equal(t, cacheSize > 0, source.readCount.Load() == 15)
 	}
+}
+
+func TestReadAheadPausesWhenWasted(t *testing.T) {
+	source := newTestSource()
+	reader := New(source, nil, 0)
+	for seq := uint64(0); seq < 100; seq += blockEventCount {
+		_, err := reader.ReadAfter(t.Context(), storeID, seq)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 11+9, source.readCount.Load(), "only the first read fetches further blocks")
 }
