@@ -1,0 +1,222 @@
+/*
+ * The recovery rules of internal/replication: Raft, in which any node may restart
+ * and node 0 may come back with any earlier copy of its disk, the empty one included.
+ * With WITH_REMOVAL, the last node also leaves the group.
+ *
+ * Asserted: a term has one leader, and of any two committed logs one is a prefix of
+ * the other (P1, P2).
+ *
+ * A request is delivered from its sender's current state. A response may be acted on
+ * arbitrarily late, also after its sender has lost its disk. The answers to a probe
+ * arrive one by one. Timers, snapshots, added replicas and progress are left to the
+ * seeded tests of the implementation.
+ *
+ * Each IGNORE_ macro removes one rule, and the check must then fail.
+ */
+#ifndef N
+#define N 3
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef ENTRIES_PER_TERM
+#define ENTRIES_PER_TERM 2
+#endif
+#ifndef RESTART_LIMIT
+#define RESTART_LIMIT 1
+#endif
+
+/*
+ * A log is a set of bits, one for each (term, position in the term). So a prefix is a
+ * subset, and the more complete of two logs is the greater number.
+ */
+#define entry(t, position) (1 << ((t - 1) * ENTRIES_PER_TERM + position))
+#define isPrefix(a, b) ((a & b) == a)
+#define max(a, b) (a > b -> a : b)
+
+#define node(n) (1 << n)
+#define ALL ((1 << N) - 1)
+#define LEAVER (N - 1)
+#define countNodes(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
+
+/* A node's applied membership: LEAVER is a voter, a learner or removed. */
+#define VOTER 0
+#define LEARNER 1
+#define REMOVED 2
+#define voters(n) (stage[n] == VOTER -> ALL : ALL & ~node(LEAVER))
+#define isVoter(n) (voters(n) & node(n))
+#define isMajority(n, s) (2 * countNodes((s & voters(n))) > countNodes(voters(n)))
+#ifdef IGNORE_DEMOTION
+#define required(n) ((newest[n] == VOTER -> ALL : ALL & ~node(LEAVER)) & ~node(n))
+#else
+#define required(n) ((newest[n] == REMOVED -> ALL & ~node(LEAVER) : ALL) & ~node(n))
+#endif
+
+#if defined(IGNORE_COMPARISON)
+#define hasEnoughAnswers(n) true
+#elif defined(IGNORE_ONE_PEER)
+/* With five nodes, this still meets every majority that n can have been part of. */
+#define hasEnoughAnswers(n) (countNodes((required(n) & ~peers[n])) <= 1)
+#else
+#define hasEnoughAnswers(n) ((required(n) & ~peers[n]) == 0)
+#endif
+
+mtype = { FOLLOWER, COMPARING, CANDIDATE, LEADER };
+
+/* On disk. hasVoted is also set for the term that a replica adopts after comparing. */
+byte term[N], log[N], stage[N];
+bit hasVoted[N];
+byte backupTerm, backupLog, backupStage;
+bit backupHasVoted;
+
+/* In memory. peers holds who has answered the probe, or voted. */
+mtype role[N] = FOLLOWER;
+byte peers[N], termFloor[N], logFloor[N], newest[N];
+/* acknowledged[n * N + p] is the log that leader n knows p to have. */
+byte acknowledged[N * N];
+
+/* The entries that demote and remove LEAVER, and the log that LEAVER knows to be committed. */
+byte demotions, removals, leaverCommitted;
+byte committed, electedTerms, restartCount;
+
+hidden byte i, holders, next, answer;
+
+inline becomeFollower(n) {
+	role[n] = FOLLOWER;
+	peers[n] = 0;
+	for (i : 0 .. N - 1) { acknowledged[n * N + i] = 0 };
+	skip
+}
+
+inline observeTerm(n, t) {
+	if
+	:: t > term[n] -> term[n] = t; hasVoted[n] = 0; becomeFollower(n)
+	:: else
+	fi
+}
+
+inline restart(n) {
+	becomeFollower(n);
+	role[n] = COMPARING;
+	termFloor[n] = 0;
+	logFloor[n] = 0;
+	newest[n] = stage[n];
+	restartCount++
+}
+
+inline finishComparison(n) {
+#ifndef IGNORE_TERM_FLOOR
+	observeTerm(n, termFloor[n]);
+#endif
+#ifndef IGNORE_VOTE_IN_ADOPTED_TERM
+	hasVoted[n] = 1;
+#endif
+#ifdef IGNORE_LOG_FLOOR
+	logFloor[n] = 0;
+#endif
+	logFloor[n] = (logFloor[n] > log[n] -> logFloor[n] : 0);
+	termFloor[n] = 0;
+	newest[n] = 0;
+	becomeFollower(n)
+}
+
+/* Sets next to the leader's next entry, or 0. */
+inline findNextEntry(n) {
+	next = 0;
+	for (i : 0 .. ENTRIES_PER_TERM - 1) {
+		next = (next == 0 && !(log[n] & entry(term[n], i)) -> entry(term[n], i) : next)
+	}
+}
+
+inline commit(n) {
+	for (answer : 0 .. ENTRIES_PER_TERM - 1) {
+		holders = 0;
+		for (i : 0 .. N - 1) {
+			holders = holders | ((i == n -> log[n] : acknowledged[n * N + i]) & entry(term[n], answer) -> node(i) : 0)
+		}
+		if
+		:: isMajority(n, holders) ->
+			next = log[n] & (2 * entry(term[n], answer) - 1);
+			assert(isPrefix(committed, next) || isPrefix(next, committed));
+			committed = committed | next;
+			leaverCommitted = (n == LEAVER -> leaverCommitted | next : leaverCommitted)
+		:: else
+		fi
+	};
+	skip
+}
+
+inline applyChange(n, changes, newStage) {
+	stage[n] = newStage;
+	leaverCommitted = (n == LEAVER -> leaverCommitted | (log[n] & (2 * (log[n] & changes) - 1)) : leaverCommitted);
+	if
+	:: !isVoter(n) && role[n] != COMPARING -> becomeFollower(n)
+	:: else
+	fi
+}
+
+/* The steps between n and another node p. */
+#define PEER_STEPS(p) \
+	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) -> \
+		peers[n] = peers[n] | node(p); \
+		termFloor[n] = max(termFloor[n], term[p]); \
+		answer = (isVoter(p) -> log[p] : leaverCommitted); \
+		logFloor[n] = max(logFloor[n], answer); \
+		newest[n] = max(newest[n], stage[p]) } \
+	:: d_step { p < N && p != n && role[n] == CANDIDATE && (voters(n) & node(p)) && role[p] != COMPARING && term[p] <= term[n] -> \
+		observeTerm(p, term[n]); \
+		if \
+		:: !hasVoted[p] && log[n] >= log[p] && log[n] >= logFloor[p] -> hasVoted[p] = 1; peers[n] = peers[n] | node(p) \
+		:: else \
+		fi } \
+	:: d_step { p < N && p != n && role[n] == LEADER && role[p] != COMPARING && term[p] <= term[n] -> \
+		observeTerm(p, term[n]); \
+		becomeFollower(p); \
+		log[p] = log[n]; \
+		logFloor[p] = (logFloor[p] > log[p] -> logFloor[p] : 0); \
+		acknowledged[n * N + p] = log[n] }
+
+active [N] proctype Replica() {
+#define n _pid
+end:
+	do
+	PEER_STEPS(0)
+	PEER_STEPS(1)
+	PEER_STEPS(2)
+#if N > 3
+	PEER_STEPS(3)
+	PEER_STEPS(4)
+#endif
+	:: d_step { role[n] == COMPARING && hasEnoughAnswers(n) -> finishComparison(n) }
+	/* Raft does not campaign with a committed membership change unapplied; a removal shows that the demotion is committed. */
+	:: d_step { role[n] == FOLLOWER && term[n] < MAX_TERM && isVoter(n) && logFloor[n] == 0 && (stage[n] > VOTER || !(log[n] & removals)) ->
+		term[n]++; hasVoted[n] = 1; role[n] = CANDIDATE; peers[n] = node(n) }
+	:: d_step { role[n] == CANDIDATE && isMajority(n, peers[n]) ->
+		assert(!(electedTerms & (1 << term[n])));
+		electedTerms = electedTerms | (1 << term[n]);
+		role[n] = LEADER; peers[n] = 0; log[n] = log[n] | entry(term[n], 0) }
+	:: d_step { role[n] == CANDIDATE || role[n] == LEADER -> becomeFollower(n) }
+	:: d_step { role[n] == LEADER -> commit(n) }
+#ifdef WITH_REMOVAL
+	/* A leader never proposes its own departure. */
+	:: d_step { role[n] == LEADER && n != LEAVER && !(log[n] & demotions) ->
+		findNextEntry(n); log[n] = log[n] | next; demotions = demotions | next }
+	:: d_step { role[n] == LEADER && stage[n] == LEARNER && !(log[n] & removals) ->
+		findNextEntry(n); log[n] = log[n] | next; removals = removals | next }
+	:: d_step { stage[n] == VOTER && (log[n] & demotions & committed) -> applyChange(n, demotions, LEARNER) }
+	:: d_step { stage[n] == LEARNER && (log[n] & removals & committed) -> applyChange(n, removals, REMOVED) }
+#else
+	:: d_step { role[n] == LEADER -> findNextEntry(n); log[n] = log[n] | next }
+#endif
+	/* A plain restart is of interest only together with another restart. */
+	:: d_step { RESTART_LIMIT > 1 && restartCount < RESTART_LIMIT -> restart(n) }
+	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
+		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n] }
+	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
+		term[n] = backupTerm; log[n] = backupLog; stage[n] = backupStage; hasVoted[n] = backupHasVoted; restart(n);
+		if
+		:: restartCount == RESTART_LIMIT -> backupTerm = 0; backupLog = 0; backupStage = 0; backupHasVoted = 0
+		:: else
+		fi }
+	od
+}

@@ -1,0 +1,25 @@
+package spec
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestRecoveryModel(t *testing.T) {
+	const model = "recovery.pml"
+	fiveNodes := []string{"N=5", "MAX_TERM=1", "ENTRIES_PER_TERM=1"}
+	removal := []string{"WITH_REMOVAL", "ENTRIES_PER_TERM=3"}
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
+	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, "RESTART_LIMIT=2", "ENTRIES_PER_TERM=1") })
+	t.Run("five nodes", func(t *testing.T) { requireModelHolds(t, model, fiveNodes...) })
+	t.Run("removal", func(t *testing.T) { requireModelHolds(t, model, removal...) })
+	for _, rule := range []string{"COMPARISON", "ONE_PEER", "TERM_FLOOR", "VOTE_IN_ADOPTED_TERM", "LOG_FLOOR"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
+	}
+	t.Run("five nodes without ONE_PEER", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(fiveNodes, []string{"IGNORE_ONE_PEER"})...)
+	})
+	t.Run("removal without DEMOTION", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(removal, []string{"IGNORE_DEMOTION"})...)
+	})
+}
