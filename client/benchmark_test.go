@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/httpapi/apiclient"
 	"github.com/wistera/lineal/internal/testcluster"
@@ -20,25 +21,22 @@ import (
 
 const benchmarkEventCount = 1_000_000
 
-// startLoadedCluster imports a depot's events and returns the head.
-func startLoadedCluster(b *testing.B) (urls []string, head client.Cursor) {
+// startLoadedCluster imports a depot's events and returns the head and the depot's app.
+func startLoadedCluster(b *testing.B) (urls []string, head client.Cursor, depot *app.Store) {
 	urls = testcluster.Start(b, testcluster.Options{NodeCount: 3}).URLs()
-	depot, err := workload.Load("../workloads/depot.json")
+	definition, err := workload.Load("../workloads/depot.json")
 	require.NoError(b, err)
+	definition.Groups[0].PreloadEvents = workload.NewConstant(benchmarkEventCount)
+	depot = app.NewStore(workload.NewGenerator(definition).NewStore(0, 0), storeID, app.StoreScope)
 	api, err := apiclient.New(apiclient.Config{URLs: urls})
 	require.NoError(b, err)
 	importer, err := api.NewImporter(b.Context(), storeID, 0)
 	require.NoError(b, err)
-	generator := workload.NewGenerator(depot).NewStore(0, 0)
-	for index := range benchmarkEventCount {
-		event := generator.GetPreloadEvent(index)
-		require.NoError(b, importer.Add(&client.Event{
-			ClientID: "device", ID: "preload." + strconv.Itoa(index), Type: event.Type.Name, Data: event.AppendPayload(nil, nil),
-		}))
-	}
+	_, err = depot.Preload(b.Context(), importer.AddRecords)
+	require.NoError(b, err)
 	head, err = importer.Close()
 	require.NoError(b, err)
-	return urls, head
+	return urls, head, depot
 }
 
 // newJSONReducer parses each payload and writes one key.
@@ -62,26 +60,30 @@ func newJSONReducer(isKeyedByEvent bool) client.Reducer {
 
 // BenchmarkCatchUp times a new device from Open until Close has made the head durable.
 func BenchmarkCatchUp(b *testing.B) {
-	urls, head := startLoadedCluster(b)
+	urls, head, depot := startLoadedCluster(b)
 	for _, test := range []struct {
 		name   string
 		reduce client.Reducer
 	}{
-		{"no parsing", func(transaction client.Transaction, event *client.Event) error {
-			transaction.Set(event.Type, event.Data)
-			return nil
-		}},
-		{"key per job and type", newJSONReducer(false)},
-		{"key per event", newJSONReducer(true)},
+		{"depot app", depot.NewDevice(0, nil).Reduce},
+		{"JSON, key per job and type", newJSONReducer(false)},
+		{"JSON, key per event", newJSONReducer(true)},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
-				options := client.Options{StoreID: storeID, Storage: client.SQLite(newPath(b)), Reduce: test.reduce}
+				var reduceDuration time.Duration
+				options := client.Options{Storage: client.SQLite(newPath(b)), Start: &client.Snapshot{View: depot.NewDevice(0, nil).NewStartView()}}
+				options.Reduce = func(transaction client.Transaction, event *client.Event) error {
+					start := time.Now()
+					defer func() { reduceDuration += time.Since(start) }()
+					return test.reduce(transaction, event)
+				}
 				store := openStore(b, urls, options)
 				require.NoError(b, store.WaitUntilSynced(newContext(b)))
 				closeStart := time.Now()
 				require.NoError(b, store.Close())
 				b.ReportMetric(time.Since(closeStart).Seconds(), "s/close")
+				b.ReportMetric(reduceDuration.Seconds(), "s/reduce")
 				b.StopTimer()
 				reopened := openStore(b, nil, options)
 				require.Equal(b, head, reopened.Status().Cursor)

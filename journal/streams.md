@@ -68,3 +68,12 @@ position, so that rule cannot cover it: `dropped` waits for the checkpoint inste
 
 The device keeps the last 1 MiB, in memory and in its storage, so a consumer that is slightly behind resumes
 offline. Older events come from the server, in its stored blocks. Sync never waits for a consumer.
+
+## Evidence
+
+- With two devices committing 1,000 events/s over loopback, an offset pager skipped 211 and repeated 211 of 2,000
+  events in one run. The cursor pager beside it read the log exactly (`TestOffsetPagerIsCaughtAndCursorPagerIsNot`).
+- The property test of `internal/eventstream` interleaves commits, pulls, rebases, checkpoints, crashes and partial
+  reads. It failed for each of three bugs put in on purpose: confirming in place by ID alone, showing pending
+  events to a consumer that is ahead of the device, and trusting a resumed cursor without checking the sum.
+- A backlog of 20,000 pending events has cursors of under 300 characters.

@@ -1,0 +1,64 @@
+# The Go SDK's storage
+
+## The problem
+
+A commit must be on the local disk before it returns, and the view, the cursor and the pending events must agree
+after a kill at any instant. (LiveStore 0.4.0 left a device that could not start after 15 of 104 kills.) Yet a
+device has to answer an offer within about a round trip, and to catch up at 150,000 events/s, while SQLite
+inserts about 160,000 rows a second.
+
+## Options
+
+| Design | Consequence |
+|---|---|
+| The reducer runs SQL, in one transaction for each batch | Every replay of the rebase queue is a transaction and a rollback, and every frame waits for the disk. Catch-up cannot exceed the insert rate. Not built. |
+| Store the log and rebuild the view at each start | A start takes as long as a catch-up, and a depot's log is 5 million events. Not built. |
+| View in memory, checkpoints in the background | Chosen. Only a commit waits for the disk. The view must fit in memory. |
+
+Losing a checkpoint is safe, because the server sends the same events again. Checkpoints are therefore summed for
+200 ms, or for as long as the previous write takes, and a key that changes often is written once.
+
+## Decisions
+
+- **Callbacks run before the checkpoint that forgets their outcome.** A crash can repeat an outcome and cannot
+  lose one. The other order would lose "your claim was dropped" without a trace.
+- **A failed write stops the store.** After a failed fsync nobody knows whether the commit is on the disk, and
+  carrying on could reorder commits at the next start.
+- **The lock is SQLite's own** (`locking_mode=EXCLUSIVE`), so a killed process leaves no stale lock. The SDK never
+  opens an existing file itself: closing any descriptor would release the process's POSIX locks on it.
+- **The last 1 MiB of confirmed events is stored too**, one row for each checkpoint. Without it, a stream whose
+  cursor is one event behind could not resume offline after a restart, and nothing could be recovered after the
+  server is restored from a backup.
+- **Recovery keeps event IDs.** The device commits its retained events again under their IDs, and the server's
+  deduplication sorts out which ones the backup has. No search for the point of divergence is needed.
+- **No goroutine waits for work** except the one that reads the socket. The writer and the saver start on demand.
+  A connected idle device takes 22 KB of heap and stack, including the node's end (`BenchmarkIdleStore`).
+
+## Measurements
+
+`go test ./client -run xxx -bench . -benchtime 1x`: one million `depot.json` events from three nodes in the same
+process, timed from `Open` until `Close` has made the head durable. 10 of 32 virtual cores of an AMD EPYC machine
+whose load average was 38 to 56 from other work, so these figures are low and noisy. Three runs each.
+
+| Reducer | Events/s | Seconds in the reducer | Seconds in `Close` |
+|---|---|---|---|
+| The depot's app (job revisions) | 352,000 to 378,000 | 0.4 | 0.04 to 0.06 |
+| `encoding/json` on each payload, which is stored under job and type | 79,000 to 81,000 | 5.7 to 5.9 | 1.0 to 1.3 |
+| `encoding/json` on each payload, a new key for each event | 59,000 to 71,000 | 6.2 to 7.3 | 1.1 to 1.7 |
+| None: `Reader.Stream`, with a cursor for each event | 495,000 to 553,000 | | |
+
+The target of 150,000 holds for the depot's app and is missed with the two JSON reducers. Those alone allow only
+about 170,000 events/s on this machine. The rest of their time is on the sync goroutine too: in a profile, 2 s for
+each million events went to merging writes into the large view, 0.9 s to summing checkpoints and 0.7 s to
+decompression. The guess that SQLite would be the limit was wrong: it runs beside the reducer and adds only the
+last write. The next step would be to decompress and merge on other goroutines.
+
+Changes, each by itself, one run each at a load average of 25 to 32 (the two JSON reducers):
+
+| Change | Events/s | `Close` | Result |
+|---|---|---|---|
+| 4 KiB pages | 84,000 and 76,000 | 1.8 and 1.9 s | |
+| 16 KiB pages | 100,000 and 81,000 | 0.9 and 1.2 s | Kept. One commit went from 0.8 to 1.1 ms. |
+| Also sum checkpoints on the saver, by sorting | 87,000 and 81,000 | 1.0 and 1.4 s | No gain above the noise, and it needs back pressure. Reverted. |
+
+With 64 concurrent writers, group commit brings a commit from about 1 ms to 0.04 to 0.07 ms of elapsed time.
