@@ -148,10 +148,15 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if seq == 0 {
 		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
 	}
-	if !r.cache.allowReadAhead() {
+	isPaused := maxSize > 0 && !r.cache.allowReadAhead()
+	if isPaused {
 		maxSize = 0
 	}
 	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, maxSize)
+	if isPaused && len(blocks) == 1 && !blocks[0].IsCompressed {
+		// Within maxSize, a source joins the small pieces of the unsealed tail.
+		blocks, err = r.source.ReadBlocks(ctx, storeID, seq-1, eventlog.TargetBlockSize)
+	}
 	if err != nil {
 		return eventlog.Block{}, err
 	}

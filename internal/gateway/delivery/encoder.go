@@ -62,7 +62,7 @@ func (e *frameEncoder) encode(now time.Time, plain []byte, recipientCount int) *
 		e.stream = e.pool.Acquire()
 	}
 	if e.stream == nil || len(plain) < minStreamStartSize || len(plain) > streamWindowSize {
-		return encodeSingleFrame(plain)
+		return encodeSingleFrame(plain, recipientCount)
 	}
 
 	encoding := wire.Encoding_ENCODING_ZSTD_STREAM_NEXT
@@ -75,7 +75,7 @@ func (e *frameEncoder) encode(now time.Time, plain []byte, recipientCount int) *
 	_, _ = e.stream.encoder.Write(plain)
 	_ = e.stream.encoder.Flush()
 	if !e.isStarted && e.stream.output.Len() < minFirstChunkSize {
-		return encodeSingleFrame(plain)
+		return encodeSingleFrame(plain, recipientCount)
 	}
 	e.isStarted = true
 	return &wire.Frame{Encoding: encoding, PlainSize: uint32(len(plain)), Data: e.stream.output.Bytes()}
@@ -103,8 +103,13 @@ func (e *frameEncoder) releaseStream() {
 	}
 }
 
-func encodeSingleFrame(plain []byte) *wire.Frame {
-	if len(plain) >= minCompressedSize {
+// isWorthCompressing weighs the fixed cost of starting an encoder against the bytes saved.
+func isWorthCompressing(plainSize, recipientCount int) bool {
+	return plainSize >= 512 && plainSize*recipientCount >= 4<<10
+}
+
+func encodeSingleFrame(plain []byte, recipientCount int) *wire.Frame {
+	if isWorthCompressing(len(plain), recipientCount) {
 		if data := eventlog.Compress(plain); len(data) < len(plain) {
 			return &wire.Frame{Encoding: wire.Encoding_ENCODING_ZSTD, PlainSize: uint32(len(plain)), Data: data}
 		}

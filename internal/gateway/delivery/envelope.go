@@ -18,9 +18,6 @@ const (
 	blockDataField        = 7
 )
 
-// minCompressedSize is the size below which compression saves less than it costs.
-const minCompressedSize = 512
-
 func appendFieldHeader(data []byte, field protowire.Number, size int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(size))
 }
@@ -57,7 +54,7 @@ func marshalUpdate(update *wire.Update) []byte {
 // EncodeBlock returns an envelope with block, in two parts. The data of a block
 // that is already compressed is neither decoded nor copied.
 func EncodeBlock(block eventlog.Block) (prefix, data []byte) {
-	if block.PlainSize >= minCompressedSize {
+	if isWorthCompressing(block.PlainSize, 1) {
 		block = block.Compress()
 	}
 	message := wire.EncodeBlock(block)

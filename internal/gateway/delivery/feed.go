@@ -188,7 +188,7 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 	case cursor.Seq != f.queue.Head.Seq:
 		return action, block
 	}
-	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(f.queue.Snapshot()))))
+	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(f.queue.Snapshot()), 1)))
 	resumed.isLive = true
 	f.liveCount++
 	f.encoder.restartStream()
