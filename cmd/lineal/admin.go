@@ -4,13 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/placement"
 )
+
+const drainPollInterval = time.Second
 
 type adminCommand struct {
 	Client clientFlags `embed:"" set:"retry_timeout=3s"`
 
+	Add               addCommand        `cmd:"" help:"Register a node before it starts. lineal serve --join does this by itself."`
+	Drain             drainCommand      `cmd:"" help:"Move all replicas off a node."`
+	Activate          activateCommand   `cmd:"" help:"Let a draining or drained node hold replicas again."`
+	Remove            removeCommand     `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
 	AssertDiskCurrent assertDiskCommand `cmd:"" help:"Let a restarted node resume without peers that are gone for good."`
 }
 
@@ -21,6 +30,75 @@ func (f *clientFlags) callAdmin(ctx context.Context, method, path string, body, 
 		return err
 	}
 	return client.CallJSON(ctx, method, node.AdminPrefix+path, body, result)
+}
+
+func (c *adminCommand) changeNode(ctx context.Context, action placement.Action, nodeID uint64) error {
+	var changed placement.Node
+	if err := c.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/%s", nodeID, action), nil, &changed); err != nil {
+		return err
+	}
+	_, err := fmt.Printf("Node %d is %s.\n", changed.ID, changed.State)
+	return err
+}
+
+type addCommand struct {
+	PeerAddress   string `arg:"" help:"HOST:PORT under which other nodes will reach the node."`
+	NodeID        uint64 `env:"-" help:"The node's number (default: the next free one)."`
+	FailureDomain string `env:"-" help:"Name shared by the nodes that may fail together."`
+}
+
+func (c *addCommand) Run(ctx context.Context, admin *adminCommand) error {
+	added := placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, FailureDomain: c.FailureDomain}
+	if err := admin.Client.callAdmin(ctx, http.MethodPost, "nodes", added, &added); err != nil {
+		return err
+	}
+	_, err := fmt.Printf("Node %d is registered. It gets replicas once it runs:\n  lineal serve --join PEER_ADDRESS_OF_ANY_NODE --node-id %[1]d --peer-address %s\n", added.ID, added.PeerAddress)
+	return err
+}
+
+type drainCommand struct {
+	NodeID uint64 `arg:"" help:"The node to drain."`
+	Wait   bool   `negatable:"" default:"true" env:"-" help:"Wait until the node holds no replica. The drain continues without this command."`
+}
+
+func (c *drainCommand) Run(ctx context.Context, admin *adminCommand) error {
+	if err := admin.changeNode(ctx, placement.ActionDrain, c.NodeID); err != nil || !c.Wait {
+		return err
+	}
+	for previousCount := 0; ; {
+		var status placement.ClusterStatus
+		if err := admin.Client.callAdmin(ctx, http.MethodGet, "placement", nil, &status); err != nil {
+			return fmt.Errorf("follow the drain, which continues: %w", err)
+		}
+		index := slices.IndexFunc(status.Nodes, func(member placement.NodeStatus) bool { return member.ID == c.NodeID })
+		switch {
+		case index < 0 || status.Nodes[index].State != placement.NodeDraining:
+			return fmt.Errorf("node %d was activated or removed during its drain", c.NodeID)
+		case status.Nodes[index].ReplicaCount == 0:
+			_, err := fmt.Printf("Node %d is drained. To retire it, run: lineal admin remove %[1]d\n", c.NodeID)
+			return err
+		case status.Nodes[index].ReplicaCount != previousCount:
+			previousCount = status.Nodes[index].ReplicaCount
+			fmt.Printf("Node %d still holds %d replicas.\n", c.NodeID, previousCount)
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
+type activateCommand struct {
+	NodeID uint64 `arg:"" help:"The node to activate."`
+}
+
+func (c *activateCommand) Run(ctx context.Context, admin *adminCommand) error {
+	return admin.changeNode(ctx, placement.ActionActivate, c.NodeID)
+}
+
+type removeCommand struct {
+	NodeID uint64 `arg:"" help:"The node to remove."`
+}
+
+func (c *removeCommand) Run(ctx context.Context, admin *adminCommand) error {
+	return admin.changeNode(ctx, placement.ActionRemove, c.NodeID)
 }
 
 type assertDiskCommand struct {

@@ -52,15 +52,6 @@ func hideExperimentalFlags(parser *kong.Kong) error {
 	return nil
 }
 
-type clusterFlags struct {
-	NodeID         uint64            `default:"1" help:"This node's number in the cluster, from 1."`
-	Peers          peerList          `placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"All initial nodes with their peer addresses and, optionally, failure domains. It must be the same on each of them, for ever (default: this node alone)."`
-	PeerListen     string            `placeholder:"HOST:PORT" help:"Address for other nodes (default: this node's address in --peers)."`
-	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
-	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
-	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
-}
-
 type securityFlags struct {
 	Auth                        jwtFlags `embed:""`
 	JWKSURL                     string   `name:"jwks-url" placeholder:"URL" help:"URL of the public keys that verify tokens."`
@@ -95,9 +86,10 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	select {
 	case <-running.Done():
 		return running.Close()
+	case <-running.Removed():
 	case <-ctx.Done():
-		return running.Shutdown(context.WithoutCancel(ctx), c.DrainPeriod)
 	}
+	return running.Shutdown(context.WithoutCancel(ctx), c.DrainPeriod)
 }
 
 func (c *serveCommand) newLogger() *slog.Logger {
@@ -109,25 +101,19 @@ func (c *serveCommand) newLogger() *slog.Logger {
 }
 
 func (c *serveCommand) buildConfig() (config node.Config, err error) {
-	cluster, security := &c.Cluster, &c.Security
+	security := &c.Security
 	switch {
 	case c.MemoryBudget < node.MinMemoryBudget:
 		return config, fmt.Errorf("--memory-budget is %v, minimum %v", c.MemoryBudget, byteSize(node.MinMemoryBudget))
-	case cluster.NodeID == 0 || cluster.PartitionCount < 1 || cluster.ReplicaCount < 1:
-		return config, fmt.Errorf("--node-id is %d, --partition-count %d and --replica-count %d, but each must be at least 1",
-			cluster.NodeID, cluster.PartitionCount, cluster.ReplicaCount)
 	case c.MaxConnections < 0 || c.ClientEventRate <= 0 || c.StoreEventRate <= 0:
 		return config, fmt.Errorf("--max-connections is %d, --client-event-rate %v and --store-event-rate %v, but each must be positive",
 			c.MaxConnections, c.ClientEventRate, c.StoreEventRate)
-	case len(cluster.Peers) > 0 && cluster.Peers.findAddress(cluster.NodeID) == "":
-		return config, fmt.Errorf("--node-id is %d, but --peers has no such node", cluster.NodeID)
 	}
 	if parsed, err := url.Parse(c.AdvertiseURL); c.AdvertiseURL != "" && (err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https")) {
 		return config, fmt.Errorf("--advertise-url is %q, expected http://HOST:PORT or https://HOST:PORT", c.AdvertiseURL)
 	}
 	config = node.Config{
-		NodeID: cluster.NodeID, DataDirectory: c.DataDirectory, URL: c.AdvertiseURL,
-		InitialNodes: cluster.Peers, PartitionCount: cluster.PartitionCount, ReplicaCount: cluster.ReplicaCount, DialAddresses: cluster.PeerDial,
+		DataDirectory: c.DataDirectory, URL: c.AdvertiseURL,
 		Origins:          auth.OriginConfig{AllowedOrigins: security.AllowedOrigins, AllowedHosts: security.AllowedHosts},
 		HasPublicMetrics: security.PublicMetrics, MemoryBudget: int64(c.MemoryBudget), Logger: c.newLogger(), Sequencer: sequencer.DefaultConfig(),
 		Gateway: gateway.Config{
@@ -135,6 +121,9 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 		},
 	}
 	config.Sequencer.Policy = c.ContentionPolicy
+	if err := c.Cluster.applyTo(&config); err != nil {
+		return config, err
+	}
 	if config.Auth, err = security.Auth.loadAuthConfig(); err != nil {
 		return config, err
 	}
@@ -163,7 +152,7 @@ func (c *serveCommand) openListeners(config *node.Config) (err error) {
 	if config.Listener, err = listen("--listen", c.Listen, clientRefusal); err != nil {
 		return err
 	}
-	if address := cmp.Or(c.Cluster.PeerListen, c.Cluster.Peers.findAddress(c.Cluster.NodeID)); address != "" {
+	if address := cmp.Or(c.Cluster.PeerListen, config.PeerAddress); address != "" {
 		if config.PeerListener, err = listen("--peer-listen", address, peerRefusal); err != nil {
 			config.Listener.Close()
 		}

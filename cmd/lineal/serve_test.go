@@ -47,8 +47,11 @@ func TestWrongSettingsNameTheirCause(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"--listen 0.0.0.0:0":      "--allow-unauthenticated-clients",
 		"--listen :0":             "--allow-unauthenticated-clients",
-		"--peer-listen 0.0.0.0:0": "--allow-unauthenticated-peers",
-		"--listen 7400":           "--listen: address 7400: missing port",
+		"--peer-listen 0.0.0.0:0": "set --peer-address",
+		"--join 127.0.0.1:0":      "--join needs --peer-address",
+		"--peers 1=127.0.0.1:0":   "--peers needs --node-id",
+		"--peer-listen 0.0.0.0:0 --peer-address 127.0.0.1:0": "--allow-unauthenticated-peers",
+		"--listen 7400": "--listen: address 7400: missing port",
 		"--listen " + strings.TrimPrefix(f.URL(0), "http://"): "address already in use",
 		"--memory-budget lots":                                `"lots" is not a size`,
 		"--memory-budget 1MiB":                                "minimum 128 MiB",

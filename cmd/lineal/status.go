@@ -16,6 +16,7 @@ import (
 
 	"github.com/wistera/lineal/internal/httpapi/apiclient"
 	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/placement"
 )
 
 type statusCommand struct {
@@ -78,6 +79,10 @@ func describeNodeState(member node.MemberStatus) string {
 	switch {
 	case member.Status == nil:
 		return "unreachable"
+	case member.State == placement.NodeDraining && member.AssignedReplicaCount == 0:
+		return "drained"
+	case member.State == placement.NodeDraining:
+		return "draining"
 	case member.IsStopping:
 		return "stopping"
 	case !member.IsReady:

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
@@ -9,12 +13,16 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/wire"
 )
 
 const (
 	// AdminPrefix is the path of the endpoints that need the cluster's admin right.
 	AdminPrefix   = "/v1/admin/"
 	profilePrefix = "/debug/pprof/"
+
+	maxAdminBodySize = 64 << 10
 )
 
 // AssertionResult answers an assertion that a disk is current.
@@ -26,7 +34,9 @@ func (n *Node) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, handle func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+AdminPrefix+path, func(response http.ResponseWriter, request *http.Request) {
-			if result, err := handle(request); err != nil {
+			if result, err := handle(request); errors.Is(err, placement.ErrInvalid) {
+				httpapi.WriteError(response, &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: err.Error()})
+			} else if err != nil {
 				httpapi.WriteError(response, err)
 			} else {
 				httpapi.WriteJSON(response, result)
@@ -36,6 +46,20 @@ func (n *Node) newAdminHandler() http.Handler {
 	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return n.DescribeNode(request.Context()) })
 	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return n.DescribeCluster(request.Context()), nil })
 	route(http.MethodGet, "stores/{store}", n.serveStoreStatus)
+	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
+		result, err := n.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
+		return result.Status, err
+	})
+	route(http.MethodPost, "nodes", n.serveNodeAddition)
+	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
+		route(http.MethodPost, "nodes/{node}/"+string(action), func(request *http.Request) (any, error) {
+			nodeID, err := n.findRequestedNode(request)
+			if err != nil {
+				return nil, err
+			}
+			return n.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
+		})
+	}
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
@@ -58,6 +82,17 @@ func (n *Node) serveStoreStatus(request *http.Request) (any, error) {
 		return nil, err
 	}
 	return n.DescribeStore(request.Context(), storeID), nil
+}
+
+func (n *Node) serveNodeAddition(request *http.Request) (any, error) {
+	var added placement.Node
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&added); err != nil {
+		return nil, fmt.Errorf("decode the node (%w): %w", err, eventlog.ErrInvalid)
+	}
+	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
+		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return n.ChangeNode(request.Context(), placement.ActionJoin, added)
 }
 
 // findRequestedNode returns the member that the request's path names.

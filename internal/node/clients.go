@@ -45,6 +45,9 @@ func newClientServer(n *Node) (*clientServer, error) {
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, n.logger
 	config.Gateway.Registerer, config.Gateway.MemoryBudget = n.metrics.registry, config.MemoryBudget
 	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
+	if config.SteersDevices {
+		config.Gateway.FindRedirectURL = n.findRedirectURL
+	}
 	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway)}
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: n, Gateway: s.gateway, Replica: n, Authenticator: authenticator,

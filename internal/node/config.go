@@ -3,10 +3,11 @@ package node
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,19 +34,30 @@ const (
 
 // Config holds the settings of a node. Optional fields have useful zero values.
 type Config struct {
+	// NodeID may be 0 on a node that joins, which then gets an ID from the cluster.
 	NodeID        uint64
 	DataDirectory string
 	// Listener accepts clients. The node closes it.
 	Listener net.Listener
 	// PeerListener accepts other nodes. It may be nil if there are none. The node closes it.
 	PeerListener net.Listener
-	// URL is how clients reach this node. The default follows from Listener.
-	URL string
+	// URL and PeerAddress are how clients and nodes reach this one. The defaults follow
+	// from InitialNodes and the listeners.
+	URL, PeerAddress string
+	FailureDomain    string
 
 	// InitialNodes, PartitionCount and ReplicaCount create the cluster and identify it.
 	// They are the same on all initial nodes. The default is a cluster of this node alone.
 	InitialNodes                 []placement.Node
 	PartitionCount, ReplicaCount int
+	// SeedAddresses, in the place of InitialNodes, holds peer addresses of a running cluster to join.
+	SeedAddresses []string
+	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
+	RebuildDelay time.Duration
+	// SteersDevices redirects each SDK device to a node that holds its store, which saves
+	// the relaying between nodes (journal/relaying.md). It is off by default because it
+	// bypasses a load balancer: turn it on if devices can reach every node's URL.
+	SteersDevices bool
 	// DialAddresses overrides the peer addresses of other nodes, by node ID.
 	DialAddresses map[uint64]string
 
@@ -84,19 +96,36 @@ func (c Config) applyDefaults() (Config, error) {
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
 	}
-	if c.URL == "" && c.TLS != nil {
-		c.URL = "https://" + c.Listener.Addr().String()
-	} else if c.URL == "" {
-		c.URL = "http://" + c.Listener.Addr().String()
-	}
-	if len(c.InitialNodes) == 0 {
+	if len(c.InitialNodes) == 0 && len(c.SeedAddresses) == 0 {
 		c.InitialNodes = []placement.Node{{ID: c.NodeID}}
 	}
-	switch {
-	case c.NodeID == 0:
-		return c, errors.New("node ID is 0, expected at least 1")
-	case c.MemoryBudget < MinMemoryBudget:
+	if c.MemoryBudget < MinMemoryBudget {
 		return c, fmt.Errorf("memory budget is %d bytes, minimum %d", c.MemoryBudget, MinMemoryBudget)
 	}
+	if index := slices.IndexFunc(c.InitialNodes, func(initial placement.Node) bool { return initial.ID == c.NodeID }); index >= 0 {
+		c.PeerAddress = cmp.Or(c.PeerAddress, c.InitialNodes[index].PeerAddress)
+	} else if len(c.InitialNodes) > 0 {
+		return c, fmt.Errorf("node ID %d is not among the %d initial nodes", c.NodeID, len(c.InitialNodes))
+	}
+	if c.PeerAddress == "" && c.PeerListener != nil {
+		c.PeerAddress = c.PeerListener.Addr().String()
+	}
+	c.URL = cmp.Or(c.URL, c.deriveURL())
 	return c, nil
+}
+
+// deriveURL takes the host of the peer address if the listener accepts on all interfaces.
+func (c Config) deriveURL() string {
+	derived := url.URL{Scheme: "http", Host: c.Listener.Addr().String()}
+	if c.TLS != nil {
+		derived.Scheme = "https"
+	}
+	if peerHost, _, err := net.SplitHostPort(c.PeerAddress); err == nil && net.ParseIP(derived.Hostname()).IsUnspecified() {
+		derived.Host = net.JoinHostPort(peerHost, derived.Port())
+	}
+	return derived.String()
+}
+
+func (c Config) describeSelf() placement.Node {
+	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -31,29 +32,34 @@ func (n *Node) getPath(name string) string {
 	return n.config.FileSystem.PathJoin(n.config.DataDirectory, name)
 }
 
-// openStorage opens or creates the database and checks that it belongs to this node.
-// A damaged database is replaced by an empty one if the other nodes can refill it.
-func (n *Node) openStorage(ctx context.Context, cluster *placement.Map) error {
-	identity := storage.Identity{ClusterID: cluster.ClusterID, NodeID: n.config.NodeID}
+// storedMembership is what a database knows of its node. Both parts are zero in a new one.
+type storedMembership struct {
+	identity  storage.Identity
+	placement *placement.Map
+}
+
+// openStorage opens or creates the database. A damaged one is replaced by an empty
+// one if the other nodes can refill it.
+func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembership, error) {
 	damage := n.readDamageMarker()
 	if damage == nil {
-		if damage = n.openDatabase(identity); !errors.Is(damage, eventlog.ErrCorrupt) {
-			return damage
+		stored, err := n.openDatabase()
+		if !errors.Is(err, eventlog.ErrCorrupt) {
+			return stored, err
 		}
 		_ = n.closeStorage() // It can only repeat the damage.
-		n.pebble, n.db = nil, nil
+		n.pebble, n.db, damage = nil, nil, err
 	}
 	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
-	request := startRequest{Kind: requestRebuild, ClusterID: identity.ClusterID, Node: placement.Node{ID: identity.NodeID}}
-	if _, err := n.askCluster(ctx, request); err != nil {
-		return fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
+	if _, err := n.askCluster(ctx, startRequest{Kind: requestRebuild, ClusterID: clusterID, Node: n.config.describeSelf()}); err != nil {
+		return storedMembership{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			n.config.DataDirectory, damage, err)
 	}
 	if err := n.quarantineDatabase(); err != nil {
-		return fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
+		return storedMembership{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
 	}
 	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.getPath(quarantineName))
-	return n.openDatabase(identity)
+	return n.openDatabase()
 }
 
 func (n *Node) quarantineDatabase() error {
@@ -89,34 +95,29 @@ func (n *Node) readDamageMarker() error {
 	return fmt.Errorf("the file %s, whose deletion makes the node try the database again, records %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
-func (n *Node) openDatabase(expected storage.Identity) (err error) {
+func (n *Node) openDatabase() (stored storedMembership, err error) {
 	config := &n.config
 	n.pebble, err = kv.OpenPebble(n.getPath(databaseName), kv.PebbleOptions{
 		Logger: n.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(min(config.MemoryBudget/memTableDivisor, 128<<20)),
 	})
 	if errors.Is(err, syscall.EAGAIN) {
-		return fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
+		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
 	}
 	if err != nil {
-		return err
+		return stored, err
 	}
 	if n.db, err = storage.Open(n.pebble, config.Storage); err != nil {
-		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
+		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	stored, isFound, err := n.db.ReadIdentity()
-	switch {
-	case err != nil:
-		return err
-	case !isFound:
-		return n.db.WriteIdentity(expected)
-	case stored.NodeID != expected.NodeID:
-		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", config.DataDirectory, stored.NodeID, expected.NodeID)
-	case stored.ClusterID != expected.ClusterID:
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the initial nodes, partition count and replica count describe cluster %s; these must never change",
-			config.DataDirectory, stored.ClusterID, expected.ClusterID)
+	if stored.identity, _, err = n.db.ReadIdentity(); err != nil {
+		return stored, err
 	}
-	return nil
+	encoded, err := n.db.ReadNodeValue(placementValueName)
+	if err == nil && encoded != nil {
+		err = json.Unmarshal(encoded, &stored.placement)
+	}
+	return stored, err
 }
 
 func (n *Node) closeStorage() error {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -54,7 +55,7 @@ func startWrittenCluster(t *testing.T, options testcluster.Options) (*testcluste
 	writes.start(t, c.Node(0))
 	writes.waitForProgress(c)
 	writes.stop()
-	for index := range c.URLs() {
+	for index := range cmp.Or(options.NodeCount, 3) {
 		c.Restart(index)
 	}
 	c.WaitUntilReady()

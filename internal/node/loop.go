@@ -81,10 +81,15 @@ func (i *inbox) appendAndUnlock(added input, size int) {
 	}
 	i.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case i.wake <- struct{}{}:
-		default:
-		}
+		signal(i.wake)
+	}
+}
+
+// signal sets a flag that is represented by a channel with capacity 1.
+func signal(flag chan<- struct{}) {
+	select {
+	case flag <- struct{}{}:
+	default:
 	}
 }
 
@@ -151,6 +156,14 @@ func (n *Node) dispatchOutput(output engine.Output) {
 	}
 	for _, task := range output.Tasks {
 		n.diskLanes[task.Lane] <- task
+	}
+	if output.Placement != nil {
+		n.placement.Store(output.Placement)
+		signal(n.membership.changed)
+	}
+	for _, result := range output.Results {
+		n.membership.waiters[result.RequestID] <- result
+		delete(n.membership.waiters, result.RequestID)
 	}
 }
 

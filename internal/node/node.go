@@ -44,12 +44,13 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  func() error
 
-	pebble    *kv.Pebble
-	db        *storage.DB
-	engine    *engine.Engine // used on the loop only
-	inbox     *inbox
-	diskLanes [replication.LaneCount]chan *replication.Task
-	placement atomic.Pointer[placement.Map]
+	pebble     *kv.Pebble
+	db         *storage.DB
+	engine     *engine.Engine // used on the loop only
+	inbox      *inbox
+	diskLanes  [replication.LaneCount]chan *replication.Task
+	placement  atomic.Pointer[placement.Map]
+	membership membership
 	// lastID numbers connections and calls. It starts at a random value in every process.
 	lastID atomic.Uint64
 
@@ -68,7 +69,7 @@ type Node struct {
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n := &Node{
-		startTime: time.Now(), inbox: newInbox(), calls: callTable{callees: map[uint64]*callee{}},
+		startTime: time.Now(), inbox: newInbox(), membership: newMembership(), calls: callTable{callees: map[uint64]*callee{}},
 		procedures: map[string]func(context.Context, []byte) ([]byte, error){},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -99,18 +100,13 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 
 func (n *Node) openEngine(ctx context.Context) error {
 	config := &n.config
-	initial, err := placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount)
+	initial, current, err := n.openMembership(ctx)
 	if err != nil {
 		return err
 	}
-	if _, isMember := initial.FindNode(config.NodeID); !isMember {
-		return fmt.Errorf("node ID %d is not among the %d initial nodes", config.NodeID, len(config.InitialNodes))
-	}
-	if err := n.openStorage(ctx, initial); err != nil {
-		return err
-	}
 	n.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: initial, DB: n.db, Sequencer: config.Sequencer,
+		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: initial, StoredPlacement: current,
+		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, MaxUnappliedSize: int(config.MemoryBudget / unappliedDivisor),
 		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
@@ -122,9 +118,8 @@ func (n *Node) openEngine(ctx context.Context) error {
 }
 
 func (n *Node) startGoroutines() {
-	self, _ := n.placement.Load().FindNode(n.config.NodeID)
 	n.transport = peer.NewTransport(peer.Config{
-		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: self.PeerAddress,
+		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: peerHandler{n}, Logger: n.logger,
 	})
 	for lane := range n.diskLanes {
@@ -135,6 +130,7 @@ func (n *Node) startGoroutines() {
 	n.goroutines.Go(n.runMaintenance)
 	n.goroutines.Go(n.monitorDisk)
 	n.goroutines.Go(n.runScrubber)
+	n.goroutines.Go(n.storePlacements)
 	if n.config.PeerListener != nil {
 		n.transport.Serve(n.config.PeerListener)
 	}

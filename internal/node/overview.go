@@ -36,10 +36,13 @@ type ClusterStatus struct {
 
 // MemberStatus describes one node of the cluster. Either Error or Status is set.
 type MemberStatus struct {
-	NodeID        uint64 `json:"node_id"`
-	PeerAddress   string `json:"peer_address"`
-	FailureDomain string `json:"failure_domain,omitempty"`
-	Error         string `json:"error,omitempty"`
+	NodeID        uint64              `json:"node_id"`
+	PeerAddress   string              `json:"peer_address"`
+	FailureDomain string              `json:"failure_domain,omitempty"`
+	State         placement.NodeState `json:"state"`
+	// AssignedReplicaCount includes arriving and leaving replicas. A node is drained at 0.
+	AssignedReplicaCount int    `json:"assigned_replica_count"`
+	Error                string `json:"error,omitempty"`
 	*Status
 }
 
@@ -139,7 +142,7 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 	}
 	members := slices.DeleteFunc(current.Nodes(), func(member placement.Node) bool { return member.ID == omittedID })
 	status.Nodes = mapConcurrently(members, func(member placement.Node) MemberStatus {
-		described := MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain}
+		described := MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain, State: member.State}
 		if own, err := n.operations.describeNode(ctx, member.ID, struct{}{}); err != nil {
 			described.Error = err.Error()
 		} else {
@@ -147,8 +150,10 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 		}
 		return described
 	})
+	assignedCounts := countAssignedReplicas(current)
 	isLed, isTroubled := map[uint64]bool{}, map[uint64]bool{}
-	for _, member := range status.Nodes {
+	for index, member := range status.Nodes {
+		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
 		status.Problems = append(status.Problems, member.listProblems()...)
 		if member.Status == nil {
 			continue
@@ -171,6 +176,19 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status
+}
+
+func countAssignedReplicas(current *placement.Map) map[uint64]int {
+	counts := map[uint64]int{}
+	for _, nodeID := range current.Replicas(replication.MetadataGroup) {
+		counts[nodeID]++
+	}
+	for partition := range uint64(current.PartitionCount()) {
+		for _, nodeID := range current.Replicas(partition) {
+			counts[nodeID]++
+		}
+	}
+	return counts
 }
 
 func (m *MemberStatus) listProblems() (problems []string) {

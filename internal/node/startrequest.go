@@ -16,8 +16,13 @@ import (
 
 const startRequestInterval = 250 * time.Millisecond
 
-// requestRebuild asks whether the sender may discard its damaged database.
-const requestRebuild = "rebuild"
+// The kinds of a startRequest.
+const (
+	// requestJoin asks for membership. The response is a joinResponse.
+	requestJoin = "join"
+	// requestRebuild asks whether the sender may discard its damaged database.
+	requestRebuild = "rebuild"
+)
 
 // startRequest is what a node that cannot start by itself asks a running one.
 type startRequest struct {
@@ -27,7 +32,7 @@ type startRequest struct {
 }
 
 func (n *Node) listSeedAddresses() []string {
-	var addresses []string
+	addresses := slices.Clone(n.config.SeedAddresses)
 	for _, initial := range n.config.InitialNodes {
 		if initial.ID != n.config.NodeID {
 			addresses = append(addresses, cmp.Or(n.config.DialAddresses[initial.ID], initial.PeerAddress))
@@ -76,8 +81,21 @@ func (h peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error)
 		return nil, fmt.Errorf("node %d belongs to cluster %s, node %d to cluster %s", request.Node.ID, request.ClusterID, h.config.NodeID, clusterID)
 	}
 	switch request.Kind {
+	case requestJoin:
+		result, err := h.changeMembership(ctx, placement.ActionJoin, request.Node)
+		if errors.Is(err, placement.ErrInvalid) {
+			return json.Marshal(joinResponse{Refusal: err.Error()})
+		} else if err != nil {
+			return nil, err
+		}
+		return json.Marshal(joinResponse{NodeID: result.NodeID, Placement: result.Map})
 	case requestRebuild:
-		return nil, h.checkRebuild(ctx, request.Node.ID)
+		for _, member := range h.placement.Load().Nodes() {
+			if member.ID == request.Node.ID || (request.Node.ID == 0 && member.PeerAddress == request.Node.PeerAddress) {
+				return nil, h.checkRebuild(ctx, member.ID)
+			}
+		}
+		return nil, fmt.Errorf("the cluster has no node with the ID %d or the address %s", request.Node.ID, request.Node.PeerAddress)
 	default:
 		return nil, fmt.Errorf("unknown request %.32q", request.Kind)
 	}

@@ -32,6 +32,8 @@ const pollInterval = 10 * time.Millisecond
 type Options struct {
 	// NodeCount is 3 by default, and PartitionCount 8.
 	NodeCount, PartitionCount int
+	// SpareNodeCount is the number of further nodes, which join when Restart first starts them.
+	SpareNodeCount int
 	// IsInMemory replaces the disks with file systems that support CutPower.
 	IsInMemory bool
 	// Configure is called before every start of a node.
@@ -60,23 +62,26 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.NodeCount, options.PartitionCount = cmp.Or(options.NodeCount, 3), cmp.Or(options.PartitionCount, 8)
 	c, root := &Cluster{t: t, options: options}, t.TempDir()
-	for index := range options.NodeCount {
+	totalCount := options.NodeCount + options.SpareNodeCount
+	for index := range totalCount {
 		added := &member{directory: filepath.Join(root, "node"+strconv.Itoa(index+1)), clientPort: openPort(t, false)}
 		if options.IsInMemory {
 			added.memory = vfs.NewCrashableMem()
 		}
-		for range options.NodeCount {
+		for range totalCount {
 			added.peerPorts = append(added.peerPorts, openPort(t, true))
 		}
 		c.members = append(c.members, added)
-		c.initial = append(c.initial, placement.Node{ID: uint64(index + 1), PeerAddress: added.peerPorts[index].getAddress()})
+		if index < options.NodeCount {
+			c.initial = append(c.initial, placement.Node{ID: uint64(index + 1), PeerAddress: added.peerPorts[index].getAddress()})
+		}
 	}
 	t.Cleanup(func() {
 		for index := range c.members {
 			c.Stop(index)
 		}
 	})
-	for index := range c.members {
+	for index := range options.NodeCount {
 		c.Restart(index)
 	}
 	c.WaitUntilReady()
@@ -88,7 +93,7 @@ func (c *Cluster) URL(index int) string {
 	return "http://" + c.members[index].clientPort.getAddress()
 }
 
-// URLs returns the URL of every node.
+// URLs returns the URL of every node, spare ones included.
 func (c *Cluster) URLs() []string {
 	var urls []string
 	for index := range c.members {
@@ -166,6 +171,12 @@ func (c *Cluster) TryRestart(index int) (err error) {
 	for otherIndex, other := range c.members {
 		started.peerPorts[otherIndex].setTarget(peers)
 		config.DialAddresses[uint64(otherIndex+1)] = other.peerPorts[index].getAddress()
+	}
+	if index >= c.options.NodeCount {
+		config.InitialNodes = nil
+		for _, seed := range c.members[:index] {
+			config.SeedAddresses = append(config.SeedAddresses, seed.peerPorts[index].getAddress())
+		}
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)

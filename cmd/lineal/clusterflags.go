@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/wistera/lineal/internal/node"
+)
+
+// clusterFlags holds the flags of serve that place a node in its cluster.
+type clusterFlags struct {
+	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers (default: 1 for a single node, the next free one with --join)."`
+	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"Create a cluster of these nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them, for ever (default: this node alone)."`
+	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. They are needed only while the data directory is empty or damaged."`
+	PeerAddress    string            `placeholder:"HOST:PORT" help:"Address under which other nodes reach this one (default: from --peers, else --peer-listen)."`
+	PeerListen     string            `placeholder:"HOST:PORT" help:"Address to bind for other nodes (default: --peer-address)."`
+	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
+	FailureDomain  string            `placeholder:"NAME" help:"Name shared by the nodes that may fail together, such as a machine or a zone. No two replicas of a partition share one (default: from --peers, else this node alone)."`
+	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
+	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
+	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
+	SteerDevices   bool              `help:"Redirect SDK devices to a node that holds their store, which saves relaying. Devices must be able to reach every node's --advertise-url."`
+}
+
+func (f *clusterFlags) applyTo(config *node.Config) error {
+	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
+	config.InitialNodes, config.PartitionCount, config.ReplicaCount = f.Peers, f.PartitionCount, f.ReplicaCount
+	config.SeedAddresses, config.DialAddresses, config.RebuildDelay, config.SteersDevices = f.Join, f.PeerDial, f.RebuildDelay, f.SteerDevices
+	if len(f.Join) == 0 {
+		config.NodeID = cmp.Or(f.NodeID, 1)
+	}
+	switch {
+	case f.PartitionCount < 1 || f.ReplicaCount < 1 || f.RebuildDelay <= 0:
+		return fmt.Errorf("--partition-count is %d, --replica-count %d and --rebuild-delay %v, but each must be positive", f.PartitionCount, f.ReplicaCount, f.RebuildDelay)
+	case len(f.Peers) > 0 && f.NodeID == 0:
+		return errors.New("--peers needs --node-id, to say which of them this node is")
+	case len(f.Peers) > 0 && f.Peers.findAddress(f.NodeID) == "":
+		return fmt.Errorf("--node-id is %d, but --peers has no such node", f.NodeID)
+	case len(f.Join) > 0 && f.PeerAddress == "" && f.PeerListen == "":
+		return errors.New("--join needs --peer-address, under which the other nodes reach this one")
+	}
+	for _, seed := range f.Join {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--join needs the HOST:PORT of another node's peer address: %w", err)
+		}
+	}
+	if address := cmp.Or(config.PeerAddress, f.PeerListen); address != "" {
+		if host, _, err := net.SplitHostPort(address); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf("other nodes cannot dial %q; set --peer-address to the HOST:PORT under which they reach this node", address)
+		}
+	}
+	return nil
+}

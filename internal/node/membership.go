@@ -1,0 +1,186 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/peer"
+	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// placementValueName is the node value that holds the newest map.
+	placementValueName = "placement"
+	// placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
+	placementStoreInterval = time.Second
+)
+
+// membership connects the engine's placement manager to the rest of the node.
+type membership struct {
+	// changed is signaled for a new map, and removed is closed once a map has removed this node.
+	changed, removed chan struct{}
+	// waiters is used on the loop only. Its keys are request IDs.
+	waiters map[uint64]chan<- placement.Result
+}
+
+func newMembership() membership {
+	return membership{changed: make(chan struct{}, 1), removed: make(chan struct{}), waiters: map[uint64]chan<- placement.Result{}}
+}
+
+// joinResponse has either a Refusal, which no retry changes, or the other fields.
+type joinResponse struct {
+	Refusal   string         `json:"refusal,omitempty"`
+	NodeID    uint64         `json:"node_id,omitempty"`
+	Placement *placement.Map `json:"placement,omitempty"`
+}
+
+// openMembership opens the database and establishes which node of which cluster this is.
+// initial is nil on a node that joined, and current is nil if it equals initial.
+func (n *Node) openMembership(ctx context.Context) (initial, current *placement.Map, err error) {
+	config := &n.config
+	var expected storage.Identity
+	if len(config.InitialNodes) > 0 {
+		if initial, err = placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount); err != nil {
+			return nil, nil, err
+		}
+		expected.ClusterID = initial.ClusterID
+	}
+	stored, err := n.openStorage(ctx, expected.ClusterID)
+	if err != nil {
+		return nil, nil, err
+	}
+	config.NodeID = cmp.Or(config.NodeID, stored.identity.NodeID)
+	if err := n.checkIdentity(stored.identity, expected.ClusterID); err != nil {
+		return nil, nil, err
+	}
+	if current = stored.placement; current == nil && initial == nil {
+		if current, err = n.joinCluster(ctx, stored.identity.ClusterID); err != nil {
+			return nil, nil, fmt.Errorf("join the cluster at %s: %w", strings.Join(config.SeedAddresses, ", "), err)
+		}
+	}
+	if stored.identity.NodeID == 0 {
+		err = n.db.WriteIdentity(storage.Identity{ClusterID: cmp.Or(current, initial).ClusterID, NodeID: config.NodeID})
+	}
+	if err == nil && current != stored.placement {
+		err = n.storePlacement(current)
+	}
+	if err == nil && current != nil && n.isRemovedIn(current) {
+		err = fmt.Errorf("node %d was removed from its cluster; to add this machine again, empty %s and join with a new node ID", config.NodeID, config.DataDirectory)
+	}
+	return initial, current, err
+}
+
+// checkIdentity accepts any cluster if expectedClusterID is empty.
+func (n *Node) checkIdentity(stored storage.Identity, expectedClusterID string) error {
+	switch {
+	case stored.NodeID == 0:
+	case stored.NodeID != n.config.NodeID:
+		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", n.config.DataDirectory, stored.NodeID, n.config.NodeID)
+	case stored.ClusterID != expectedClusterID && expectedClusterID != "":
+		return fmt.Errorf("data directory %s belongs to cluster %s, but the initial nodes, partition count and replica count describe cluster %s; these must never change",
+			n.config.DataDirectory, stored.ClusterID, expectedClusterID)
+	}
+	return nil
+}
+
+// joinCluster sets the node ID and returns the cluster's map.
+func (n *Node) joinCluster(ctx context.Context, clusterID string) (*placement.Map, error) {
+	data, err := n.askCluster(ctx, startRequest{Kind: requestJoin, ClusterID: clusterID, Node: n.config.describeSelf()})
+	if err != nil {
+		return nil, err
+	}
+	var response joinResponse
+	if err := json.Unmarshal(data, &response); err != nil {
+		return nil, err
+	}
+	if response.Placement == nil {
+		return nil, fmt.Errorf("%w: %s", peer.ErrRefused, response.Refusal)
+	}
+	n.config.NodeID = response.NodeID
+	return response.Placement, nil
+}
+
+func (n *Node) isRemovedIn(current *placement.Map) bool {
+	self, _ := current.FindNode(n.config.NodeID)
+	return self.State == placement.NodeRemoved
+}
+
+func (n *Node) storePlacement(current *placement.Map) error {
+	encoded, err := json.Marshal(current)
+	if err != nil {
+		return err
+	}
+	return n.db.WriteNodeValue(placementValueName, encoded)
+}
+
+// storePlacements keeps the newest map on disk, so that a restarted node finds its peers.
+func (n *Node) storePlacements() {
+	for isRunning := true; isRunning; isRunning = n.sleep(placementStoreInterval) {
+		if _, err := receiveResult(n.ctx, n, n.membership.changed); err != nil {
+			return
+		}
+		current := n.placement.Load()
+		if err := n.storePlacement(current); err != nil {
+			n.logger.Error("cannot store the placement", "error", err)
+		}
+		if n.isRemovedIn(current) {
+			n.logger.Warn("this node was removed from the cluster")
+			close(n.membership.removed)
+			return
+		}
+	}
+}
+
+// Removed returns a channel that is closed once an operator has removed this node. It should then shut down.
+func (n *Node) Removed() <-chan struct{} { return n.membership.removed }
+
+// ChangeNode applies action to a node and returns it as the cluster then knows it. A
+// refusal wraps placement.ErrInvalid. After backend.ErrUnavailable the call may be repeated.
+func (n *Node) ChangeNode(ctx context.Context, action placement.Action, target placement.Node) (placement.Node, error) {
+	result, err := n.changeMembership(ctx, action, target)
+	if err != nil {
+		return placement.Node{}, err
+	}
+	changed, _ := result.Map.FindNode(result.NodeID)
+	return changed, nil
+}
+
+func (n *Node) changeMembership(ctx context.Context, action placement.Action, target placement.Node) (placement.Result, error) {
+	results, requestID := make(chan placement.Result, 1), n.lastID.Add(1)
+	n.inbox.add(func(time.Time) {
+		n.membership.waiters[requestID] = results
+		n.engine.Manager.Submit(requestID, placement.Request{Action: action, Node: target})
+	})
+	result, err := receiveResult(ctx, n, results)
+	if errors.Is(result.Err, placement.ErrUnavailable) {
+		return result, fmt.Errorf("%w: %w", result.Err, backend.ErrUnavailable)
+	}
+	return result, cmp.Or(err, result.Err)
+}
+
+// findRedirectURL chooses the same replica on every node, so that the devices of a
+// store share one subscription. It returns "" for this node.
+func (n *Node) findRedirectURL(storeID string) string {
+	current := n.placement.Load()
+	var best placement.Node
+	var bestHash uint64
+	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
+		member, _ := current.FindNode(nodeID)
+		if hash := xxh3.HashStringSeed(storeID, nodeID); hash >= bestHash && member.State == placement.NodeActive {
+			best, bestHash = member, hash
+		}
+	}
+	if best.ID == n.config.NodeID {
+		return ""
+	}
+	return best.URL
+}
