@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wistera/lineal/internal/engine"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/placement"
 	"github.com/wistera/lineal/internal/storage"
@@ -113,10 +113,7 @@ func (n *Node) openDatabase() (stored storedMembership, err error) {
 	if stored.identity, _, err = n.db.ReadIdentity(); err != nil {
 		return stored, err
 	}
-	encoded, err := n.db.ReadNodeValue(placementValueName)
-	if err == nil && encoded != nil {
-		err = json.Unmarshal(encoded, &stored.placement)
-	}
+	stored.placement, err = engine.LoadPlacement(n.db)
 	return stored, err
 }
 

@@ -12,17 +12,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/engine"
 	"github.com/wistera/lineal/internal/peer"
 	"github.com/wistera/lineal/internal/placement"
 	"github.com/wistera/lineal/internal/storage"
 )
 
-const (
-	// placementValueName is the node value that holds the newest map.
-	placementValueName = "placement"
-	// placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
-	placementStoreInterval = time.Second
-)
+// placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
+const placementStoreInterval = time.Second
 
 // membership connects the engine's placement manager to the rest of the node.
 type membership struct {
@@ -43,51 +40,55 @@ type joinResponse struct {
 	Placement *placement.Map `json:"placement,omitempty"`
 }
 
+// errFounderNeedsSeeds prevents two histories: with an empty disk and its old settings,
+// the node that created a cluster alone would create it again and elect itself.
+var errFounderNeedsSeeds = fmt.Errorf("a node that created its cluster alone must run with --join and the peer addresses of the other, present or future, nodes: %w", placement.ErrInvalid)
+
 // openMembership opens the database and establishes which node of which cluster this is.
-// initial is nil on a node that joined, and current is nil if it equals initial.
-func (n *Node) openMembership(ctx context.Context) (initial, current *placement.Map, err error) {
+// It returns the initial map on an initial node, and else the newest one.
+func (n *Node) openMembership(ctx context.Context) (known *placement.Map, err error) {
 	config := &n.config
-	var expected storage.Identity
+	var expectedClusterID string
 	if len(config.InitialNodes) > 0 {
-		if initial, err = placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount); err != nil {
-			return nil, nil, err
+		if known, err = placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount); err != nil {
+			return nil, err
 		}
-		expected.ClusterID = initial.ClusterID
+		expectedClusterID = known.ClusterID
 	}
-	stored, err := n.openStorage(ctx, expected.ClusterID)
+	stored, err := n.openStorage(ctx, expectedClusterID)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	config.NodeID = cmp.Or(config.NodeID, stored.identity.NodeID)
-	if err := n.checkIdentity(stored.identity, expected.ClusterID); err != nil {
-		return nil, nil, err
+	if err := n.checkStoredMembership(stored, expectedClusterID); err != nil {
+		return nil, err
 	}
-	if current = stored.placement; current == nil && initial == nil {
-		if current, err = n.joinCluster(ctx, stored.identity.ClusterID); err != nil {
-			return nil, nil, fmt.Errorf("join the cluster at %s: %w", strings.Join(config.SeedAddresses, ", "), err)
+	if known = cmp.Or(known, stored.placement); known == nil {
+		if known, err = n.joinCluster(ctx, stored.identity.ClusterID); err != nil {
+			return nil, fmt.Errorf("join the cluster at %s: %w", strings.Join(config.SeedAddresses, ", "), err)
 		}
 	}
-	if stored.identity.NodeID == 0 {
-		err = n.db.WriteIdentity(storage.Identity{ClusterID: cmp.Or(current, initial).ClusterID, NodeID: config.NodeID})
+	if stored.placement == nil {
+		err = errors.Join(n.db.WriteIdentity(storage.Identity{ClusterID: known.ClusterID, NodeID: config.NodeID}), engine.StorePlacement(n.db, known))
 	}
-	if err == nil && current != stored.placement {
-		err = n.storePlacement(current)
-	}
-	if err == nil && current != nil && n.isRemovedIn(current) {
-		err = fmt.Errorf("node %d was removed from its cluster; to add this machine again, empty %s and join with a new node ID", config.NodeID, config.DataDirectory)
-	}
-	return initial, current, err
+	return known, err
 }
 
-// checkIdentity accepts any cluster if expectedClusterID is empty.
-func (n *Node) checkIdentity(stored storage.Identity, expectedClusterID string) error {
+// checkStoredMembership accepts any cluster if expectedClusterID is empty.
+func (n *Node) checkStoredMembership(stored storedMembership, expectedClusterID string) error {
+	config, identity := &n.config, stored.identity
 	switch {
-	case stored.NodeID == 0:
-	case stored.NodeID != n.config.NodeID:
-		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", n.config.DataDirectory, stored.NodeID, n.config.NodeID)
-	case stored.ClusterID != expectedClusterID && expectedClusterID != "":
+	case identity.NodeID == 0:
+	case identity.NodeID != config.NodeID:
+		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", config.DataDirectory, identity.NodeID, config.NodeID)
+	case identity.ClusterID != expectedClusterID && expectedClusterID != "":
 		return fmt.Errorf("data directory %s belongs to cluster %s, but the initial nodes, partition count and replica count describe cluster %s; these must never change",
-			n.config.DataDirectory, stored.ClusterID, expectedClusterID)
+			config.DataDirectory, identity.ClusterID, expectedClusterID)
+	case stored.placement == nil:
+	case n.isRemovedIn(stored.placement):
+		return fmt.Errorf("node %d was removed from its cluster; to add this machine again, empty %s and join with a new node ID", config.NodeID, config.DataDirectory)
+	case len(config.InitialNodes) == 1 && len(stored.placement.Nodes()) > 1:
+		return errFounderNeedsSeeds
 	}
 	return nil
 }
@@ -114,14 +115,6 @@ func (n *Node) isRemovedIn(current *placement.Map) bool {
 	return self.State == placement.NodeRemoved
 }
 
-func (n *Node) storePlacement(current *placement.Map) error {
-	encoded, err := json.Marshal(current)
-	if err != nil {
-		return err
-	}
-	return n.db.WriteNodeValue(placementValueName, encoded)
-}
-
 // storePlacements keeps the newest map on disk, so that a restarted node finds its peers.
 func (n *Node) storePlacements() {
 	for isRunning := true; isRunning; isRunning = n.sleep(placementStoreInterval) {
@@ -129,7 +122,7 @@ func (n *Node) storePlacements() {
 			return
 		}
 		current := n.placement.Load()
-		if err := n.storePlacement(current); err != nil {
+		if err := engine.StorePlacement(n.db, current); err != nil {
 			n.logger.Error("cannot store the placement", "error", err)
 		}
 		if n.isRemovedIn(current) {
@@ -155,6 +148,9 @@ func (n *Node) ChangeNode(ctx context.Context, action placement.Action, target p
 }
 
 func (n *Node) changeMembership(ctx context.Context, action placement.Action, target placement.Node) (placement.Result, error) {
+	if action == placement.ActionJoin && len(n.config.InitialNodes) == 1 {
+		return placement.Result{}, fmt.Errorf("restart node %d first: %w", n.config.NodeID, errFounderNeedsSeeds)
+	}
 	results, requestID := make(chan placement.Result, 1), n.lastID.Add(1)
 	n.inbox.add(func(time.Time) {
 		n.membership.waiters[requestID] = results

@@ -96,22 +96,34 @@ func TestLostNodeIsRebuiltAfterTheDelay(t *testing.T) {
 	})
 }
 
-func TestSingleNodeGrowsAndJoinedNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
+func TestSingleNodeGrowsAndNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
 	t.Parallel()
+	hasFounderSeeds := false
 	c, writes := startWrittenCluster(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 2, Configure: func(config *node.Config) {
+		if config.NodeID == 1 && hasFounderSeeds {
+			config.InitialNodes, config.SeedAddresses = nil, []string{config.DialAddresses[2]}
+		}
 		if len(config.SeedAddresses) > 0 {
 			config.NodeID = 0
 		}
 	}})
-	c.Restart(1)
-	c.Restart(2)
+	require.ErrorContains(t, c.TryRestart(1), "restart node 1 first")
+	hasFounderSeeds = true
+	for index := range 3 {
+		c.Restart(index)
+	}
 	waitUntilHeldBy(c, 0, 1, 2)
+	hasFounderSeeds = false
+	require.ErrorContains(t, c.TryRestart(0), "must run with --join")
+	hasFounderSeeds = true
 
-	c.Stop(1)
-	require.NoError(t, os.RemoveAll(c.DataDirectory(1)))
-	c.Restart(1)
-	writes.verify(t, c, 1)
-	waitUntilHeldBy(c, 1, 0, 2)
+	for index := range 2 {
+		c.Stop(index)
+		require.NoError(t, os.RemoveAll(c.DataDirectory(index)))
+		c.Restart(index)
+		writes.verify(t, c, index)
+		waitUntilHeldBy(c, 0, 1, 2)
+	}
 
 	c.Restart(2)
 	c.Stop(2)
@@ -123,6 +135,10 @@ func TestSingleNodeGrowsAndJoinedNodesKeepTheirIDsWithoutTheirDisks(t *testing.T
 
 func TestJoinWithTheIDOfAnotherNodeIsRefused(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 1, Configure: func(config *node.Config) { config.NodeID = 1 }})
-	require.ErrorContains(t, c.TryRestart(1), "node 1 is registered at")
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: func(config *node.Config) {
+		if len(config.SeedAddresses) > 0 {
+			config.NodeID = 1
+		}
+	}})
+	require.ErrorContains(t, c.TryRestart(3), "node 1 is registered at")
 }

@@ -100,12 +100,12 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 
 func (n *Node) openEngine(ctx context.Context) error {
 	config := &n.config
-	initial, current, err := n.openMembership(ctx)
+	known, err := n.openMembership(ctx)
 	if err != nil {
 		return err
 	}
 	n.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: initial, StoredPlacement: current,
+		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: known,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, MaxUnappliedSize: int(config.MemoryBudget / unappliedDivisor),
 		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
