@@ -1,7 +1,11 @@
 package engine
 
 import (
+	"errors"
+
+	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/replication"
 	"github.com/wistera/lineal/internal/sequencer"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -33,7 +37,23 @@ func (c collaborator) ReadHead(partition uint64, storeID string) (storage.Head, 
 }
 
 func (c collaborator) OpenIndex(partition uint64, storeID string) sequencer.Index {
-	return c.config.DB.Index(partition, storeID)
+	return checkedIndex{c.config.DB.Index(partition, storeID), c.Host, partition}
+}
+
+// checkedIndex starts the repair of a replica whose index is damaged. Otherwise the
+// leader would refuse the affected device until the scrubber finds the damage.
+type checkedIndex struct {
+	sequencer.Index
+	host      *replication.Host
+	partition uint64
+}
+
+func (i checkedIndex) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	outcome, isFound, err := i.Index.FindOutcome(key)
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		i.host.ReportDamage(i.partition, err)
+	}
+	return outcome, isFound, err
 }
 
 func (c collaborator) FindPartition(storeID string) uint64 {
