@@ -13,7 +13,7 @@ func (h *Host) sendRaftMessage(r *replica, message *raftpb.Message) {
 	to := replicaID(message.GetTo())
 	if to == r.id {
 		h.stepRaft(r, message)
-		if planted.IsActive(planted.AcknowledgeOnOneReplica) && r.leader != nil && len(r.leader.followers) > 0 {
+		if planted.IsActive(planted.AcknowledgeOnOneReplica) && r.leader != nil && len(r.leader.followers) > 0 && !r.leader.followers[0].peer.isLive {
 			h.stepRaft(r, &raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
 		}
 		return

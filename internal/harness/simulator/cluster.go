@@ -57,11 +57,20 @@ func (w *world) transferLeadership() bool {
 	}
 	leader.requestFlush()
 	if current := leader.nodeProcess; w.drawChance(0.5) {
-		current.state.Host.SetAvoidLeadership(true)
-		w.scheduleRepair(w.drawFaultDuration(), func() { current.state.Host.SetAvoidLeadership(false) })
+		current.setHandover(true)
+		w.scheduleRepair(w.drawFaultDuration(), func() { current.setHandover(false) })
 		return true
 	}
 	return leader.state.Host.TransferLeadership(store.partition, 0) == nil
+}
+
+// setHandover starts or abandons a graceful shutdown.
+func (n *nodeProcess) setHandover(isLeaving bool) {
+	for _, partition := range n.state.Leader.ListPartitions() {
+		n.state.Leader.SetDraining(partition, isLeaving)
+	}
+	n.state.Host.SetAvoidLeadership(isLeaving)
+	n.requestFlush()
 }
 
 // findUnsettledGroup describes a group of which n does not have a current replica, if any.

@@ -255,9 +255,10 @@ func (d *device) wakeStreams() {
 	}
 }
 
-// isSettled reports whether the device and its streams have everything up to headSeq.
+// isSettled reports whether the device is live, and it and its streams have everything up to headSeq.
 func (d *device) isSettled(headSeq uint64) bool {
-	return d.disk.Cursor.Seq >= headSeq && !slices.ContainsFunc(d.streams, func(s *stream) bool { return s.timer.isSet })
+	return d.disk.Cursor.Seq >= headSeq && d.machine.Status().IsLive &&
+		!slices.ContainsFunc(d.streams, func(s *stream) bool { return s.timer.isSet })
 }
 
 func (d *device) recordEnd() {

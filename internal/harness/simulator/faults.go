@@ -147,27 +147,38 @@ func (w *world) mayLoseData(target *node) bool {
 	return w.scenario.replicaCount >= 3 && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != target && other.isRecoveringFromLoss() })
 }
 
-// damageDisk flips one bit of one stored value, whether or not the node is running.
+// damageDisk flips one bit in each of a few adjacent values, whether or not the node is running.
 func (w *world) damageDisk() bool {
 	target := w.drawNode()
 	if !w.mayLoseData(target) || target.hasFailedDisk {
 		return false
 	}
-	var batch kv.Batch
-	valueCount := 0
+	keys, values := w.listValues(target)
+	if len(keys) == 0 {
+		return false
+	}
+	firstIndex, valueCount := w.random.IntN(len(keys)), drawItem(&w.scheduler, 1, 1, 10)
+	for index := firstIndex; index < min(len(keys), firstIndex+valueCount); index++ {
+		w.damageValue(target, keys[index], values[index])
+	}
+	return true
+}
+
+func (w *world) listValues(target *node) (keys, values [][]byte) {
 	w.require(target.engine.Scan(nil, []byte{0xff}, func(key, value []byte) (bool, error) {
-		if valueCount++; w.random.IntN(valueCount) == 0 {
-			damaged := slices.Clone(value)
-			damaged[w.random.IntN(len(damaged))] ^= 1 << w.random.IntN(8)
-			batch.Reset()
-			batch.Set(key, damaged)
-		}
+		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
 		return true, nil
 	}))
-	w.log("%s has the damaged value %x", target.name, batch)
+	return keys, values
+}
+
+func (w *world) damageValue(target *node, key, value []byte) {
+	w.log("%s has a damaged value at key %q", target.name, key)
+	value[w.random.IntN(len(value))] ^= 1 << w.random.IntN(8)
+	var batch kv.Batch
+	batch.Set(key, value)
 	w.require(target.engine.Write(&batch, true))
 	target.hasLostData, target.wasDamaged = true, true
-	return true
 }
 
 func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
@@ -232,13 +243,14 @@ func (w *world) pauseNode() bool {
 		return false
 	}
 	w.log("%s pauses", target.name)
-	target.isPaused = true
+	target.isPaused, target.hasUnevenClock = true, true
 	w.scheduleRepair(w.drawFaultDuration(), target.resume)
 	return true
 }
 
 func (w *world) jumpClock() bool {
 	target := drawItem(&w.scheduler, &w.drawNode().process, &drawItem(&w.scheduler, w.devices...).process)
+	target.hasUnevenClock = true
 	target.clockOffset += drawItem(&w.scheduler, -w.drawDuration(0, time.Second), w.drawDuration(0, 5*time.Second), w.drawDuration(0, time.Hour))
 	return true
 }
@@ -254,6 +266,9 @@ func (w *world) isolateNode(target *node, duration time.Duration) bool {
 	for _, other := range w.nodes {
 		w.block(target, other, duration)
 		w.block(other, target, duration)
+	}
+	if isolated := target.nodeProcess; duration > stalenessTimeout && len(w.nodes) > 1 {
+		isolated.schedule(stalenessTimeout, isolated.checkStaleness)
 	}
 	return true
 }

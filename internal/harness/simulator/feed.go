@@ -2,11 +2,15 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/gateway/delivery"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/wire"
 )
+
+// stalenessTimeout is how long a node without peers may tell readers that they are current.
+const stalenessTimeout = 4 * time.Second
 
 // feed runs a delivery.Feed as the gateway does. It implements backend.Listener.
 type feed struct {
@@ -16,6 +20,7 @@ type feed struct {
 	input       delivery.Input
 	flushTimer  timer
 	connections []*connection
+	startTime   time.Duration
 }
 
 func (n *nodeProcess) acquireFeed(store *store) *feed {
@@ -81,4 +86,18 @@ func (f *feed) flush() {
 		c.advanceCatchUp()
 	}
 	f.flushTimer.setDeadline(f.state.Deadline())
+}
+
+// checkStaleness runs when the node has been isolated for stalenessTimeout.
+func (n *nodeProcess) checkStaleness() {
+	w := n.world
+	for _, store := range w.stores {
+		f := n.feeds[store]
+		if f == nil || !f.state.IsReady() || w.isCalm || n.hasUnevenClock {
+			continue
+		}
+		if w.cover("gateway: isolated node reports staleness"); !f.state.IsStale() {
+			w.fail(checker.P5, store, n.name, "the node claims to be current after %v without a peer", stalenessTimeout)
+		}
+	}
 }

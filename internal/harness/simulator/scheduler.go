@@ -91,6 +91,8 @@ type process struct {
 	// backlog holds the actions that came due during a pause.
 	backlog     []func()
 	clockOffset time.Duration
+	// hasUnevenClock is set by a pause or a jump, after which timeouts promise nothing.
+	hasUnevenClock bool
 }
 
 func (p *process) readClock() time.Time { return epoch.Add(p.scheduler.now + p.clockOffset) }

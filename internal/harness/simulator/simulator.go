@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// progressTimeout bounds the time to an outcome once the faults have ended.
-	progressTimeout = 2 * time.Minute
+	// progressTimeout bounds, once the faults have ended, a writer's wait for its next
+	// outcome, and the drain.
+	progressTimeout = time.Minute
 	pollInterval    = 100 * time.Millisecond
 	// maxStepCount ends a run that makes no progress in virtual time.
 	maxStepCount = 3_000_000
@@ -76,9 +77,16 @@ type world struct {
 }
 
 // Run simulates one seed. If trace is not nil, it receives a line for each step of interest.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return newWorld(seed, trace).run() }
+
+func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{trace: trace, result: Result{Seed: seed, Paths: map[string]bool{}}}
 	w.random = rand.New(rand.NewPCG(seed, xxhash.Sum64String("lineal simulator")))
+	w.scenario = w.drawScenario()
+	return w
+}
+
+func (w *world) run() Result {
 	w.runPhases()
 	w.coverCounters()
 	w.result.TraceDigest, w.result.Duration = uint64(w.traceDigest), w.now
@@ -110,7 +118,6 @@ func (w *world) runPhases() {
 }
 
 func (w *world) setUp() {
-	w.scenario = w.drawScenario()
 	w.log("scenario %+v", w.scenario)
 	w.startCluster()
 	var recorder history.Recorder
@@ -160,27 +167,29 @@ func (w *world) runCalmPhase() {
 		}
 	}
 	slices.SortStableFunc(rivals, func(a, b writer) int { return int(a.getProgress().roundTrip - b.getProgress().roundTrip) })
-	findStarved := func() int {
+	// The timeout is for each outcome, because a tiny window admits one event per turn.
+	latest, progressTimes := slices.Clone(goals), slices.Repeat([]time.Duration{w.now}, len(goals))
+	for isResolved := false; !isResolved; w.runFor(pollInterval) {
+		isResolved = true
 		for index, goal := range goals {
-			if w.writers[index].getProgress().resolvedCount < goal.commitCount {
-				return index
+			state := w.writers[index].getProgress()
+			if state.resolvedCount > latest[index].resolvedCount {
+				latest[index], progressTimes[index] = state, w.now
+			}
+			if state.resolvedCount >= goal.commitCount {
+				continue
+			}
+			if isResolved = false; w.now-progressTimes[index] > progressTimeout {
+				w.logStatus()
+				w.fail(checker.P7, goal.store, goal.name, "%d events are pending, and none got an outcome in %v without faults (%s)",
+					goal.commitCount-state.resolvedCount, progressTimeout, w.findUnsettledReplica())
 			}
 		}
-		return -1
-	}
-	isResolved := w.runUntil(progressTimeout, func() bool {
 		for _, rival := range rivals[:min(len(rivals), 2)] {
 			if state := rival.getProgress(); state.commitCount-state.resolvedCount < 2 && w.drawChance(0.5) {
 				rival.commit()
 			}
 		}
-		return findStarved() < 0
-	})
-	if !isResolved {
-		w.logStatus()
-		goal, state := goals[findStarved()], w.writers[findStarved()].getProgress()
-		w.fail(checker.P7, goal.store, goal.name, "%d of %d events had no outcome %v after the faults ended (%s)",
-			goal.commitCount-state.resolvedCount, goal.commitCount, progressTimeout, w.findUnsettledReplica())
 	}
 }
 

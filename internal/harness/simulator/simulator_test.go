@@ -2,19 +2,71 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/storage"
 )
 
+func TestFixedSeeds(t *testing.T) {
+	summary := RunSeeds(t.Context(), 1, 100, 1)
+	for _, failure := range summary.Failures {
+		t.Fatalf("seed %d: %v", failure.Seed, failure.Violations[0])
+	}
+	for _, fault := range faults {
+		require.Contains(t, summary.PathCounts, "fault: "+fault.name)
+	}
+	for _, path := range []string{
+		"append: turn granted", "append: import", "device: event dropped", "device: event refused", "stream: rollback",
+		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction",
+		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
+	} {
+		require.Contains(t, summary.PathCounts, path)
+	}
+}
+
 func TestSeedGivesIdenticalTrace(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		var first, second bytes.Buffer
 		expected := Run(seed, &first)
 		require.Equal(t, expected, Run(seed, &second), "seed %d", seed)
 		require.Equal(t, expected, Run(seed, nil), "seed %d without a trace", seed)
 		require.NotZero(t, first.Len())
+		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), "seed %d has two different traces", seed)
 	}
+}
+
+// A leader must report damage in its deduplication index without the scrubber's help.
+func TestLeaderWithDamagedIndexIsRepaired(t *testing.T) {
+	w := newWorld(1, nil)
+	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
+	w.scenario.storage = storage.Options{IndexFlushEventCount: 1, ActivePeriod: time.Millisecond, CheckpointInterval: time.Millisecond}
+	w.setUp()
+	store, event := w.stores[0], eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: "retried", Type: typeNote, Data: []byte("1")})
+	push := func() (status sequencer.AppendStatus) {
+		status = sequencer.AppendUnavailable
+		w.nodes[0].submit(peerwire.NewAppendRequest(store.id, sequencer.AppendRequest{Records: event.Bytes}), func(response *peerwire.Response, err error) {
+			if err == nil {
+				status = response.GetAppendResult().Decode().Status
+			}
+		})
+		w.runFor(5 * time.Second)
+		return status
+	}
+	require.Equal(t, sequencer.AppendCommitted, push())
+
+	leader := w.findLeader(store)
+	keys, values := w.listValues(leader)
+	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Contains(key, []byte(event.ID)) })
+	w.damageValue(leader, keys[index], values[index])
+	require.Equal(t, sequencer.AppendUnavailable, push())
+	require.Equal(t, sequencer.AppendDuplicate, push())
 }
 
 func BenchmarkSeed(b *testing.B) {
