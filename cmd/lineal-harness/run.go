@@ -17,7 +17,6 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	tuneHeap(1)
 	if c.CPUProfilePath != "" {
 		file, err := os.Create(c.CPUProfilePath)
 		if err != nil {
@@ -39,11 +38,8 @@ func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.writeReport(result)
 }
 
-type generatorCommand struct {
-	ProcessCount int `arg:"" help:"Number of generator processes on this machine."`
-}
+type generatorCommand struct{}
 
 func (c *generatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	tuneHeap(c.ProcessCount)
 	return runner.RunChild(ctx, os.Stdin, os.Stdout, logger)
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/report"
 )
 
-// ChildCommandName is the subcommand of this program that must call RunChild. Its
-// argument is the number of children.
+// ChildCommandName is the subcommand of this program that must call RunChild.
 //
 // The parent writes a Config to the child's input. The child writes one byte when it
 // is ready, reads the start time, runs its share, writes its history and exits.
@@ -66,7 +64,7 @@ func (g *childGroup) startChild(index int) error {
 	}
 	config.HistoryPath += fmt.Sprintf(".%d", index)
 
-	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName, strconv.Itoa(config.GeneratorCount)), historyPath: config.HistoryPath}
+	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName), historyPath: config.HistoryPath}
 	input, inputErr := c.StdinPipe()
 	output, outputErr := c.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

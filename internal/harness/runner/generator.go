@@ -49,6 +49,7 @@ type generator struct {
 	recorder   history.Recorder
 	statistics []*groupStatistics
 	stores     []*storeRun
+	ballast    []byte
 	// schedulers end with the load, and tasks after the drain.
 	schedulers, tasks sync.WaitGroup
 
@@ -91,13 +92,14 @@ func (g *generator) prepare(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	deliveryRate := 0.0
 	for _, s := range g.stores {
+		deliveryRate += s.EventRate * float64(len(s.devices))
 		if err := s.openReaders(); err != nil {
 			return err
 		}
 	}
-	// The garbage of the preload must not be collected during the load.
-	runtime.GC()
+	g.ballast = prepareHeap(deliveryRate)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
