@@ -47,9 +47,9 @@ type blockKey struct {
 }
 
 type run struct {
-	config   Config
-	result   Result
-	verified sync.Map // of blockKey
+	config        Config
+	result        Result
+	verifications sync.Map // from blockKey to func() error
 }
 
 // Run returns when every connection has reached the head that it saw when it connected.
@@ -191,15 +191,15 @@ func (r *reader) verifyBlock(block eventlog.Block) error {
 		return nil
 	}
 	key := blockKey{r.cursor, block.End, crc32.ChecksumIEEE(block.Data)}
-	if _, isVerified := r.verified.Load(key); !isVerified {
-		rest, err := block.SliceAfter(r.cursor.Seq)
-		if err != nil {
-			return err
-		}
-		if rest.Start != r.cursor {
+	verify, _ := r.verifications.LoadOrStore(key, sync.OnceValue(func() error {
+		rest, err := block.SliceAfter(key.start.Seq)
+		if err == nil && rest.Start != key.start {
 			return fmt.Errorf("block does not continue the log: %w", eventlog.ErrCorrupt)
 		}
-		r.verified.Store(key, nil)
+		return err
+	}))
+	if err := verify.(func() error)(); err != nil {
+		return err
 	}
 	r.result.EventCount.Add(block.End.Seq - r.cursor.Seq)
 	r.cursor = block.End
