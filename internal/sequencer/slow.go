@@ -93,7 +93,7 @@ func (s *Sequencer) admitSlowChains(now time.Time, chains []*chain) {
 		s.slowGroup = slices.DeleteFunc(s.slowGroup, func(c *chain) bool { return c.queuedCount == 0 || c.firstIndex >= c.groupEndIndex })
 	}
 	// With nobody to delay, neither the interval nor the limit has a purpose.
-	isUncontended := len(s.queue) == 0 && len(chains) == len(s.waiting)
+	isUncontended := len(s.queue) == 0
 	if len(chains) == 0 || (now.Before(s.slowAdmissionTime) && !isUncontended) {
 		return
 	}
