@@ -10,6 +10,9 @@ import (
 const (
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 10 * time.Second
+	// Beyond linearBackoff, each failure adds backoffStep.
+	linearBackoff = 800 * time.Millisecond
+	backoffStep   = 50 * time.Millisecond
 	// The dial timeout grows with failures: a short one leaves a hung node quickly,
 	// and a slow link needs a long one.
 	minDialTimeout = 4 * time.Second
@@ -18,9 +21,11 @@ const (
 	stableDuration = 3 * time.Second
 )
 
-// getBackoff returns a random delay whose bound doubles with each failure.
+// getBackoff returns a random delay whose bound doubles at first and then grows
+// linearly. A device on a slow link needs longer to read what it missed than it
+// was away, so the delay must stay a small part of the outage.
 func getBackoff(failureCount int) time.Duration {
-	bound := min(minBackoff<<min(failureCount, 16), maxBackoff)
+	bound := min(minBackoff<<min(failureCount, 16), linearBackoff+time.Duration(failureCount)*backoffStep, maxBackoff)
 	return bound/4 + rand.N(bound*3/4)
 }
 
