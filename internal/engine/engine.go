@@ -194,7 +194,7 @@ func (e *Engine) deliverLocally(now time.Time) {
 	}
 }
 
-// flushHost reports whether the Host had input for the Leader or the Relay.
+// flushHost reports whether the Host had input for another state machine.
 func (e *Engine) flushHost(now time.Time) bool {
 	output := e.Host.Flush(now)
 	for _, envelope := range output.Envelopes {
@@ -223,7 +223,7 @@ func (e *Engine) flushHost(now time.Time) bool {
 
 func (e *Engine) updateLeadership(now time.Time, leadership replication.Leadership) {
 	if !leadership.IsReady {
-		e.Leader.EndTerm(leadership.Group)
+		e.Leader.CloseTerm(now, leadership.Group)
 	} else if e.Leader.GetTerm(leadership.Group) != leadership.Term {
 		e.Leader.StartTerm(leadership.Group, leadership.Term)
 	}

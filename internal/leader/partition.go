@@ -17,6 +17,8 @@ const (
 	// commitOverhead estimates the encoding of a commit or a tombstone, without its events.
 	commitOverhead     = 64
 	proposalRetryDelay = 10 * time.Millisecond
+	// closingTimeout bounds the wait for the last entries of a term, which may be lost.
+	closingTimeout = 500 * time.Millisecond
 )
 
 // partition is one term of this node's leadership.
@@ -24,8 +26,8 @@ type partition struct {
 	id, term uint64
 	// isServing is false while the leader lacks recent contact with a majority.
 	isServing bool
-	// isDraining is true while input is ignored before a handover.
-	isDraining bool
+	// endTime is set once the term is closing: it ignores input and proposes nothing.
+	endTime time.Time
 	// isFailed is true from an error until the term ends.
 	isFailed, isDirty bool
 
@@ -41,6 +43,8 @@ type partition struct {
 	reads          []readBatch
 }
 
+func (p *partition) isClosing() bool { return !p.endTime.IsZero() }
+
 // entry is the content of one Raft entry.
 type entry struct {
 	command   storage.Command
@@ -54,7 +58,7 @@ type entry struct {
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
 func (l *Leader) StartTerm(partitionID, term uint64) {
-	l.EndTerm(partitionID)
+	l.endTerm(partitionID)
 	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
 }
 
@@ -66,9 +70,22 @@ func (l *Leader) GetTerm(partitionID uint64) uint64 {
 	return 0
 }
 
-// EndTerm discards the state of a partition, if this node leads it. The same term
-// must not start again.
-func (l *Leader) EndTerm(partitionID uint64) {
+// CloseTerm reports that this node no longer leads a partition. The same term must not
+// start again. After a handover the last proposals still commit, so their appends get
+// answers, and the relays repeat the later ones at the next leader.
+func (l *Leader) CloseTerm(now time.Time, partitionID uint64) {
+	closing := l.partitions[partitionID]
+	switch {
+	case closing == nil || closing.isClosing():
+	case !closing.isServing:
+		l.endTerm(partitionID)
+	default:
+		closing.endTime, closing.unstartedReads, closing.reads = now.Add(closingTimeout), nil, nil
+		l.markPartitionDirty(closing)
+	}
+}
+
+func (l *Leader) endTerm(partitionID uint64) {
 	ended := l.partitions[partitionID]
 	if ended == nil {
 		return
@@ -88,18 +105,8 @@ func (l *Leader) EndTerm(partitionID uint64) {
 // SetServing reports whether the leader of a partition has recent contact with a
 // majority. Without it, relays are sent away, so that none reports being current.
 func (l *Leader) SetServing(partitionID uint64, isServing bool) {
-	if led := l.partitions[partitionID]; led != nil && !led.isFailed {
+	if led := l.partitions[partitionID]; led != nil && !led.isFailed && !led.isClosing() {
 		if led.isServing = isServing; !isServing {
-			l.detachAll(led)
-		}
-	}
-}
-
-// SetDraining makes a partition ignore new input, so that its outstanding appends get
-// answers before a handover and the others can be repeated.
-func (l *Leader) SetDraining(partitionID uint64, isDraining bool) {
-	if led := l.partitions[partitionID]; led != nil && led.isDraining != isDraining {
-		if led.isDraining = isDraining; !isDraining {
 			l.detachAll(led)
 		}
 	}
@@ -113,8 +120,8 @@ func (l *Leader) detachAll(target *partition) {
 
 func (l *Leader) failPartition(failed *partition, err error) {
 	if !failed.isFailed {
-		l.SetServing(failed.id, false)
-		failed.isFailed = true
+		failed.isFailed, failed.isServing = true, false
+		l.detachAll(failed)
 		l.config.Cluster.Resign(failed.id, err)
 	}
 }
@@ -153,10 +160,13 @@ func (l *Leader) markPartitionDirty(target *partition) {
 	}
 }
 
-// flushPartitions keeps a partition dirty while its next entry is not due or Raft refuses it.
+// flushPartitions keeps a partition dirty while it is closing, or its next entry is not due or is refused.
 func (l *Leader) flushPartitions(now time.Time) {
 	l.retryTime = time.Time{}
 	l.dirtyPartitions = slices.DeleteFunc(l.dirtyPartitions, func(target *partition) bool {
+		if target.isClosing() {
+			return l.flushClosingPartition(now, target)
+		}
 		l.startReads(target)
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
@@ -173,6 +183,24 @@ func (l *Leader) flushPartitions(now time.Time) {
 		target.isDirty = false
 		return true
 	})
+}
+
+// flushClosingPartition reports whether the term has ended.
+func (l *Leader) flushClosingPartition(now time.Time, closing *partition) bool {
+	if closing.proposedCount > 0 && now.Before(closing.endTime) {
+		l.retryTime = deadline.Earliest(l.retryTime, closing.endTime)
+		return false
+	}
+	if closing.proposedCount == 0 {
+		// Every proposal was answered, so the remaining requests have had no effect.
+		for _, attached := range closing.attachments {
+			attached.requestCount = 0
+		}
+	}
+	if l.partitions[closing.id] == closing {
+		l.endTerm(closing.id)
+	}
+	return true
 }
 
 // Apply reports the result of one applied commit or deletion, in log order.

@@ -35,7 +35,7 @@ func (l *Leader) isOverloaded(target *partition) bool {
 
 func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
 	owner := attached.partition
-	if owner.isDraining {
+	if owner.isClosing() {
 		// The request is not counted, so its relay repeats it after the detachment.
 		return
 	}

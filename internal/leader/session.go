@@ -32,7 +32,7 @@ type attachment struct {
 	id        uint64
 	session   *session
 	partition *partition
-	// requestCount counts the requests that were executed.
+	// requestCount is the number of the last request that may have had an effect.
 	requestCount  uint64
 	subscriptions map[uint64]*subscription
 	requests      map[uint64]*request
@@ -101,7 +101,8 @@ func (l *Leader) receiveMessage(now time.Time, source *session, message *peerwir
 	case *peerwire.RelayMessage_Attach:
 		l.attach(source, id, body.Attach)
 	case *peerwire.RelayMessage_Detach:
-		if attached := source.attachments[id]; attached != nil {
+		// A closing term detaches by itself, after it has answered what it can.
+		if attached := source.attachments[id]; attached != nil && !attached.partition.isClosing() {
 			l.detach(attached)
 		}
 	}
@@ -149,7 +150,7 @@ func (l *Leader) expireSessions(now time.Time) {
 
 func (l *Leader) attach(source *session, id uint64, message *peerwire.Attach) {
 	target := l.partitions[message.GetPartition()]
-	if target == nil || !target.isServing || target.term < message.GetMinTerm() {
+	if target == nil || !target.isServing || target.isClosing() || target.term < message.GetMinTerm() {
 		l.sendDetached(source, id, message.GetPartition(), 0)
 		return
 	}

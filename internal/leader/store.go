@@ -117,7 +117,7 @@ func (s *store) findSubscription(nodeID uint64) *subscription {
 
 func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	target, origin := source.store, source.getOrigin(input.GetConnectionId())
-	if target.partition.isDraining {
+	if target.partition.isClosing() {
 		return
 	}
 	if input.GetMessage().GetPush() != nil && l.isOverloaded(target.partition) {
@@ -200,6 +200,10 @@ func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer
 }
 
 func (l *Leader) sendResets(target *store) {
+	if target.partition.isClosing() {
+		// The replica may already be gone from this node, and its head with it.
+		return
+	}
 	var reset *wire.Update
 	for _, subscriber := range target.subscriptions {
 		if subscriber.hasReset {

@@ -182,3 +182,15 @@ func TestIsolatedLeaderServesNoStaleHead(t *testing.T) {
 		return err
 	})
 }
+
+func TestLeadershipTransfersFailNoAppend(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 1}), newLoad()
+	writes.start(t, listNodes(c, 0, 1, 2)...)
+	for transferIndex := range 12 {
+		writes.waitForProgress(c)
+		moveLeadership(c, "store-0", transferIndex%3)
+	}
+	writes.verify(t, c, 0, 1, 2)
+	require.Zero(t, len(writes.failures), "failures among %d appends: %v", writes.eventCount, errors.Join(writes.failures...))
+}

@@ -9,8 +9,6 @@ import (
 
 const (
 	shutdownPollInterval = 5 * time.Millisecond
-	// commitDrainTimeout bounds the wait for outstanding commits before a handover.
-	commitDrainTimeout = 200 * time.Millisecond
 	// handoverStallTimeout ends a handover that makes no progress, as when the other
 	// replicas are down.
 	handoverStallTimeout = time.Second
@@ -41,39 +39,22 @@ func (n *Node) updateLeadershipPolicy(time.Time) {
 	n.engine.Host.SetAvoidLeadership(n.isStopping.Load() || n.isDiskFull.Load())
 }
 
+// handOverLeaderships returns when this node leads nothing, or no other replica takes over.
 func (n *Node) handOverLeaderships(ctx context.Context) {
 	if len(n.placement.Load().Nodes()) == 1 {
 		return
 	}
-	setDraining := func(isDraining bool) {
-		n.inbox.add(func(time.Time) {
-			for _, partition := range n.engine.Leader.ListPartitions() {
-				n.engine.Leader.SetDraining(partition, isDraining)
-			}
-		})
-	}
-	setDraining(true)
-	n.waitUntilZero(ctx, commitDrainTimeout, func(time.Time) int { return n.engine.Leader.Stats().UnappliedSize })
 	n.inbox.add(n.updateLeadershipPolicy)
-	if count := n.waitUntilZero(ctx, handoverStallTimeout, func(time.Time) int { return n.engine.Host.LeaderCount() }); count > 0 {
-		n.logger.Warn("no other replica took over some partitions", "partition_count", count)
-	}
-	setDraining(false)
-}
-
-// waitUntilZero polls getCount on the loop until it returns 0 or has reached no new
-// minimum for stallTimeout. It returns the lowest count.
-func (n *Node) waitUntilZero(ctx context.Context, stallTimeout time.Duration, getCount func(time.Time) int) int {
-	lowest, progressTime := math.MaxInt, time.Now()
-	for time.Since(progressTime) < stallTimeout {
-		count, err := runOnLoop(ctx, n, getCount)
+	lowestCount := math.MaxInt
+	for progressTime := time.Now(); time.Since(progressTime) < handoverStallTimeout; n.sleep(shutdownPollInterval) {
+		// The Leader keeps a partition until it has answered the last appends.
+		count, err := runOnLoop(ctx, n, func(time.Time) int { return max(n.engine.Host.LeaderCount(), len(n.engine.Leader.ListPartitions())) })
 		if err != nil || count == 0 {
-			return 0
+			return
 		}
-		if count < lowest {
-			lowest, progressTime = count, time.Now()
+		if count < lowestCount {
+			lowestCount, progressTime = count, time.Now()
 		}
-		n.sleep(shutdownPollInterval)
 	}
-	return lowest
+	n.logger.Warn("no other replica took over some partitions", "partition_count", lowestCount)
 }

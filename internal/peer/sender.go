@@ -19,6 +19,7 @@ const (
 	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
 	maxRetainedSize = 1 << 20
 
+	startupPeriod  = 3 * time.Second
 	idleTimeout    = time.Minute
 	pingInterval   = time.Second
 	minRedialDelay = 20 * time.Millisecond
@@ -134,7 +135,8 @@ func (s *sender) connect() (net.Conn, error) {
 func (s *sender) reportFailure(err error) {
 	// Messages that waited for a failed connection are obsolete before the next one opens.
 	s.swapQueue(nil)
-	if !s.isFailing {
+	// While a cluster starts, its nodes are expected to find each other missing.
+	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
 		s.isFailing = true
 		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.lane, "error", err)
 	}

@@ -1,7 +1,7 @@
 // Package peer carries messages between the nodes of a cluster over TCP.
 //
 // A node sends only over connections that it dialed, one for each peer and lane,
-// and opens them on first use. Messages of one lane arrive in order and at most
+// and opens them on first use. Messages of one connection arrive in order and at most
 // once. They are lost when a connection fails or a queue is full, so the protocols
 // above detect gaps themselves. A Transport is safe for concurrent use.
 package peer
@@ -13,6 +13,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -75,6 +76,7 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	startTime  time.Time
 	delayMeter delayMeter
 
 	mutex               sync.RWMutex
@@ -86,7 +88,7 @@ type Transport struct {
 func NewTransport(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		config: config, ctx: ctx, cancel: cancel,
+		config: config, ctx: ctx, cancel: cancel, startTime: time.Now(),
 		senders: map[senderKey]*sender{}, advertisedAddresses: map[uint64]string{},
 	}
 }

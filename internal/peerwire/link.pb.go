@@ -605,7 +605,7 @@ func (x *Attach) GetMinTerm() uint64 {
 // Refuses or ends an attachment.
 type Detached struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader has not executed the attachment's requests beyond this count.
+	// The attachment's unanswered requests beyond this count have had no effect.
 	RequestCount  uint64    `protobuf:"varint,1,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	Location      *Location `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -64,7 +64,7 @@ func (n *network) elect(nodeID uint64) {
 	previous := n.leaders[n.leaderID]
 	n.leaderID, n.term, n.unapplied = nodeID, n.term+1, nil
 	if previous != nil {
-		previous.EndTerm(testPartition)
+		previous.CloseTerm(n.now, testPartition)
 	}
 	n.leaders[nodeID].StartTerm(testPartition, n.term)
 }

@@ -95,22 +95,32 @@ func TestStatusFollowsContactWithAMajority(t *testing.T) {
 	}
 }
 
-func TestOnlyUnexecutedAppendsSurviveALeaderChange(t *testing.T) {
-	n := newNetwork(t, 1)
-	n.isLogStalled = true
-	proposed := n.submitAppend(testStoreID, "proposed")
-	n.run(settleDuration)
-	n.leaders[1].SetDraining(testPartition, true)
-	ignored := n.submitAppend(testStoreID, "ignored")
-	n.run(settleDuration)
-	n.elect(2)
-	n.isLogStalled = false
-	late := n.submitAppend(testStoreID, "late")
-	n.run(settleDuration)
+func TestLeaderChangeFailsOnlyTheAppendsWithAnUnknownOutcome(t *testing.T) {
+	for _, isEntryLost := range []bool{false, true} {
+		n := newNetwork(t, 1)
+		n.isLogStalled = true
+		proposed := n.submitAppend(testStoreID, "proposed")
+		n.run(settleDuration)
+		n.leaders[1].CloseTerm(n.now, testPartition)
+		ignored := n.submitAppend(testStoreID, "ignored")
+		n.run(settleDuration)
+		n.isLogStalled = isEntryLost
+		n.applyEntries()
+		n.elect(2)
+		n.isLogStalled = false
+		late := n.submitAppend(testStoreID, "late")
+		n.run(time.Second)
 
-	require.ErrorIs(t, proposed.err, backend.ErrUnavailable)
-	require.EqualValues(t, 1, ignored.response.GetAppendResult().GetFirstSeq())
-	require.EqualValues(t, 2, late.response.GetAppendResult().GetFirstSeq())
+		expectedSeq := uint64(1)
+		if isEntryLost {
+			require.ErrorIs(t, proposed.err, backend.ErrUnavailable)
+		} else {
+			require.Equal(t, expectedSeq, proposed.response.GetAppendResult().GetFirstSeq())
+			expectedSeq++
+		}
+		require.Equal(t, expectedSeq, ignored.response.GetAppendResult().GetFirstSeq())
+		require.Equal(t, expectedSeq+1, late.response.GetAppendResult().GetFirstSeq())
+	}
 }
 
 func TestCommitsOfOneFlushShareAnEntry(t *testing.T) {

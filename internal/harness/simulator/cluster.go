@@ -66,9 +66,6 @@ func (w *world) transferLeadership() bool {
 
 // setHandover starts or abandons a graceful shutdown.
 func (n *nodeProcess) setHandover(isLeaving bool) {
-	for _, partition := range n.state.Leader.ListPartitions() {
-		n.state.Leader.SetDraining(partition, isLeaving)
-	}
 	n.state.Host.SetAvoidLeadership(isLeaving)
 	n.requestFlush()
 }
