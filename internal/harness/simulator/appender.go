@@ -82,7 +82,7 @@ func (a *appender) startAttempt(delay time.Duration) {
 	a.attempt = attempt
 	attempt.schedule(delay+requestTimeout, func() { a.startAttempt(0) })
 	attempt.schedule(delay+a.roundTrip, func() {
-		switch target := drawItem(&w.scheduler, w.nodes...).nodeProcess; {
+		switch target := w.drawMember().nodeProcess; {
 		case target.isStopped:
 			a.retry()
 		case a.turn == "" && w.drawChance(0.3):

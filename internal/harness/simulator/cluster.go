@@ -11,9 +11,10 @@ import (
 
 // cluster holds the nodes, by ID from 1.
 type cluster struct {
-	nodes      []*node
-	network    network
-	initialMap *placement.Map
+	nodes   []*node
+	network network
+	// newestMap is the newest map that any node has had.
+	newestMap *placement.Map
 	// processes lists every run of every node.
 	processes []*nodeProcess
 }
@@ -24,16 +25,38 @@ func (w *world) startCluster() {
 		members = append(members, placement.Node{ID: id + 1, PeerAddress: fmt.Sprintf("node%d", id+1)})
 	}
 	var err error
-	w.initialMap, err = placement.NewInitialMap(members, w.scenario.partitionCount, w.scenario.replicaCount)
+	w.newestMap, err = placement.NewInitialMap(members, w.scenario.partitionCount, w.scenario.replicaCount)
 	w.require(err)
 	w.network.routes = map[[2]uint64]*route{}
 	for range members {
 		w.addNode()
 	}
+	for _, added := range w.nodes {
+		added.knownMap, added.isMember = w.newestMap, true
+		added.start()
+	}
+}
+
+// drawMember returns a node that is not removed, but may be stopped.
+func (w *world) drawMember() *node {
+	for {
+		if drawn := drawItem(&w.scheduler, w.nodes...); drawn.isMember {
+			return drawn
+		}
+	}
+}
+
+// listGroups returns the nodes that hold each group or that it is moving to.
+func (w *world) listGroups() []replication.Group {
+	groups := []replication.Group{{ID: replication.MetadataGroup, Nodes: w.newestMap.Replicas(replication.MetadataGroup)}}
+	for partition := range uint64(w.newestMap.PartitionCount()) {
+		groups = append(groups, replication.Group{ID: partition, Nodes: w.newestMap.Replicas(partition)})
+	}
+	return groups
 }
 
 func (w *world) listReplicas(store *store) (replicas []*node) {
-	for _, id := range w.initialMap.Replicas(store.partition) {
+	for _, id := range w.newestMap.Replicas(store.partition) {
 		replicas = append(replicas, w.nodes[id-1])
 	}
 	return replicas
@@ -70,19 +93,40 @@ func (n *nodeProcess) setHandover(isLeaving bool) {
 	n.requestFlush()
 }
 
-// findUnsettledGroup describes a group of which n does not have a current replica, if any.
-func (n *node) findUnsettledGroup() string {
-	if n.isStopped {
-		return n.name + " is stopped"
+// listExpectedGroups returns the groups that count on n, in the map or in a leader's membership.
+func (n *node) listExpectedGroups() (groupIDs []uint64) {
+	for _, group := range n.world.listGroups() {
+		if slices.Contains(group.Nodes, n.id) {
+			groupIDs = append(groupIDs, group.ID)
+		}
 	}
-	if n.isPaused || n.hasFailedDisk || !n.scrub() {
-		return n.name + " is paused or damaged"
+	for _, peer := range n.world.nodes {
+		if peer.isStopped {
+			continue
+		}
+		for _, group := range peer.state.Host.ListLeaderReports() {
+			if slices.Contains(group.Voters, n.id) || slices.Contains(group.Learners, n.id) {
+				groupIDs = append(groupIDs, group.Group)
+			}
+		}
+	}
+	return groupIDs
+}
+
+// findUnsettledGroup describes a group of which n should have a current replica but does not, if any.
+func (n *node) findUnsettledGroup() string {
+	expectedIDs := n.listExpectedGroups()
+	switch {
+	case len(expectedIDs) == 0:
+		return ""
+	case n.isStopped || n.isPaused || n.hasFailedDisk || !n.scrub():
+		return fmt.Sprintf("%s is stopped, paused or damaged, and has the groups %v", n.name, expectedIDs)
 	}
 	groups := n.state.Host.Status().Groups
-	for _, expected := range n.world.initialMap.ListGroups(n.id) {
-		index := slices.IndexFunc(groups, func(group replication.GroupStatus) bool { return group.Group == expected.ID })
+	for _, expectedID := range expectedIDs {
+		index := slices.IndexFunc(groups, func(group replication.GroupStatus) bool { return group.Group == expectedID })
 		if index < 0 {
-			return fmt.Sprintf("%s has no replica of group %d", n.name, expected.ID)
+			return fmt.Sprintf("%s has no replica of group %d", n.name, expectedID)
 		}
 		if group := groups[index]; group.AppliedIndex < group.LastIndex || (group.State != replication.StateFollower && group.State != replication.StateLeader) {
 			return fmt.Sprintf("%s has %+v", n.name, group)
@@ -104,6 +148,15 @@ func (w *world) findUnsettledReplica() string {
 			return description
 		}
 	}
+	for _, group := range w.listGroups() {
+		isLeaving := func(id uint64) bool {
+			listed, _ := w.newestMap.FindNode(id)
+			return listed.State != placement.NodeActive
+		}
+		if len(group.Nodes) != w.scenario.replicaCount || slices.ContainsFunc(group.Nodes, isLeaving) {
+			return fmt.Sprintf("group %d is on the nodes %v of %v", group.ID, group.Nodes, w.newestMap.Nodes())
+		}
+	}
 	for _, store := range w.stores {
 		for _, replica := range w.listReplicas(store) {
 			head, err := replica.db.ReadHead(store.partition, store.id)
@@ -117,6 +170,9 @@ func (w *world) findUnsettledReplica() string {
 
 func (w *world) recordLogs(store *store) {
 	for _, replica := range w.listReplicas(store) {
+		if replica.isStopped {
+			continue
+		}
 		log := store.recorder.BeginLog(replica.name, false)
 		for {
 			blocks, err := replica.db.ReadBlocks(store.partition, store.id, log.AfterSeq(), eventlog.MaxPlainSize)
@@ -138,7 +194,9 @@ func (w *world) recordLogs(store *store) {
 // logStatus writes the state of a run that is stuck to the trace.
 func (w *world) logStatus() {
 	for _, current := range w.nodes {
-		w.log("%s has %+v", current.name, current.state.Host.Status())
+		if !current.isStopped {
+			w.log("%s has map version %d and %+v", current.name, current.state.Placement().Version, current.state.Host.Status())
+		}
 	}
 	for _, d := range w.devices {
 		w.log("%s has %+v", d.name, d.machine.Status())

@@ -157,7 +157,7 @@ func (d *device) scheduleConnect() {
 			d.scheduleConnect()
 			return
 		}
-		d.connection = w.connect(d, drawItem(&w.scheduler, w.nodes...))
+		d.connection = w.connect(d, w.drawMember())
 		d.machine.Connect(d.readClock(), "")
 		d.requestFlush()
 	})

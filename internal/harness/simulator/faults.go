@@ -18,6 +18,8 @@ type fault struct {
 	start func(w *world) bool
 }
 
+func (f fault) String() string { return f.name }
+
 var faults = []fault{
 	{"kill", func(w *world) bool { return w.stopNode(w.drawNode(), keepDisk) }},
 	{"power loss", func(w *world) bool { return w.stopNode(w.drawNode(), w.dropUnsyncedWrites) }},
@@ -50,14 +52,14 @@ var faults = []fault{
 
 // scheduleFault starts faults from the scenario's mix until the first phase ends.
 func (w *world) scheduleFault() {
-	if len(w.scenario.faultIndexes) == 0 {
+	if len(w.scenario.faults) == 0 {
 		return
 	}
 	w.schedule(nil, w.drawDuration(0, 3*w.scenario.faultInterval), func() {
 		if w.isCalm {
 			return
 		}
-		next := faults[drawItem(&w.scheduler, w.scenario.faultIndexes...)]
+		next := drawItem(&w.scheduler, w.scenario.faults...)
 		w.log("fault: %s", next.name)
 		if next.start(w) {
 			w.cover("fault: " + next.name)
@@ -97,7 +99,7 @@ func (w *world) drawNode() *node {
 	if leader := w.findLeader(w.stores[0]); leader != nil && w.drawChance(0.4) {
 		return leader
 	}
-	return drawItem(&w.scheduler, w.nodes...)
+	return w.drawMember()
 }
 
 type savedDevice struct {
@@ -107,7 +109,7 @@ type savedDevice struct {
 
 // saveCopies takes the backups that later faults restore.
 func (w *world) saveCopies() {
-	if saved := drawItem(&w.scheduler, w.nodes...); saved.backup == nil || w.drawChance(0.3) {
+	if saved := w.drawMember(); saved.backup == nil || w.drawChance(0.3) {
 		saved.backup = w.dropUnsyncedWrites(saved.engine)
 	}
 	if saved := drawItem(&w.scheduler, w.devices...); len(w.savedDevices) < 3 && len(saved.disk.Pending) > 0 {
@@ -267,7 +269,7 @@ func (w *world) isolateNode(target *node, duration time.Duration) bool {
 		w.block(target, other, duration)
 		w.block(other, target, duration)
 	}
-	if isolated := target.nodeProcess; duration > stalenessTimeout && len(w.nodes) > 1 {
+	if isolated := target.nodeProcess; duration > stalenessTimeout && len(w.nodes) > 1 && !w.scenario.hasMoves {
 		isolated.schedule(stalenessTimeout, isolated.checkStaleness)
 	}
 	return true

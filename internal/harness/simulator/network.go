@@ -4,15 +4,21 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/engine"
+	"github.com/wistera/lineal/internal/harness/checker"
 )
 
-// redialInterval is the time between two reports of a refused connection.
-const redialInterval = 100 * time.Millisecond
+const (
+	// redialInterval is the time between two reports of a refused connection.
+	redialInterval = 100 * time.Millisecond
+	// maxSentSize is far above the traffic of any run, so only a loop of messages reaches it.
+	maxSentSize = 32 << 20
+)
 
 // network carries the messages between nodes. Without faults, each lane is ordered.
 type network struct {
 	routes                               map[[2]uint64]*route
 	lossRate, duplicationRate, delayRate float64
+	sentSize                             int
 }
 
 // route is one direction between two nodes.
@@ -36,7 +42,10 @@ func (w *world) sendMessage(from *node, message engine.Message) {
 	to := w.nodes[message.To-1]
 	route := w.getRoute(from, to)
 	w.addToTrace(message.Envelope.GetReplication())
-	if route.blockCount > 0 {
+	if w.network.sentSize += len(message.Envelope.GetReplication()); w.network.sentSize > maxSentSize {
+		w.fail(checker.Completeness, nil, from.name, "the replication traffic exceeds %d bytes", maxSentSize)
+	}
+	if _, hasAddress := from.state.Placement().FindNode(to.id); route.blockCount > 0 || !hasAddress {
 		return
 	}
 	if to.isStopped {

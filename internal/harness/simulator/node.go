@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/placement"
 	"github.com/wistera/lineal/internal/relay"
 	"github.com/wistera/lineal/internal/replication"
 	"github.com/wistera/lineal/internal/sequencer"
@@ -23,7 +24,11 @@ const maintenanceInterval = 300 * time.Millisecond
 
 // node is a machine: a disk, and the process that runs on it or ran last.
 type node struct {
-	id             uint64
+	id uint64
+	// isMember is false before the node has joined, and once it is removed or destroyed.
+	isMember bool
+	// knownMap is the initial map, or the one from joining.
+	knownMap       *placement.Map
 	engine, backup *kv.Memory
 	diskDelay      time.Duration
 	// hasLostData is set from the loss of synced data until the node has recovered.
@@ -40,30 +45,38 @@ type node struct {
 // nodeProcess runs an engine.Engine as the node's loop does.
 type nodeProcess struct {
 	process
-	world         *world
-	node          *node
-	name          string
-	db            *storage.DB
-	state         *engine.Engine
-	relay         *relay.Relay
-	counters      sequencer.Counters
-	flushTimer    timer
-	hasFailedDisk bool
-	feeds         map[*store]*feed
-	connections   []*connection
+	world          *world
+	node           *node
+	name           string
+	db             *storage.DB
+	state          *engine.Engine
+	relay          *relay.Relay
+	counters       sequencer.Counters
+	flushTimer     timer
+	hasFailedDisk  bool
+	feeds          map[*store]*feed
+	connections    []*connection
+	resultHandlers map[uint64]func(placement.Result)
 }
 
-func (w *world) addNode() {
+// addNode adds a machine that is not running.
+func (w *world) addNode() *node {
 	added := &node{id: uint64(len(w.nodes) + 1), engine: kv.NewMemory()}
-	added.nodeProcess = &nodeProcess{world: w, name: fmt.Sprintf("node%d", added.id)}
+	added.nodeProcess = &nodeProcess{process: process{scheduler: &w.scheduler, isStopped: true}, world: w, name: fmt.Sprintf("node%d", added.id)}
 	w.nodes = append(w.nodes, added)
-	added.start()
+	return added
 }
 
 func (n *node) start() {
 	w := n.world
+	if !n.isMember || !n.isStopped {
+		return
+	}
 	w.log("%s starts", n.name)
-	p := &nodeProcess{process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, feeds: map[*store]*feed{}}
+	p := &nodeProcess{
+		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name,
+		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){},
+	}
 	n.nodeProcess, p.flushTimer = p, timer{owner: &p.process, fire: p.flush}
 	err := p.open()
 	if n.isDamage(err) {
@@ -84,10 +97,15 @@ func (n *nodeProcess) open() (err error) {
 	if n.db, err = storage.Open(n.node.engine, w.scenario.storage); err != nil {
 		return err
 	}
+	if stored, _ := engine.LoadPlacement(n.db); stored == nil && !n.node.knownMap.IsInitial() {
+		// A node that has joined and lost its map joins again.
+		n.node.knownMap = w.newestMap
+	}
 	config := w.scenario.sequencer
 	config.Counters = &n.counters
 	n.state, err = engine.New(n.readClock(), engine.Config{
-		NodeID: n.node.id, Seed: w.random.Uint64(), Placement: w.initialMap, DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
+		NodeID: n.node.id, Seed: w.random.Uint64(), Placement: n.node.knownMap, RebuildDelay: w.scenario.rebuildDelay,
+		DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
 		Logger: slog.New(logHandler{world: w, name: n.name}), MaxUnappliedSize: w.scenario.maxUnappliedSize,
 	})
 	return err
@@ -164,6 +182,12 @@ func (n *nodeProcess) flush() {
 	for _, task := range output.Tasks {
 		n.scheduleTask(task)
 	}
+	if output.Placement != nil {
+		n.adoptMap(output.Placement)
+	}
+	for _, result := range output.Results {
+		n.schedule(0, func() { n.resultHandlers[result.RequestID](result) })
+	}
 	n.flushTimer.setDeadline(n.state.Deadline())
 }
 
@@ -210,13 +234,14 @@ func (n *nodeProcess) readHead(store *store, callback func(eventlog.Cursor, erro
 	})
 }
 
-// readBlock reads the block with event afterSeq+1 from any reachable node, until
+// readBlock reads the block with event afterSeq+1 locally or from any reachable replica, until
 // endTime. Like the node, it also reads from replicas that are recovering.
 func (n *nodeProcess) readBlock(store *store, afterSeq uint64, endTime time.Duration, callback func(block eventlog.Block, isFound bool)) {
 	w := n.world
 	n.schedule(w.drawDuration(0, 4*w.scenario.maxPeerDelay), func() {
-		for _, index := range w.random.Perm(len(w.nodes)) {
-			source := w.nodes[index]
+		sourceIDs := append(slices.Clone(n.state.Placement().Replicas(store.partition)), n.node.id)
+		for _, index := range w.random.Perm(len(sourceIDs)) {
+			source := w.nodes[sourceIDs[index]-1]
 			if source.isStopped || source.isPaused || (source != n.node && w.getRoute(source, n.node).blockCount > 0) {
 				continue
 			}

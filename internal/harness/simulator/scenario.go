@@ -29,8 +29,11 @@ type scenario struct {
 	conditionalShare, streamShare, importShare float64
 	commitInterval                             time.Duration
 
-	// faultIndexes lists the faults to draw from, with repetition as the weight.
-	faultIndexes                                   []int
+	// faults lists the faults to draw from, with repetition as the weight.
+	faults []fault
+	// hasMoves selects a long run with membership changes.
+	hasMoves                                       bool
+	rebuildDelay                                   time.Duration
 	faultDuration, faultInterval, maxFaultDuration time.Duration
 
 	roundTrips                                       []time.Duration
@@ -72,7 +75,15 @@ func (w *world) drawScenario() scenario {
 		maxUnappliedSize: drawItem(random, 0, 0, 0, 2000),
 	}
 	// Some runs have dense commits, for long queues, and the others span more faults.
-	if w.drawChance(0.3) {
+	switch s.hasMoves = s.replicaCount > 1 && w.drawChance(0.15); {
+	case s.hasMoves:
+		// The controller acts only after some seconds without a change of its leader.
+		s.faultDuration, s.faultInterval = w.drawDuration(12*time.Second, 40*time.Second), drawItem(random, 500*ms, 1500*ms)
+		s.maxFaultDuration, s.rebuildDelay = drawItem(random, 1000*ms, 10*time.Second), drawItem(random, 0, 5*time.Second)
+		for range 4 {
+			s.faults = append(s.faults, drawItem(random, membershipFaults...))
+		}
+	case w.drawChance(0.3):
 		s.faultDuration /= 4
 	}
 	s.commitInterval = s.faultDuration / time.Duration(w.drawInt(15, 70))
@@ -84,10 +95,10 @@ func (w *world) drawScenario() scenario {
 		}
 	}
 	faultShare := drawItem(random, 0.1, 0.25, 0.5, 1)
-	for index := range faults {
+	for _, candidate := range faults {
 		if w.drawChance(faultShare) {
 			for range drawItem(random, 1, 1, 4) {
-				s.faultIndexes = append(s.faultIndexes, index)
+				s.faults = append(s.faults, candidate)
 			}
 		}
 	}

@@ -118,12 +118,12 @@ func (w *world) runPhases() {
 }
 
 func (w *world) setUp() {
-	w.log("scenario %+v", w.scenario)
+	w.log("scenario %+v with the faults %v", w.scenario, w.scenario.faults)
 	w.startCluster()
 	var recorder history.Recorder
 	for index := range w.scenario.storeCount {
 		id := fmt.Sprintf("store%d", index)
-		w.stores = append(w.stores, &store{id: id, partition: w.initialMap.FindPartition(id), recorder: recorder.OpenStore(id, history.Preload{})})
+		w.stores = append(w.stores, &store{id: id, partition: w.newestMap.FindPartition(id), recorder: recorder.OpenStore(id, history.Preload{})})
 	}
 	for index := range w.scenario.deviceCount {
 		store := w.drawStore()

@@ -19,7 +19,7 @@ func TestFixedSeeds(t *testing.T) {
 	for _, failure := range summary.Failures {
 		t.Fatalf("seed %d: %v", failure.Seed, failure.Violations[0])
 	}
-	for _, fault := range faults {
+	for _, fault := range slices.Concat(faults, membershipFaults) {
 		require.Contains(t, summary.PathCounts, "fault: "+fault.name)
 	}
 	for _, path := range []string{
