@@ -138,7 +138,7 @@ func (n *node) findUnsettledGroup() string {
 // isRecoveringFromLoss uses the status that an operator would wait for.
 func (n *node) isRecoveringFromLoss() bool {
 	n.hasLostData = n.hasLostData && n.findUnsettledGroup() != ""
-	return n.hasLostData
+	return n.hasLostData || (n.isBeingRemoved && len(n.listExpectedGroups()) > 0)
 }
 
 // findUnsettledReplica describes a replica that is not current, if any.
@@ -148,12 +148,13 @@ func (w *world) findUnsettledReplica() string {
 			return description
 		}
 	}
+	activeNodes := slices.DeleteFunc(w.newestMap.Nodes(), func(listed placement.Node) bool { return listed.State != placement.NodeActive })
+	hasEnoughNodes := len(activeNodes) >= w.scenario.replicaCount
+	isLeaving := func(id uint64) bool {
+		return !slices.ContainsFunc(activeNodes, func(active placement.Node) bool { return active.ID == id })
+	}
 	for _, group := range w.listGroups() {
-		isLeaving := func(id uint64) bool {
-			listed, _ := w.newestMap.FindNode(id)
-			return listed.State != placement.NodeActive
-		}
-		if len(group.Nodes) != w.scenario.replicaCount || slices.ContainsFunc(group.Nodes, isLeaving) {
+		if hasEnoughNodes && (len(group.Nodes) != w.scenario.replicaCount || slices.ContainsFunc(group.Nodes, isLeaving)) {
 			return fmt.Sprintf("group %d is on the nodes %v of %v", group.ID, group.Nodes, w.newestMap.Nodes())
 		}
 	}

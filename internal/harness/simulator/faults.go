@@ -92,6 +92,7 @@ func (w *world) endFaults() {
 	for _, repair := range w.repairs {
 		repair()
 	}
+	w.schedule(nil, interventionDelay+time.Second, w.assertDisks)
 }
 
 // drawNode favors leaders.

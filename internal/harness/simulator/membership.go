@@ -74,11 +74,9 @@ func (w *world) drainNode() bool {
 			w.schedule(nil, w.drawFaultDuration(), func() {
 				w.requestChange(placement.ActionActivate, target, func(result placement.Result) bool { return !errors.Is(result.Err, placement.ErrUnavailable) })
 			})
-		default:
-			w.requestChange(placement.ActionRemove, target, func(result placement.Result) bool {
-				// The controller also removes a node that is down, which loses its replicas.
-				return result.Err == nil || w.isCalm || target.isStopped
-			})
+		case w.mayLoseData(target):
+			target.isBeingRemoved = true
+			w.requestChange(placement.ActionRemove, target, func(result placement.Result) bool { return result.Err == nil || w.isCalm })
 		}
 		return true
 	})
@@ -107,13 +105,13 @@ func (w *world) intervene(destroyed *node) {
 		destroyed.isMember = true
 		destroyed.start()
 	}
-	w.assertDisks()
 }
 
 // assertDisks makes the operator's assertion wherever it is true and a replica waits for a removed node.
 func (w *world) assertDisks() {
+	w.schedule(nil, interventionDelay, w.assertDisks)
 	for _, current := range w.nodes {
-		if current.isStopped || current.isRecoveringFromLoss() {
+		if current.isStopped || (current.isRecoveringFromLoss() && current.hasLostData) {
 			continue
 		}
 		for _, group := range current.state.Host.Status().Groups {

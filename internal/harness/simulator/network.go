@@ -28,6 +28,8 @@ type route struct {
 	// These are the arrival times of the latest message in each lane.
 	liveTime, bulkTime time.Duration
 	redialTime         time.Duration
+	// informedSender has learned the receiver's address from a handshake.
+	informedSender *nodeProcess
 }
 
 func (w *world) getRoute(from, to *node) *route {
@@ -45,7 +47,7 @@ func (w *world) sendMessage(from *node, message engine.Message) {
 	if w.network.sentSize += len(message.Envelope.GetReplication()); w.network.sentSize > maxSentSize {
 		w.fail(checker.Completeness, nil, from.name, "the replication traffic exceeds %d bytes", maxSentSize)
 	}
-	if _, hasAddress := from.state.Placement().FindNode(to.id); route.blockCount > 0 || !hasAddress {
+	if _, hasAddress := from.state.Placement().FindNode(to.id); route.blockCount > 0 || (!hasAddress && route.informedSender != from.nodeProcess) {
 		return
 	}
 	if to.isStopped {
@@ -83,6 +85,7 @@ func (w *world) sendMessage(from *node, message engine.Message) {
 func (w *world) deliverMessage(from, to *node, message engine.Message, delay time.Duration) {
 	receiver := to.nodeProcess
 	receiver.schedule(delay, func() {
+		w.getRoute(to, from).informedSender = receiver
 		w.require(receiver.state.Receive(receiver.readClock(), from.id, message.Envelope))
 		receiver.requestFlush()
 	})

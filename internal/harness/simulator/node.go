@@ -33,6 +33,8 @@ type node struct {
 	diskDelay      time.Duration
 	// hasLostData is set from the loss of synced data until the node has recovered.
 	hasLostData bool
+	// isBeingRemoved counts as a loss too, because the controller also removes a node that is only down.
+	isBeingRemoved bool
 	// wasDamaged stays set, because a backup may bring the damage back.
 	wasDamaged bool
 	// refusesConnections tells peers of a stopped node, as after a kill. After a
