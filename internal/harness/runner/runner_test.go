@@ -70,7 +70,7 @@ func TestAckGapsCountOnlyTimeWithWaitingEvents(t *testing.T) {
 		line.addDelivery(times[1], []client.Record{record})
 		line.addDelivery(time.Hour, []client.Record{record})
 	}
-	require.Equal(t, []report.AckGap{{StartS: 0.9, DurationMs: 500}, {StartS: 1.4, DurationMs: 1}}, line.listAckGaps(100*millisecond))
+	require.Equal(t, []report.AckGap{{StartS: 0.9, DurationMs: 500}, {StartS: 1.4, DurationMs: 1}}, line.listAckGaps(100*millisecond, time.Minute))
 }
 
 // newTestStore returns a store without SDKs, whose links have a round trip of 20 ms.

@@ -45,6 +45,9 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	if err != nil {
 		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
 	}
+	if g.config.IsPreloadOnly {
+		return &storeRun{}, nil
+	}
 	s := &storeRun{
 		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
@@ -166,7 +169,7 @@ func (s *storeRun) addResults(group *report.Group) {
 			group.StarvedWriterCount++
 		}
 	}
-	gaps := s.timeline.listAckGaps(s.Workload.Warmup)
+	gaps := s.timeline.listAckGaps(s.Workload.Warmup, s.Workload.Duration)
 	for _, gap := range gaps {
 		group.LongestAckGapMs = max(group.LongestAckGapMs, gap.DurationMs)
 	}

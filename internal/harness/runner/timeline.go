@@ -86,10 +86,11 @@ func (t *timeline) getHeadSeq() uint64 {
 	return t.preloadCount + uint64(len(t.confirmed))
 }
 
-// listAckGaps returns the longest intervals after warmup in which no device received
-// a new event although one that was confirmed later could have reached the cluster.
-// The earliest receiver defines the times, so slow links neither cause nor hide a gap.
-func (t *timeline) listAckGaps(warmup time.Duration) []report.AckGap {
+// listAckGaps returns the longest intervals, of those that start during the load and
+// after the warm-up, in which no device received a new event although one that was
+// confirmed later could have reached the cluster. The earliest receiver defines the
+// times, so slow links do not hide a gap.
+func (t *timeline) listAckGaps(warmup, duration time.Duration) []report.AckGap {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var gaps []report.AckGap
@@ -100,7 +101,7 @@ func (t *timeline) listAckGaps(warmup time.Duration) []report.AckGap {
 		if index > 0 {
 			start = max(start, t.confirmed[index-1].confirmedTime)
 		}
-		if start < event.confirmedTime {
+		if start < min(event.confirmedTime, duration) {
 			gaps = append(gaps, report.AckGap{StartS: start.Seconds(), DurationMs: toMilliseconds(event.confirmedTime - start)})
 		}
 	}
