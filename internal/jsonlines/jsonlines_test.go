@@ -62,6 +62,7 @@ func TestReadAcceptsFilesAsSaved(t *testing.T) {
 func TestReadNamesTheBadLine(t *testing.T) {
 	expected, text := generateFile()
 	for line, message := range map[string]string{
+		"{}\r{}":                         "separated by CR",
 		`[`:                              "expected one complete JSON object on each line",
 		`{"id":"a","type":"t","da`:       "expected one complete JSON object on each line",
 		`{"id":"a","type":"t","data":1}`: "client_id is empty",

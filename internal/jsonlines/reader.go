@@ -117,7 +117,10 @@ func (d Defaults) parseChunk(c chunk) (chunk, error) {
 func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {
 	event, err := apiwire.ParseEvent(content)
 	if err != nil {
-		if content = bytes.TrimSpace(content); content[0] != '{' || content[len(content)-1] != '}' {
+		if content = bytes.TrimSpace(content); bytes.Contains(content, []byte("}\r{")) {
+			return event, fmt.Errorf("events are separated by CR, expected LF or CRLF: %w", eventlog.ErrInvalid)
+		}
+		if content[0] != '{' || content[len(content)-1] != '}' {
 			return event, fmt.Errorf("expected one complete JSON object on each line, found %.40q: %w", content, eventlog.ErrInvalid)
 		}
 		return event, err
