@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 
@@ -167,6 +168,7 @@ func (s *storeRun) addResults(group *report.Group) {
 	for _, d := range s.devices {
 		if d.hasWaited && !d.hasOutcome {
 			group.StarvedWriterCount++
+			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)
 		}
 	}
 	gaps := s.timeline.listAckGaps(s.Workload.Warmup, s.Workload.Duration)
