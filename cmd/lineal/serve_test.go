@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -103,12 +104,12 @@ func TestServeWithTLSAndTokensFromVariables(t *testing.T) {
 	require.NoError(t, server.Wait())
 }
 
-// findDevPort returns a free --port for three nodes, below the range of ephemeral ports.
+// findDevPort returns a free --port for three nodes and a fourth peer address, below the range of ephemeral ports.
 func findDevPort() int {
 search:
 	for {
 		port := 10_000 + rand.IntN(20_000)
-		for _, offset := range []int{0, 1, 2, maxDevNodeCount, maxDevNodeCount + 1, maxDevNodeCount + 2} {
+		for _, offset := range []int{0, 1, 2, maxDevNodeCount, maxDevNodeCount + 1, maxDevNodeCount + 2, maxDevNodeCount + 3} {
 			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+offset))
 			if err != nil {
 				continue search
@@ -119,16 +120,24 @@ search:
 	}
 }
 
+// testDescriptorLimit applies to each process of startDev.
+const testDescriptorLimit = 200
+
 // startDev returns the nodes of cluster.json and a function that stops the cluster.
 func startDev(f *clientFixture, port int) (nodes []devNode, stop func()) {
 	descriptionPath := filepath.Join(f.directory, "dev", "cluster.json")
 	require.NoError(f.t, os.RemoveAll(descriptionPath))
 	dev := f.newCommand("dev", "--nodes", "3", "--data-dir", "dev", "--port", strconv.Itoa(port), "--", "--partition-count", "16")
+	dev.Path, dev.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(testDescriptorLimit)}, dev.Args...)
 	dev.Stderr, dev.Cancel = os.Stderr, func() error { return dev.Process.Signal(syscall.SIGTERM) }
 	require.NoError(f.t, dev.Start())
 	stop = sync.OnceFunc(func() {
-		_ = dev.Cancel() // The test's context may have sent the signal already.
-		require.NoError(f.t, dev.Wait())
+		// The end of the test's context may have sent the signal, and then is the error of Wait.
+		if f.t.Context().Err() == nil {
+			assert.NoError(f.t, dev.Cancel())
+		}
+		_ = dev.Wait()
+		assert.True(f.t, dev.ProcessState.Success(), "dev ended with %v", dev.ProcessState)
 	})
 	f.t.Cleanup(stop)
 	var description struct{ Nodes []devNode }
@@ -152,13 +161,7 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 	require.NoError(t, os.RemoveAll(nodes[0].DataDirectory))
 	restarted := f.newCommand(nodes[0].Command[1:]...)
 	require.NoError(t, restarted.Start())
-	waitUntil(t, func(t *assert.CollectT) {
-		var status node.StoreStatus
-		output, err := f.run("", "status", "depot", "--json", "--url", nodes[0].URL)
-		if assert.NoError(t, err) && assert.NoError(t, json.Unmarshal([]byte(output), &status)) {
-			assert.EqualValues(t, 1, status.Copies[0].HeadSeq)
-		}
-	})
+	waitUntil(t, func(t *assert.CollectT) { assert.EqualValues(t, 1, readFirstCopyHead(t, f, nodes[0].URL)) })
 	require.NoError(t, restarted.Process.Signal(syscall.SIGINT))
 	require.NoError(t, restarted.Wait())
 	stop()
@@ -169,4 +172,63 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 	nodes, stop = startDev(f, port)
 	require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
 	stop()
+}
+
+func TestNodeAtItsDescriptorLimitKeepsItsPeersAndItsDisk(t *testing.T) {
+	f := startClientFixture(t, nil)
+	nodes, stop := startDev(f, findDevPort())
+	var last net.Conn
+	for range 2 * testDescriptorLimit {
+		var err error
+		last, err = net.Dial("tcp", strings.TrimPrefix(nodes[0].URL, "http://"))
+		require.NoError(t, err)
+		defer last.Close()
+	}
+	require.NoError(t, last.SetReadDeadline(time.Now().Add(testcluster.Timeout)))
+	_, err := last.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+
+	// The commit needs the full node's disk, and the query a new connection in each direction.
+	require.NoError(t, syscall.Kill(nodes[2].PID, syscall.SIGKILL))
+	f.mustRun(testEventLine, "push", "depot", "--client-id", "device", "--url", nodes[1].URL)
+	waitUntil(t, func(t *assert.CollectT) { assert.EqualValues(t, 1, readFirstCopyHead(t, f, nodes[1].URL)) })
+	stop()
+	log, err := os.ReadFile(nodes[0].DataDirectory + ".log")
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "too many open files")
+}
+
+// readFirstCopyHead returns the head of the store depot on node 1, as the node at url reports it.
+func readFirstCopyHead(t require.TestingT, f *clientFixture, url string) uint64 {
+	var status node.StoreStatus
+	output, err := f.run("", "status", "depot", "--json", "--url", url)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(output), &status))
+	return status.Copies[0].HeadSeq
+}
+
+func TestNodeJoinsAndIsRetiredThroughTheCommands(t *testing.T) {
+	f, port := startClientFixture(t, nil), findDevPort()
+	nodes, _ := startDev(f, port)
+	runAdmin := func(arguments ...string) (string, error) {
+		return f.run("", append([]string{"admin", "--url", nodes[0].URL, "--retry-timeout", "1m"}, arguments...)...)
+	}
+	requireOutput := func(expected string, arguments ...string) {
+		output, err := runAdmin(arguments...)
+		require.Contains(t, fmt.Sprint(output, err), expected)
+	}
+	requireOutput("add a node first", "drain", "3")
+	requireOutput(`no node "9"`, "remove", "9")
+	peerAddress := fmt.Sprint("127.0.0.1:", port+maxDevNodeCount+3)
+	requireOutput("Node 4 is registered", "add", peerAddress)
+
+	joined := f.newCommand("serve", "--listen", "127.0.0.1:0", "--peer-address", peerAddress, "--join", fmt.Sprint("127.0.0.1:", port+maxDevNodeCount))
+	require.NoError(t, joined.Start())
+	waitUntil(t, func(t *assert.CollectT) {
+		output, _ := f.run("", "status", "--url", nodes[0].URL)
+		assert.Regexp(t, `\n4 +ready +\S+ +- +0 +\d+ +[1-9]`, output, "node 4 holds a replica")
+	})
+	requireOutput("Node 4 is drained", "drain", "4")
+	requireOutput("Node 4 is removed", "remove", "4")
+	require.NoError(t, joined.Wait())
 }

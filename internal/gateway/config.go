@@ -27,8 +27,10 @@ type Config struct {
 	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
 	// must not block. Without it, catch-up yields only to the demand for processors.
 	GetNetworkDelay func() time.Duration
-	Registerer      prometheus.Registerer
-	Logger          *slog.Logger
+	// GetPeerCount returns the number of nodes for which file descriptors are reserved.
+	GetPeerCount func() int
+	Registerer   prometheus.Registerer
+	Logger       *slog.Logger
 
 	// MemoryBudget is the whole node's, in bytes. The gateway's caches, buffers and
 	// connections are limited to shares of it.

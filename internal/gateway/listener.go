@@ -21,14 +21,24 @@ func getMaxSocketCount() int {
 // clients hold their whole share of the process's file descriptors. Devices get a
 // proper refusal well before that, at Config.MaxConnectionCount.
 func (g *Gateway) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics}
+	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics, getPeerCount: g.config.GetPeerCount}
 }
 
 type limitedListener struct {
 	net.Listener
-	maxCount  int64
-	openCount atomic.Int64
-	metrics   *metrics
+	maxCount     int64
+	openCount    atomic.Int64
+	metrics      *metrics
+	getPeerCount func() int
+}
+
+// getFurtherReserve returns the descriptors that a large cluster needs beyond the fixed reserve.
+func (l *limitedListener) getFurtherReserve() int64 {
+	const socketsPerPeer, coveredPeerCount = 4, 128
+	if l.getPeerCount == nil {
+		return 0
+	}
+	return min(int64(socketsPerPeer*max(l.getPeerCount()-coveredPeerCount, 0)), l.maxCount/2)
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -38,7 +48,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil || !isTCP {
 			return accepted, err
 		}
-		if l.openCount.Add(1) <= l.maxCount {
+		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() {
 			return &countedConn{TCPConn: tcpConn, listener: l}, nil
 		}
 		l.openCount.Add(-1)

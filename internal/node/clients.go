@@ -45,6 +45,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, n.logger
 	config.Gateway.Registerer, config.Gateway.MemoryBudget = n.metrics.registry, config.MemoryBudget
 	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
+	config.Gateway.GetPeerCount = func() int { return int(n.membership.nodeCount.Load()) }
 	if config.SteersDevices {
 		config.Gateway.FindRedirectURL = n.findRedirectURL
 	}

@@ -158,7 +158,7 @@ func (n *Node) dispatchOutput(output engine.Output) {
 		n.diskLanes[task.Lane] <- task
 	}
 	if output.Placement != nil {
-		n.placement.Store(output.Placement)
+		n.publishPlacement(output.Placement)
 		signal(n.membership.changed)
 	}
 	for _, result := range output.Results {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -26,7 +27,13 @@ type membership struct {
 	// changed is signaled for a new map, and removed is closed once a map has removed this node.
 	changed, removed chan struct{}
 	// waiters is used on the loop only. Its keys are request IDs.
-	waiters map[uint64]chan<- placement.Result
+	waiters   map[uint64]chan<- placement.Result
+	nodeCount atomic.Int64
+}
+
+func (n *Node) publishPlacement(current *placement.Map) {
+	n.placement.Store(current)
+	n.membership.nodeCount.Store(int64(len(current.Nodes())))
 }
 
 func newMembership() membership {

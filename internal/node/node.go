@@ -113,7 +113,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	n.placement.Store(n.engine.Placement())
+	n.publishPlacement(n.engine.Placement())
 	return nil
 }
 

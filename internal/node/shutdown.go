@@ -41,7 +41,7 @@ func (n *Node) updateLeadershipPolicy(time.Time) {
 
 // handOverLeaderships returns when this node leads nothing, or no other replica takes over.
 func (n *Node) handOverLeaderships(ctx context.Context) {
-	if len(n.placement.Load().Nodes()) == 1 {
+	if n.membership.nodeCount.Load() == 1 {
 		return
 	}
 	n.inbox.add(n.updateLeadershipPolicy)
