@@ -7,6 +7,7 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/placement"
 	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // cluster holds the nodes, by ID from 1.
@@ -137,8 +138,14 @@ func (n *node) findUnsettledGroup() string {
 
 // isRecoveringFromLoss uses the status that an operator would wait for.
 func (n *node) isRecoveringFromLoss() bool {
-	n.hasLostData = n.hasLostData && n.findUnsettledGroup() != ""
+	n.hasLostData = n.hasLostData && (n.findUnsettledGroup() != "" || !n.canRestart())
 	return n.hasLostData || (n.isBeingRemoved && len(n.listExpectedGroups()) > 0)
+}
+
+// canRestart finds the damage that only a start reads, and that costs the whole disk.
+func (n *node) canRestart() bool {
+	_, err := storage.Open(n.engine.Clone(), n.world.scenario.storage)
+	return err == nil
 }
 
 // findUnsettledReplica describes a replica that is not current, if any.

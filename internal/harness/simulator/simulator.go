@@ -118,7 +118,10 @@ func (w *world) runPhases() {
 }
 
 func (w *world) setUp() {
-	w.log("scenario %+v with the faults %v", w.scenario, w.scenario.faults)
+	// Printed as a field, a fault would show the address of its function.
+	described := w.scenario
+	described.faults = nil
+	w.log("scenario %+v with the faults %v", described, w.scenario.faults)
 	w.startCluster()
 	var recorder history.Recorder
 	for index := range w.scenario.storeCount {
