@@ -7,10 +7,6 @@ import (
 	"github.com/wistera/lineal/internal/wire"
 )
 
-// maxProposedSize is the number of unconfirmed bytes at which proposing pauses.
-// With one more push and the window, an update stays below eventlog.MaxPlainSize.
-const maxProposedSize = 4 << 20
-
 // batch is one commit and what follows its confirmation.
 type batch struct {
 	commit   eventlog.Commit
@@ -21,7 +17,7 @@ type batch struct {
 	replies  []Reply
 }
 
-func (s *Sequencer) canPropose() bool { return s.proposedSize < maxProposedSize }
+func (s *Sequencer) canPropose() bool { return s.proposedSize < s.config.MaxProposedSize }
 
 func (s *Sequencer) getLastBatch() *batch {
 	if len(s.batches) == 0 {

@@ -25,6 +25,11 @@ type Config struct {
 	ChainWindowSize int
 	// MaxSize bounds the unconfirmed events of a store, in bytes.
 	MaxSize int
+	// MaxProposedSize is the number of unconfirmed bytes at which proposing pauses. With
+	// one more push and the window, an update must stay below eventlog.MaxPlainSize.
+	MaxProposedSize int
+	// GenerationKeyCount bounds each of the two generations of remembered conflict keys.
+	GenerationKeyCount int
 	// MaxLagEventCount is the distance from the head beyond which a conflicting
 	// push gets a plain rejection.
 	MaxLagEventCount uint64
@@ -55,7 +60,7 @@ func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
 		WindowEntryCount: 1000, WindowSize: 768 << 10, ChainWindowSize: 64 << 10,
-		MaxSize: 64 << 20, MaxLagEventCount: 50_000,
+		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,
 		GroupFactor: 1.5, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,

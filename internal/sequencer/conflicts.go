@@ -7,9 +7,6 @@ import (
 	"github.com/wistera/lineal/internal/planted"
 )
 
-// maxGenerationKeyCount bounds one of the two generations of a writeHistory.
-const maxGenerationKeyCount = 1 << 15
-
 // noChain is the chain ID of events that no later push may count as its own.
 const noChain = 0
 
@@ -41,10 +38,11 @@ type writeHistory struct {
 	current, previous    map[uint64]lastWrite
 	// The keys of events after horizonSeq are known; current began at currentSeq.
 	horizonSeq, currentSeq uint64
+	generationKeyCount     int
 }
 
-func newWriteHistory(headSeq uint64) writeHistory {
-	return writeHistory{anyScope: lastWrite{seq: headSeq}, horizonSeq: headSeq, currentSeq: headSeq}
+func newWriteHistory(headSeq uint64, generationKeyCount int) writeHistory {
+	return writeHistory{anyScope: lastWrite{seq: headSeq}, horizonSeq: headSeq, currentSeq: headSeq, generationKeyCount: generationKeyCount}
 }
 
 func (h *writeHistory) add(seq, chainID uint64, scope eventlog.Scope) {
@@ -59,7 +57,7 @@ func (h *writeHistory) add(seq, chainID uint64, scope eventlog.Scope) {
 		hash := xxh3.HashString(key)
 		h.current[hash] = h.findWrite(hash).add(seq, chainID)
 	}
-	if len(h.current) >= maxGenerationKeyCount {
+	if len(h.current) >= h.generationKeyCount {
 		h.previous, h.current = h.current, nil
 		h.horizonSeq, h.currentSeq = h.currentSeq, seq
 	}

@@ -72,7 +72,7 @@ type Sequencer struct {
 func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequencer {
 	return &Sequencer{
 		config: config, term: term, index: index, head: head, proposedHead: head,
-		history:    newWriteHistory(head.Seq),
+		history:    newWriteHistory(head.Seq, config.GenerationKeyCount),
 		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
 		chains:     map[Origin]*chain{},
 		unproposed: map[eventlog.EventKey]*item{},

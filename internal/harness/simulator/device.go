@@ -24,6 +24,8 @@ const silenceTimeout = 3 * time.Second
 
 var deviceTypes = []string{history.OnConflictDrop, history.OnConflictDrop, history.OnConflictRewrite, history.OnConflictRetry, typeRefuse}
 
+var errStaleCondition = errors.New("the job has another revision")
+
 // deviceDisk is the durable state of a device.
 type deviceDisk struct {
 	syncstate.State
@@ -93,14 +95,19 @@ func (d *device) start() {
 	d.deviceProcess = &deviceProcess{process: process{scheduler: &w.scheduler}, log: slices.Clip(d.disk.log), idPrefix: w.newIDPrefix()}
 	d.flushTimer = timer{owner: &d.process, fire: d.flush}
 	d.machine = syncstate.New(syncstate.Config{
-		StoreID: d.store.id, ClientID: d.clientID, Rebase: d.rebase,
-		Reduce: func(transaction syncstate.Transaction, event *eventlog.Event) error {
-			reduce(transaction, event)
-			return nil
-		},
+		StoreID: d.store.id, ClientID: d.clientID, Reduce: d.reduce, Rebase: d.rebase,
 	}, d.disk.clone().State)
 	d.flushTimer.fireWithin(0)
 	d.scheduleConnect()
+}
+
+func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
+	if d.world.scenario.isReducerStrict && event.Seq == 0 && d.world.scenario.rebase(transaction, event) != event {
+		d.world.cover("device: reducer fails on a queued event")
+		return errStaleCondition
+	}
+	reduce(transaction, event)
+	return nil
 }
 
 func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {

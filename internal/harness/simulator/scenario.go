@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/replication"
@@ -27,7 +28,10 @@ type scenario struct {
 	scopeKinds                                 []scopeKind
 	jobCount, maxPaddingSize                   int
 	conditionalShare, streamShare, importShare float64
-	commitInterval                             time.Duration
+	// isReducerStrict makes the reducer fail on an event whose condition does not hold.
+	// Only a queued version that is still to be replayed can be such an event.
+	isReducerStrict bool
+	commitInterval  time.Duration
 
 	// faults lists the faults to draw from, with repetition as the weight.
 	faults []fault
@@ -74,6 +78,10 @@ func (w *world) drawScenario() scenario {
 		},
 		maxUnappliedSize: drawItem(random, 0, 0, 0, 2000),
 	}
+	if slices.Max(s.roundTrips) < 100*ms && w.drawChance(0.3) {
+		s.sequencer.MaxLagEventCount = 5
+	}
+	s.isReducerStrict = w.drawChance(0.3)
 	// Some runs have dense commits, for long queues, and the others span more faults.
 	switch s.hasMoves = s.replicaCount > 1 && w.drawChance(0.15); {
 	case s.hasMoves:
@@ -111,6 +119,8 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
 	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
+	config.MaxProposedSize = drawItem(random, config.MaxProposedSize, config.MaxProposedSize, 1, 300)
+	config.GenerationKeyCount = drawItem(random, config.GenerationKeyCount, 1, 3)
 	config.MaxSize = drawItem(random, config.MaxSize, config.MaxSize, config.MaxSize, 16<<10)
 	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 1, 3)
 	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)
