@@ -145,10 +145,14 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	if offer == nil || offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
 		return false
 	}
-	c.offer = nil
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
-	changed, isReplayed := m.replayChain(queue.Entries, offer.GetFirstIndex(), hasUnsent)
-	if !isReplayed || c.size > wire.MaxChainSize {
+	changed, err := m.replayChain(queue.Entries, offer.GetFirstIndex(), hasUnsent)
+	if err != nil {
+		// The offer stays open, and the chain keeps its position, until the queue changes.
+		m.pushError = err
+		return false
+	}
+	if c.offer = nil; c.size > wire.MaxChainSize {
 		m.failChain(now, 0)
 		return false
 	}
@@ -193,10 +197,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		if isSpeculative {
 			queue = m.connection.queue.Entries
 		}
-		if _, isReplayed := m.replayChain(queue, math.MaxUint64, true); !isReplayed {
-			m.failChain(now, minRetryDelay)
-			return
-		}
+		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
 	}
 	c := &m.connection.chain
 	if c.eventCount == 0 {

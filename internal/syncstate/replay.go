@@ -82,14 +82,32 @@ type chainReplay struct {
 	remaining []*pendingEvent
 	// The sent events from firstIndex on are replayed; earlier ones keep their version.
 	firstIndex uint64
-	changed    []*wire.Version
+	changes    []versionChange
+	// failures lists the queued events so far that the reducer failed on.
+	failures []queueFailure
+	// err is set once an event was replayed without a queued event that it depends on.
+	err error
+}
+
+type versionChange struct {
+	pending  *pendingEvent
+	previous *version
+}
+
+type queueFailure struct {
+	event *eventlog.Event
+	err   error
 }
 
 // replayChain applies the sent events, each at its position in queue or else at
 // the end, and returns the versions that changed. If isComplete, m.scratch ends up
-// with all of queue, as new events need it. The result is false if the reducer
-// fails on a queued event, and the chain must then end.
-func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, isReplayed bool) {
+// with all of queue, as new events need it.
+//
+// A queued event that the reducer fails on is passed over: usually it is a version
+// that its author has yet to replay. That is an error, which changes no version,
+// only if a replayed event in queue depends on it. The server accepts no replay as
+// proof for an event that the device did not see in the queue.
+func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, err error) {
 	m.scratch.rewind()
 	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
 	for _, entry := range queue {
@@ -103,17 +121,39 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 			// An attempt from another chain is superseded or makes this chain restart.
 			if own.sent != nil {
 				r.applyThrough(own.position)
+				r.checkDependencies(own)
 			}
 			continue
 		}
 		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event); err != nil {
-			m.pushError = fmt.Errorf("reduce queued event %q of client %q: %w", entry.ID, entry.ClientID, err)
-			return nil, false
+			r.failures = append(r.failures, queueFailure{&entry.Event, err})
+			continue
 		}
 		m.scratch.endStep(entry.Record, false)
 	}
 	r.applyThrough(m.pending.nextPosition)
-	return r.changed, true
+	for _, change := range r.changes {
+		if r.err != nil {
+			m.setSentVersion(change.pending, change.previous)
+		} else {
+			changed = append(changed, encodeVersion(change.pending))
+		}
+	}
+	return changed, r.err
+}
+
+func (r *chainReplay) checkDependencies(own *pendingEvent) {
+	for _, failure := range r.failures {
+		failed := failure.event
+		if own.chainIndex >= r.firstIndex && own.original.ConflictKeys.Union(own.sent.record.ConflictKeys).DependsOn(failed.ConflictKeys) {
+			r.err = fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)
+		}
+	}
+}
+
+func (m *Machine) setSentVersion(pending *pendingEvent, sent *version) {
+	m.connection.chain.size += len(sent.record.Bytes) - len(pending.sent.record.Bytes)
+	pending.sent = sent
 }
 
 func (r *chainReplay) applyThrough(position int) {
@@ -129,11 +169,10 @@ func (r *chainReplay) applyThrough(position int) {
 			m.scratch.endStep(&pending.sent.record, false)
 		default:
 			result := m.replayStep(pending)
-			isChanged := !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes)
-			m.connection.chain.size += len(result.record.Bytes) - len(pending.sent.record.Bytes)
-			if pending.sent = result; isChanged {
-				r.changed = append(r.changed, encodeVersion(pending))
+			if !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes) {
+				r.changes = append(r.changes, versionChange{pending, pending.sent})
 			}
+			m.setSentVersion(pending, result)
 		}
 	}
 }
