@@ -1,0 +1,38 @@
+# Tokens and browsers
+
+## Problem
+Nodes face the internet, any node serves any store, and browsers are clients. A device must not write as another: it could also block the other's event IDs for ever, since IDs never expire. Nothing here was decided by speed; the options were compared by how they fail.
+
+## Rights
+| Option | Verdict |
+|---|---|
+| Patterns such as `"write": ["crew/*"]` | Rejected. Store IDs may contain `*`. An issuer that copies a user-chosen name into a token would grant a prefix. |
+| Rules with `store` or `store_prefix` | Chosen. No character is special. A rule with both or neither, which is what an empty variable produces, invalidates the token. |
+| Bind the client by `sub` | Rejected. `sub` is usually a user, with several devices whose IDs the issuer does not know in advance. Hence `client_id_prefixes`. |
+
+Write includes read, because an author must replay the log, and a rejection reveals the head anyway. Import needs admin, because it writes as any client. For the same reason as above, `lineal token` refuses an empty `--store-prefix`, and an empty secret file is an error instead of switching authentication off.
+
+The JWT library has one leeway for `nbf` and `exp`. An issuer whose clock is a second ahead would make fresh tokens fail, but a leeway on `exp` would admit a token whose stream must end at once. So the leeway is one minute, and `exp` is checked again without it.
+
+A token that expires during a request gives a 503, not a 401. A 401 promises that the request had no effect, and a push may already have been proposed.
+
+## Browsers
+`EventSource` cannot set headers.
+
+| Option | Verdict |
+|---|---|
+| Cookie | Rejected. It needs credentialed CORS and a defence against forged requests on every path. |
+| One-time ticket from a node | Rejected. The next request may reach another node, so tickets need shared state or a shared key, which a JWKS deployment lacks. |
+| A token in the URL, on GET only, with at most 5 minutes left | Chosen. It is stateless, and a logged URL is soon useless. |
+
+The `Host` check against DNS rebinding looks at the connection's local address, not at the listen flag. A node that listens on all interfaces without tokens is still protected on loopback, and needs no list of its names for other machines.
+
+Checked in Chromium: a page of an allowed origin pushed with `fetch` and read a payload with a line break through `EventSource`, byte for byte; the same page on another port got neither.
+
+## Slow and large requests
+A fixed body timeout cannot serve both a 4 MiB push on a poor link and a client that sends a byte a second, so bodies need a minimum rate instead. Memory is reserved as bytes arrive, because reserving the `Content-Length` would let a few idle requests take the whole budget.
+
+Three mistakes in the first version:
+- The budget was a plain share of the node's. On a 256 MiB node it was smaller than the largest valid push needs, which would have been refused with 503 for ever. The test of the limits found it; the budget now has a floor.
+- Every buffer needed the budget, so about a hundred stalled downloads would have ended all live streams. Buffers of up to 16 KiB are now exempt.
+- A stream sent its keep-alive by timing out its read. That also gave up its position in the catch-up queue, so a wait of more than 5 s could have repeated for ever.
