@@ -1,0 +1,111 @@
+// Timers and cancellation, on the APIs that browsers, Node.js and React Native share.
+
+export type Timer = ReturnType<typeof setTimeout>;
+
+/** A longer delay would make setTimeout fire at once. */
+export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+/** Settles like promise, unless signal aborts first. */
+export function raceSignal<Result>(promise: Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
+  if (!signal) return promise;
+  return new Promise((resolve, reject) => {
+    const onAbort = () => reject(signal.reason);
+    if (signal.aborted) onAbort();
+    signal.addEventListener("abort", onAbort);
+    promise.then(resolve, reject).finally(() => signal.removeEventListener("abort", onAbort));
+  });
+}
+
+export function throwIfAborted(signal: AbortSignal | undefined): void {
+  if (signal?.aborted) throw signal.reason;
+}
+
+/** Returns a controller that aborts with any of parents. Abort it after use, to unregister it from them. */
+export function deriveController(...parents: (AbortSignal | undefined)[]): AbortController {
+  const controller = new AbortController();
+  for (const parent of parents) {
+    if (!parent || controller.signal.aborted) continue;
+    const onAbort = () => controller.abort(parent.reason);
+    parent.addEventListener("abort", onAbort);
+    controller.signal.addEventListener("abort", () => parent.removeEventListener("abort", onAbort));
+    if (parent.aborted) onAbort();
+  }
+  return controller;
+}
+
+/** Waits for promise, and aborts controller with the result of createError if that takes over timeoutMs. */
+export function awaitWithTimeout<Result>(
+  promise: Promise<Result>,
+  controller: AbortController,
+  timeoutMs: number,
+  createError: () => Error,
+): Promise<Result> {
+  const timer = setTimeout(() => controller.abort(createError()), timeoutMs);
+  return raceSignal(promise, controller.signal).finally(() => clearTimeout(timer));
+}
+
+export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
+  let timer: Timer;
+  const elapsed = new Promise<void>((resolve) => {
+    timer = setTimeout(resolve, Math.min(durationMs, MAX_TIMEOUT_MS));
+  });
+  return raceSignal(elapsed, signal).finally(() => clearTimeout(timer));
+}
+
+/** How long the SDK works before it lets the page handle input and render. */
+export const TIME_SLICE_MS = 8;
+
+let taskChannel: MessageChannel | undefined;
+const taskCallbacks: (() => void)[] = [];
+
+/** Resolves in a new task. It avoids setTimeout, which background tabs delay by a second or more. */
+export function yieldToEventLoop(): Promise<void> {
+  return new Promise((resolve) => {
+    const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
+    if (setImmediate) return setImmediate(resolve);
+    taskChannel ??= new MessageChannel();
+    taskChannel.port1.onmessage ??= () => taskCallbacks.shift()?.();
+    taskCallbacks.push(resolve);
+    taskChannel.port2.postMessage(0);
+  });
+}
+
+/** Runs a callback of the app. An exception is reported as uncaught and does not disturb the caller. */
+export function runCallback(callback: () => void): void {
+  try {
+    callback();
+  } catch (error) {
+    queueMicrotask(() => {
+      throw error;
+    });
+  }
+}
+
+/** Announces changes to listeners and waiters. */
+export class Notifier {
+  /** Counts the changes. */
+  version = 0;
+  readonly #listeners = new Set<() => void>();
+
+  subscribe(listener: () => void): () => void {
+    const entry = () => listener();
+    this.#listeners.add(entry);
+    return () => this.#listeners.delete(entry);
+  }
+
+  notify(): void {
+    this.version++;
+    for (const listener of [...this.#listeners]) if (this.#listeners.has(listener)) runCallback(listener);
+  }
+
+  /** Resolves once there has been a change since version. */
+  async waitForChange(version: number, signal?: AbortSignal): Promise<void> {
+    throwIfAborted(signal);
+    if (version !== this.version) return;
+    let unsubscribe = () => {};
+    const changed = new Promise<void>((resolve) => {
+      unsubscribe = this.subscribe(resolve);
+    });
+    await raceSignal(changed, signal).finally(unsubscribe);
+  }
+}

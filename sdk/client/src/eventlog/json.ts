@@ -1,0 +1,95 @@
+import type { Json } from "../types.js";
+
+/**
+ * Freezes value and everything in it, and throws if a part would not survive JSON encoding.
+ * A frozen part is taken to be checked already, so an update costs only its new objects.
+ */
+export function freezeJson(value: unknown): Json {
+  if (typeof value === "object" && value !== null) {
+    if (Object.isFrozen(value)) return value as Json;
+    const prototype = Object.getPrototypeOf(value);
+    if (Array.isArray(value)) {
+      for (const element of value) freezeJson(element);
+    } else if (prototype === null || Object.getPrototypeOf(prototype) === null) {
+      for (const member of Object.values(value)) if (member !== undefined) freezeJson(member);
+    } else {
+      throw new TypeError(`an instance of ${value.constructor.name} is not a JSON value`);
+    }
+    return Object.freeze(value) as Json;
+  }
+  if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) {
+    return value as Json;
+  }
+  throw new TypeError(`${typeof value === "number" ? value : typeof value} is not a JSON value`);
+}
+
+/** Parses text into a frozen value. */
+export function parseJson(text: string): Json {
+  return freezeParsed(JSON.parse(text));
+}
+
+// Unlike freezeJson, it accepts the Infinity that a valid payload such as 1e999 parses to.
+function freezeParsed(value: Json): Json {
+  if (typeof value !== "object" || value === null) return value;
+  for (const member of Array.isArray(value) ? value : Object.values(value)) freezeParsed(member);
+  return Object.freeze(value);
+}
+
+/** Compares arrays and plain objects by their content, and everything else by identity. */
+export function areValuesEqual(first: unknown, second: unknown): boolean {
+  if (Object.is(first, second)) return true;
+  if (typeof first !== "object" || typeof second !== "object" || first === null || second === null) return false;
+  const prototype = Object.getPrototypeOf(first);
+  if (prototype !== Object.getPrototypeOf(second) || !(Array.isArray(first) || prototype === Object.prototype))
+    return false;
+  const entries = Object.entries(first);
+  return (
+    entries.length === Object.keys(second).length &&
+    entries.every(([key, member]) => Object.hasOwn(second, key) && areValuesEqual(member, Reflect.get(second, key)))
+  );
+}
+
+/** Calls visit for each of `[]{},:` outside the strings of text. The outermost brackets have depth 1. */
+function visitPunctuation(text: string, visit: (index: number, depth: number) => void): void {
+  let depth = 0;
+  for (let index = 0; index < text.length; index++) {
+    const character = text[index];
+    if (character === '"') {
+      while (++index < text.length && text[index] !== '"') if (text[index] === "\\") index++;
+    } else if (character === "{" || character === "[") visit(index, ++depth);
+    else if (character === "}" || character === "]") visit(index, depth--);
+    else if (character === "," || character === ":") visit(index, depth);
+  }
+}
+
+/** Returns how deeply the arrays and objects of valid JSON are nested. */
+export function measureDepth(text: string): number {
+  let maxDepth = 0;
+  visitPunctuation(text, (_, depth) => {
+    maxDepth = Math.max(maxDepth, depth);
+  });
+  return maxDepth;
+}
+
+/** Returns the source text of the elements of an array, or of the alternating keys and values of an object. */
+export function splitElements(text: string): string[] {
+  const elements: string[] = [];
+  let startIndex = -1;
+  visitPunctuation(text, (index, depth) => {
+    if (depth !== 1) return;
+    const element = startIndex < 0 ? "" : text.slice(startIndex, index).trim();
+    if (element !== "") elements.push(element);
+    startIndex = index + 1;
+  });
+  return elements;
+}
+
+/** Returns the source text of each member of an object, which JSON.parse would not preserve. */
+export function splitMembers(text: string): Map<string, string> {
+  const elements = splitElements(text);
+  const members = new Map<string, string>();
+  for (let index = 1; index < elements.length; index += 2) {
+    members.set(JSON.parse(elements[index - 1] as string), elements[index] as string);
+  }
+  return members;
+}

@@ -1,0 +1,127 @@
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
+import { LinealError } from "../errors.js";
+import type { Json, LogEvent } from "../types.js";
+import { decodeText } from "./bytes.js";
+import { parseJson } from "./json.js";
+import type { Scope } from "./scope.js";
+
+/** The content of a record. A tombstone has an empty type and empty dataJson. */
+export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflictKeys" | "dataJson">;
+
+/** An event with its canonical encoding. It is immutable, and parses its payload on first use. */
+export class LogRecord {
+  #event: LogEvent | undefined;
+
+  constructor(
+    readonly seq: number,
+    readonly clientId: string,
+    readonly id: string,
+    readonly type: string,
+    readonly conflictKeys: Scope,
+    readonly bytes: Uint8Array,
+    /** The size of the payload, which ends the record. */
+    readonly dataSize: number,
+  ) {}
+
+  get isTombstone(): boolean {
+    return this.dataSize === 0;
+  }
+
+  /** The form that the app sees. A tombstone has none. */
+  get event(): LogEvent {
+    if (!this.#event) {
+      const dataJson = decodeText(this.bytes.subarray(this.bytes.length - this.dataSize));
+      this.#event = this.#createEvent(dataJson, parseJson(dataJson));
+    }
+    return this.#event;
+  }
+
+  /** Returns this record as event seq of the log. */
+  withSeq(seq: number): LogRecord {
+    const record = new LogRecord(seq, this.clientId, this.id, this.type, this.conflictKeys, this.bytes, this.dataSize);
+    record.#event = this.#event && record.#createEvent(this.#event.dataJson, this.#event.data);
+    return record;
+  }
+
+  #createEvent(dataJson: string, data: Json): LogEvent {
+    const { seq, clientId, id, type, conflictKeys } = this;
+    return Object.freeze({ seq, clientId, id, type, data, dataJson, conflictKeys });
+  }
+}
+
+export function createRecord(fields: RecordFields, seq = 0): LogRecord {
+  const writer = new BinaryWriter().string(fields.clientId).string(fields.id).string(fields.type);
+  writer.uint32(fields.conflictKeys ? fields.conflictKeys.length + 1 : 0);
+  for (const key of fields.conflictKeys ?? []) writer.string(key);
+  return new RecordReader(writer.string(fields.dataJson).finish()).readRecord(seq);
+}
+
+/** Decodes concatenated records. They are numbered from afterSeq + 1 if it is given, and else have seq 0. */
+export function decodeRecords(bytes: Uint8Array, afterSeq?: number): LogRecord[] {
+  const reader = new RecordReader(bytes);
+  const records: LogRecord[] = [];
+  while (reader.offset < bytes.length) {
+    records.push(reader.readRecord(afterSeq === undefined ? 0 : afterSeq + records.length + 1));
+  }
+  return records;
+}
+
+/** Decodes the first record of bytes. */
+export function decodeRecord(bytes: Uint8Array, seq = 0): LogRecord {
+  return new RecordReader(bytes).readRecord(seq);
+}
+
+/** Up to this size, a loop decodes ASCII faster than a call of TextDecoder. */
+const MAX_INLINE_STRING_SIZE = 48;
+
+class RecordReader {
+  offset = 0;
+
+  constructor(readonly bytes: Uint8Array) {}
+
+  readRecord(seq: number): LogRecord {
+    const startOffset = this.offset;
+    const clientId = this.#readString();
+    const id = this.#readString();
+    const type = this.#readString();
+    const scopeTag = this.#readLength();
+    const keys: string[] = [];
+    while (keys.length < scopeTag - 1) keys.push(this.#readString());
+    const dataSize = this.#readLength();
+    this.offset += dataSize;
+    const scope = scopeTag === 0 ? null : Object.freeze(keys);
+    return new LogRecord(seq, clientId, id, type, scope, this.bytes.subarray(startOffset, this.offset), dataSize);
+  }
+
+  /** Reads a varint that is minimal and does not exceed the number of remaining bytes. */
+  #readLength(): number {
+    for (let length = 0, shift = 0; shift < 28; shift += 7) {
+      const byte = this.bytes[this.offset++];
+      if (byte === undefined || (byte === 0 && shift > 0)) break;
+      length |= (byte & 0x7f) << shift;
+      if (length > this.bytes.length - this.offset) break;
+      if (byte < 0x80) return length;
+    }
+    throw new LinealError(
+      "corrupt",
+      `record has a malformed length before byte ${this.offset} of ${this.bytes.length}`,
+    );
+  }
+
+  #readString(): string {
+    const size = this.#readLength();
+    const startOffset = this.offset;
+    this.offset += size;
+    if (size <= MAX_INLINE_STRING_SIZE) {
+      const codes = new Array<number>(size);
+      let bits = 0;
+      for (let index = 0; index < size; index++) {
+        const code = this.bytes[startOffset + index] as number;
+        codes[index] = code;
+        bits |= code;
+      }
+      if (bits < 0x80) return String.fromCharCode(...codes);
+    }
+    return decodeText(this.bytes.subarray(startOffset, this.offset));
+  }
+}

@@ -1,0 +1,171 @@
+// Computes the messages that take a stream's consumer from what it holds to a
+// device's current log: a port of Go's internal/eventstream, tested by the same
+// scenarios. The cursor of each message describes the consumer's state completely,
+// so nothing is stored for it. This directory does no I/O and reads no clock.
+import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+import type { Filter, Message, MessageBody } from "../types.js";
+import { IdList } from "./id-list.js";
+import { formatPosition, type Position } from "./token.js";
+
+/** How many of its latest drops a device remembers. */
+export const MAX_DROP_COUNT = 4096;
+
+/** The stored outcome of an event that was dropped or refused. */
+export interface Drop {
+  readonly id: string;
+  readonly kind: "dropped" | "refused";
+  readonly reason: string;
+}
+
+/** A device's state at one instant. */
+export interface Device {
+  readonly clientId: string;
+  readonly cursor: Cursor;
+  /** The versions that follow cursor in the device's view. */
+  readonly pending: readonly LogRecord[];
+  /** The events whose outcome is not stored yet. A crash can make any of them pending again. */
+  readonly unresolved: IdList;
+  /** The latest MAX_DROP_COUNT stored drops. */
+  readonly drops: readonly Drop[];
+}
+
+export function isFilterEmpty({ types, clientIds, conflictKeys }: Filter = {}): boolean {
+  return !types?.length && !clientIds?.length && !conflictKeys?.length;
+}
+
+export function matchesFilter(record: LogRecord, { types, clientIds, conflictKeys }: Filter = {}): boolean {
+  return (
+    (!types?.length || types.includes(record.type)) &&
+    (!clientIds?.length || clientIds.includes(record.clientId)) &&
+    (!conflictKeys?.length || conflictKeys.some((key) => record.conflictKeys?.includes(key)))
+  );
+}
+
+/**
+ * Yields the messages for confirmed, which must directly follow position.confirmed, and then, if that
+ * reaches device.cursor, for the device's pending events. Without a device the stream is confirmed-only.
+ * position moves with each message, so the caller may stop at any of them.
+ */
+export function* advancePosition(
+  position: Position,
+  confirmed: readonly LogRecord[],
+  device?: Device,
+  filter?: Filter,
+): Generator<Message, void> {
+  const step = new Step(position, filter);
+  if (device) {
+    yield* step.restoreDigests(confirmed, device);
+  } else {
+    position.open = new IdList();
+    yield* step.rollBack(0);
+  }
+  for (const record of confirmed) {
+    const isMatch = matchesFilter(record, filter);
+    if (device && position.open.ranges.length > 0) yield* step.settleShownEvents(record, isMatch, device);
+    position.confirmed = advanceCursor(position.confirmed, record.bytes, 1);
+    if (isMatch) yield step.createMessage({ kind: "confirmed", event: record.event });
+    else step.hasSkipped = true;
+  }
+  if (device && areCursorsEqual(position.confirmed, device.cursor)) yield* step.showPending(device);
+  if (step.hasSkipped) yield step.createMessage({ kind: "progress" });
+}
+
+const digestCache = new WeakMap<Uint8Array, bigint>();
+
+/** Each change of a store compares all pending versions again, so the result is cached. */
+function computeDigest({ bytes }: LogRecord): bigint {
+  const digest = digestCache.get(bytes) ?? getHash(hashBytes(bytes));
+  digestCache.set(bytes, digest);
+  return digest;
+}
+
+function sumDigests(digests: readonly bigint[]): bigint {
+  return BigInt.asUintN(
+    64,
+    digests.reduce((sum, digest) => sum + digest, 0n),
+  );
+}
+
+/** One run of advancePosition. */
+class Step {
+  /** Whether the position has moved since the last message. */
+  hasSkipped = false;
+
+  constructor(
+    readonly position: Position,
+    readonly filter: Filter | undefined,
+  ) {}
+
+  createMessage(body: MessageBody): Message {
+    this.hasSkipped = false;
+    return Object.assign(body, { cursor: formatPosition(this.position) });
+  }
+
+  /** Rolls back the shown events that this step cannot identify. */
+  *restoreDigests(confirmed: readonly LogRecord[], device: Device): Generator<Message> {
+    const { position } = this;
+    if (position.digests.length === position.shown.size) return;
+    // The token held only the sum of the later digests. If the versions at hand
+    // give that sum, they are the ones that were shown.
+    const own = [...confirmed, ...device.pending].filter((record) => record.clientId === device.clientId);
+    const digestById = new Map(own.map((record) => [record.id, computeDigest(record)]));
+    const digests = position.shown.toArray().map((id, index) => position.digests[index] ?? digestById.get(id) ?? 0n);
+    if (sumDigests(digests) === position.digestSum) position.digests = digests;
+    yield* this.rollBack(position.digests.length);
+  }
+
+  /** Retracts the shown events after the first keptCount, if there are any. */
+  *rollBack(keptCount: number): Generator<Message> {
+    const { position } = this;
+    if (keptCount === position.shown.size) return;
+    position.digests.length = keptCount;
+    position.digestSum = sumDigests(position.digests);
+    yield this.createMessage({ kind: "rollback", eventIds: position.shown.truncate(keptCount) });
+  }
+
+  /** Prepares for a confirmed record: it is the first shown event, or it displaces them. */
+  *settleShownEvents(record: LogRecord, isMatch: boolean, device: Device): Generator<Message> {
+    const { position } = this;
+    const isOpen = record.clientId === device.clientId && position.open.has(record.id);
+    if (isOpen && isMatch && position.digests[0] === computeDigest(record)) {
+      position.shown.remove(record.id);
+      position.digestSum = BigInt.asUintN(64, position.digestSum - (position.digests.shift() as bigint));
+    } else if (isMatch || (isOpen && position.shown.has(record.id))) {
+      yield* this.rollBack(0);
+    }
+    if (isOpen) position.open.remove(record.id);
+  }
+
+  *showPending(device: Device): Generator<Message> {
+    const { position } = this;
+    const pending = device.pending.filter((record) => matchesFilter(record, this.filter));
+    const differenceIndex = pending.findIndex((record, index) => computeDigest(record) !== position.digests[index]);
+    const keptCount = differenceIndex < 0 ? pending.length : differenceIndex;
+    yield* this.rollBack(keptCount);
+    yield* this.#reportDrops(device);
+    for (const record of pending.slice(keptCount)) {
+      const digest = computeDigest(record);
+      position.shown.append(record.id);
+      position.digests.push(digest);
+      position.digestSum = sumDigests([position.digestSum, digest]);
+      if (!position.open.has(record.id)) position.open.append(record.id);
+      yield this.createMessage({ kind: "pending", event: record.event });
+    }
+  }
+
+  /** Ends the open events that the device has resolved. The consumer has already passed those that were confirmed. */
+  *#reportDrops({ unresolved, drops }: Device): Generator<Message> {
+    for (const id of this.position.open.toArray()) {
+      if (unresolved.has(id)) continue;
+      this.position.open.remove(id);
+      const drop = drops.findLast((candidate) => candidate.id === id);
+      if (drop || drops.length >= MAX_DROP_COUNT) {
+        yield this.createMessage({ kind: drop?.kind ?? "dropped", eventIds: [id], reason: drop?.reason ?? "" });
+      } else {
+        // No drop was forgotten, so the event belongs to another copy of the device.
+        this.hasSkipped = true;
+      }
+    }
+  }
+}

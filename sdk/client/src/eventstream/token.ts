@@ -1,0 +1,77 @@
+// The cursor token of a stream with pending events: the confirmed cursor, a dot,
+// and JSON in unpadded base64url. Go's internal/eventstream has the same format.
+import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
+import { LinealError } from "../errors.js";
+import { decodeText, encodeText } from "../eventlog/bytes.js";
+import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
+import { IdList, type IdRange, NO_COUNTER } from "./id-list.js";
+
+const FORMAT_VERSION = 1;
+/** How many shown versions a token identifies one by one. */
+const DIGEST_COUNT = 8;
+/** Bounds the work that a damaged token can cause. */
+const MAX_ID_COUNT = 1 << 24;
+
+/** What a consumer holds: a confirmed prefix followed by pending events. */
+export interface Position {
+  confirmed: Cursor;
+  /** The pending events that the consumer holds. */
+  readonly shown: IdList;
+  /** Identifies the versions in shown. After parsePosition it may cover only the first DIGEST_COUNT. */
+  digests: bigint[];
+  /** The sum of the digests of all versions in shown, modulo 2^64. */
+  digestSum: bigint;
+  /** The events that were shown and have had no final message. */
+  open: IdList;
+}
+
+export function createPosition(confirmed: Cursor): Position {
+  return { confirmed, shown: new IdList(), digests: [], digestSum: 0n, open: new IdList() };
+}
+
+/** Without open events, the result is the token of position.confirmed. */
+export function formatPosition({ confirmed, shown, digests, digestSum, open }: Position): string {
+  if (open.ranges.length === 0) return formatCursor(confirmed);
+  const values = [digestSum, ...digests.slice(0, DIGEST_COUNT)];
+  const view = new DataView(new ArrayBuffer(8 * values.length));
+  for (const [index, value] of values.entries()) view.setBigUint64(8 * index, value);
+  const token = {
+    v: FORMAT_VERSION,
+    s: shown.ranges.length > 0 ? shown.ranges : undefined,
+    o: open.ranges,
+    d: base64Encode(new Uint8Array(view.buffer)),
+  };
+  return `${formatCursor(confirmed)}.${base64Encode(encodeText(JSON.stringify(token)), "url")}`;
+}
+
+export function parsePosition(text: string): Position {
+  const dotIndex = text.indexOf(".");
+  if (dotIndex < 0) return createPosition(parseCursor(text));
+  const confirmed = parseCursor(text.slice(0, dotIndex));
+  try {
+    const token = JSON.parse(decodeText(base64Decode(text.slice(dotIndex + 1))));
+    const shown = parseIdList(token.s ?? []);
+    const bytes = base64Decode(token.d);
+    if (token.v !== FORMAT_VERSION || bytes.length !== 8 * (1 + Math.min(shown.size, DIGEST_COUNT))) {
+      throw new RangeError(`version is ${token.v} and the digests have ${bytes.length} bytes`);
+    }
+    const view = new DataView(bytes.buffer, bytes.byteOffset);
+    const digests = Array.from({ length: bytes.length / 8 - 1 }, (_, index) => view.getBigUint64(8 * index + 8));
+    return { confirmed, shown, digests, digestSum: view.getBigUint64(0), open: parseIdList(token.o) };
+  } catch (cause) {
+    throw new LinealError("invalid", `cursor "${text.slice(0, 64)}" is not a version ${FORMAT_VERSION} stream cursor`, {
+      cause,
+    });
+  }
+}
+
+function parseIdList(ranges: IdRange[]): IdList {
+  const isValid = ({ p, f, n }: IdRange) =>
+    typeof p === "string" &&
+    Number.isSafeInteger(f) &&
+    Number.isInteger(n) &&
+    (f === NO_COUNTER ? n === 1 : f >= 0 && n > 0);
+  const list = new IdList(ranges);
+  if (!ranges.every(isValid) || list.size > MAX_ID_COUNT) throw new RangeError("an ID range is malformed");
+  return list;
+}

@@ -1,0 +1,122 @@
+import { getMessage, LinealError } from "../errors.js";
+import {
+  type Batch,
+  type ByLog,
+  type Database,
+  FORMAT_VERSION,
+  LOG_NAMES,
+  type Row,
+  type RowValue,
+  type StorageBackend,
+} from "./database.js";
+
+/** "LNJS". The files of the Go SDK have another schema and another ID. */
+const APPLICATION_ID = 0x4c4e4a53;
+
+export type SqliteRow = Record<string, unknown>;
+
+/** One connection to a SQLite database, which nothing else uses. Calls are sequential. */
+export interface SqliteDriver {
+  /** Runs one statement with `?` parameters and returns its rows. A BLOB is a Uint8Array or an ArrayBuffer. */
+  execute(sql: string, parameters: (number | string | Uint8Array)[]): SqliteRow[] | Promise<SqliteRow[]>;
+  close(): void | Promise<void>;
+}
+
+/**
+ * Keeps the state in the SQLite database that openDriver opens. It survives a crash or a power loss at
+ * any instant. One store at a time can have it open; others get the error `locked`.
+ */
+export function sqliteStorage(openDriver: () => SqliteDriver | Promise<SqliteDriver>): StorageBackend {
+  return {
+    async open(initialRows) {
+      const database = new SqliteDatabase(await openDriver());
+      try {
+        await database.initialize(initialRows);
+        return database;
+      } catch (cause) {
+        await database.close();
+        if (!/database is locked/.test(getMessage(cause))) throw cause;
+        throw new LinealError("locked", "another store has the SQLite database open", { cause });
+      }
+    },
+  };
+}
+
+class SqliteDatabase implements Database {
+  constructor(readonly driver: SqliteDriver) {}
+
+  async #execute(sql: string, ...parameters: (number | RowValue)[]): Promise<SqliteRow[]> {
+    return this.driver.execute(sql, parameters);
+  }
+
+  async initialize(initialRows: Batch["append"]): Promise<void> {
+    await this.#execute("PRAGMA locking_mode = EXCLUSIVE");
+    // A foreign file is recognized before anything modifies it.
+    const [header] = await this.#execute(`SELECT application_id, user_version,
+      (SELECT count(*) FROM sqlite_master) AS table_count FROM pragma_application_id, pragma_user_version`);
+    const isNew = header?.table_count === 0;
+    if (!isNew && header?.application_id !== APPLICATION_ID) {
+      throw new LinealError("invalid", "the SQLite database belongs to another application");
+    }
+    if (!isNew && header?.user_version !== FORMAT_VERSION) {
+      throw new LinealError(
+        "invalid",
+        `format version is ${header?.user_version}, this SDK supports ${FORMAT_VERSION}`,
+      );
+    }
+    for (const setting of [
+      "journal_mode = WAL",
+      "synchronous = FULL",
+      "fullfsync = ON",
+      "journal_size_limit = 16777216",
+    ]) {
+      await this.#execute(`PRAGMA ${setting}`);
+    }
+    await this.#runTransaction(async () => {
+      if (!isNew) return;
+      await this.#execute(`PRAGMA application_id = ${APPLICATION_ID}`);
+      await this.#execute(`PRAGMA user_version = ${FORMAT_VERSION}`);
+      for (const name of LOG_NAMES) {
+        await this.#execute(`CREATE TABLE "${name}" (key INTEGER PRIMARY KEY AUTOINCREMENT, value BLOB NOT NULL)`);
+      }
+      await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
+    });
+  }
+
+  runBatch(batch: Batch): Promise<ByLog<Row[]>> {
+    return this.#runTransaction(() => this.#applyBatch(batch));
+  }
+
+  async #runTransaction<Result>(body: () => Promise<Result>): Promise<Result> {
+    await this.#execute("BEGIN EXCLUSIVE");
+    try {
+      const result = await body();
+      await this.#execute("COMMIT");
+      return result;
+    } catch (error) {
+      // SQLite has already rolled back after an I/O error.
+      await this.#execute("ROLLBACK").catch(() => {});
+      throw error;
+    }
+  }
+
+  async #applyBatch({ append, deleteThrough, readAfter }: Batch): Promise<ByLog<Row[]>> {
+    const result: ByLog<Row[]> = {};
+    for (const name of LOG_NAMES) {
+      const [deletedKey, knownKey] = [deleteThrough[name], readAfter[name]];
+      for (const value of append[name] ?? []) await this.#execute(`INSERT INTO "${name}" (value) VALUES (?)`, value);
+      if (deletedKey) await this.#execute(`DELETE FROM "${name}" WHERE key <= ?`, deletedKey);
+      if (knownKey === undefined) continue;
+      const rows = await this.#execute(`SELECT key, value FROM "${name}" WHERE key > ? ORDER BY key`, knownKey);
+      result[name] = rows.map(({ key, value }) => ({
+        key: Number(key),
+        value: typeof value === "string" ? value : new Uint8Array(value as ArrayBuffer),
+      }));
+    }
+    return result;
+  }
+
+  async close(): Promise<void> {
+    await this.driver.close();
+  }
+}

@@ -1,0 +1,216 @@
+import type { Reader } from "../api.js";
+import { deriveController, type Notifier, yieldToEventLoop } from "../async.js";
+import { getMessage, hasCode, LinealError } from "../errors.js";
+import { advanceOverRecords, sliceBatch } from "../eventlog/batch.js";
+import { advanceCursor, type Cursor, checkCursor, formatCursor, getStartCursor } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+import { advancePosition, type Device, isFilterEmpty, matchesFilter } from "../eventstream/advance.js";
+import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
+import type { RemoteLog } from "../transport/remote-log.js";
+import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
+import { Consumer, getPageLimit, parseStart } from "./consumer.js";
+import type { Replica } from "./replica.js";
+import { RetainedLog } from "./retained.js";
+import { ServerReader } from "./server-reader.js";
+
+// The bounds of the confirmed events that a stream holds, or fetches in one request.
+const BATCH_EVENT_COUNT = 2048;
+const MAX_FETCH_SIZE = 4 << 20;
+
+/** The parts of a store that its reads use. */
+export interface ReadSource {
+  readonly replica: Replica;
+  readonly remoteLog: RemoteLog;
+  readonly notifier: Notifier;
+  /** Aborts when sync stops for good. */
+  readonly stopSignal: AbortSignal;
+  getStatus(): Status;
+}
+
+/** What a read needs to know of a store at one instant. */
+interface ReadSnapshot {
+  readonly status: Status;
+  readonly cursor: Cursor;
+  readonly version: number;
+  /** Is undefined for a read without pending events. */
+  readonly device: Device | undefined;
+}
+
+/** Reads a device's log. Events that the device no longer retains come from the server. */
+export class DeviceReader implements Reader {
+  readonly #source: ReadSource;
+  /** The events that a page last had to get from the server. */
+  #fetched = new RetainedLog();
+
+  constructor(source: ReadSource) {
+    this.#source = source;
+  }
+
+  #takeSnapshot({ includePending }: StreamOptions): ReadSnapshot {
+    const { replica, notifier } = this.#source;
+    const device = includePending ? replica.getDevice() : undefined;
+    return { status: this.#source.getStatus(), cursor: replica.machine.cursor, version: notifier.version, device };
+  }
+
+  #resolvePosition(cursor: string | undefined, snapshot: ReadSnapshot): Position {
+    return parseStart(this.#source.remoteLog.endpoint.storeId, cursor) ?? createPosition(snapshot.cursor);
+  }
+
+  /** HEAD and the end of a bounded stream are fixed by this call, not by the first iteration. */
+  stream(options: StreamOptions = {}): AsyncGenerator<Message, void> {
+    const snapshot = this.#takeSnapshot(options);
+    const position = this.#resolvePosition(options.after, snapshot);
+    const consumer = new Consumer(position, options.signal);
+    return consumer.deliver(this.#follow(consumer, position, snapshot, options));
+  }
+
+  async *#follow(
+    consumer: Consumer,
+    position: Position,
+    snapshot: ReadSnapshot,
+    options: StreamOptions,
+  ): AsyncGenerator<Message | Iterable<Message>> {
+    const { isLive, filter, signal } = options;
+    for (; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
+      try {
+        const records = await this.#readConfirmed(position.confirmed, snapshot, BATCH_EVENT_COUNT, signal);
+        yield advancePosition(position, records, snapshot.device, filter);
+        if (!checkEnd(position.confirmed, snapshot)) {
+          await yieldToEventLoop();
+          continue;
+        }
+        yield reportFreshness(consumer, snapshot.status, !isLive);
+        if (!isLive) return;
+      } catch (error) {
+        if (!hasCode(error, "offline") || !isLive) {
+          if (this.#source.stopSignal.aborted) throw error;
+          yield* consumer.waitAfterFailure(this.#source.remoteLog, error);
+          continue;
+        }
+        yield consumer.reportFreshness(getMessage(error));
+      }
+      // The consumer has everything from before sync stopped.
+      if (snapshot.status.state === "stopped") throw snapshot.status.lastError;
+      await this.#source.notifier.waitForChange(snapshot.version, signal);
+    }
+  }
+
+  /** Returns up to maxCount of the events from after to the snapshot's cursor, and at least one if there are any. */
+  async #readConfirmed(
+    after: Cursor,
+    snapshot: ReadSnapshot,
+    maxCount: number,
+    signal: AbortSignal | undefined,
+  ): Promise<readonly LogRecord[]> {
+    if (after.seq > snapshot.cursor.seq && snapshot.status.state === "live") {
+      // After a crash the device is behind its consumers for a while. If it is live
+      // and still behind, only the server can tell whether the cursor is foreign.
+      await this.#fetchEvents(after, after.seq, signal).catch((error) => {
+        if (hasCode(error, "history_mismatch")) throw error;
+      });
+    }
+    if (checkEnd(after, snapshot)) return [];
+    const untilSeq = Math.min(snapshot.cursor.seq, after.seq + maxCount);
+    let log = [this.#source.replica.retained, this.#fetched].find((candidate) =>
+      candidate.containsEvent(after.seq + 1),
+    );
+    if (!log) {
+      // Fetching more than a small page lets the next pages share the request.
+      log = await this.#fetchEvents(
+        after,
+        Math.min(snapshot.cursor.seq, after.seq + Math.max(maxCount, BATCH_EVENT_COUNT)),
+        signal,
+      );
+      if (maxCount < BATCH_EVENT_COUNT) this.#fetched = log;
+    }
+    const batch = log.select(after.seq, untilSeq);
+    return batch ? sliceBatch(batch, after, untilSeq).records : [];
+  }
+
+  #fetchEvents(after: Cursor, untilSeq: number, signal: AbortSignal | undefined): Promise<RetainedLog> {
+    return this.#callServer(after.seq + 1, signal, async (callSignal) => {
+      const fetched = new RetainedLog();
+      for await (const batch of this.#source.remoteLog.readBatches(after, untilSeq, callSignal)) {
+        fetched.add(batch);
+        if (fetched.size >= MAX_FETCH_SIZE) break;
+      }
+      return fetched;
+    });
+  }
+
+  /** Runs read, which needs event seq, unless the store is offline or stopped. */
+  async #callServer<Result>(
+    seq: number,
+    signal: AbortSignal | undefined,
+    read: (signal: AbortSignal) => Promise<Result>,
+  ): Promise<Result> {
+    const { state, lastError } = this.#source.getStatus();
+    if (state === "offline")
+      throw new LinealError("offline", `the store is offline and no longer retains event ${seq}`);
+    if (state === "stopped") throw lastError;
+    const controller = deriveController(signal, this.#source.stopSignal);
+    return read(controller.signal).finally(() => controller.abort());
+  }
+
+  async readPage(options: PageOptions = {}): Promise<Page> {
+    const limit = getPageLimit(options);
+    const snapshot = this.#takeSnapshot(options);
+    const position = this.#resolvePosition(options.before || options.after, snapshot);
+    const scanCount = isFilterEmpty(options.filter) ? limit : Math.max(limit, BATCH_EVENT_COUNT);
+    if (options.before) return this.#readBackwardPage(position.confirmed, options, limit, scanCount);
+    const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
+    const messages: Message[] = [];
+    for (const message of advancePosition(position, records, snapshot.device, options.filter)) {
+      if (message.kind === "progress") continue;
+      if (messages.length === limit) return { messages, cursor: (messages.at(-1) as Message).cursor, isEnd: false };
+      messages.push(message);
+    }
+    return { messages, cursor: formatPosition(position), isEnd: checkEnd(position.confirmed, snapshot) };
+  }
+
+  async #readBackwardPage(before: Cursor, options: PageOptions, limit: number, scanCount: number): Promise<Page> {
+    const { replica, remoteLog } = this.#source;
+    if (before.seq === 0) {
+      checkCursor("the cursor", before, getStartCursor(remoteLog.endpoint.storeId), "history_mismatch");
+      return { messages: [], cursor: formatCursor(before), isEnd: true };
+    }
+    const batch =
+      replica.retained.containsEvent(before.seq) && replica.retained.select(before.seq - scanCount, before.seq);
+    if (!batch) {
+      const reader = new ServerReader(remoteLog);
+      return this.#callServer(before.seq, options.signal, (signal) =>
+        reader.readPage({ ...options, before: formatCursor(before), signal }),
+      );
+    }
+    const records = batch.records.slice(0, before.seq - batch.start.seq);
+    let previous = advanceOverRecords(batch.start, records.splice(0, Math.max(0, records.length - scanCount)));
+    let start = previous;
+    const matches: { record: LogRecord; start: Cursor; end: Cursor }[] = [];
+    for (const record of records) {
+      const end = advanceCursor(previous, record.bytes, 1);
+      if (matchesFilter(record, options.filter)) matches.push({ record, start: previous, end });
+      previous = end;
+    }
+    checkCursor("the cursor", before, previous, "history_mismatch");
+    start = matches.at(-limit)?.start ?? start;
+    const messages = matches
+      .slice(-limit)
+      .reverse()
+      .map(({ record, end }): Message => ({ kind: "confirmed", event: record.event, cursor: formatCursor(end) }));
+    return { messages, cursor: formatCursor(start), isEnd: start.seq === 0 };
+  }
+}
+
+/** Reports whether position has reached the device's cursor. */
+function checkEnd(position: Cursor, { cursor }: ReadSnapshot): boolean {
+  if (position.seq === cursor.seq) checkCursor("the cursor", position, cursor, "history_mismatch");
+  return position.seq >= cursor.seq;
+}
+
+/** Tells a consumer that has the device's events whether those are the server's too. */
+function reportFreshness(consumer: Consumer, { state, lastError }: Status, isFinal: boolean): Message[] {
+  if (state === "live") return consumer.reportFreshness();
+  // A new live stream says nothing while sync is making progress.
+  const isProgressing = state === "catching_up" || (state === "connecting" && !lastError);
+  return isProgressing && !isFinal && !consumer.lastSignal ? [] : consumer.reportFreshness(`the store is ${state}`);
+}

@@ -1,0 +1,48 @@
+import type { RecordBatch } from "../eventlog/batch.js";
+import { areCursorsEqual } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+
+export function measureRecords(records: readonly LogRecord[]): number {
+  return records.reduce((size, record) => size + record.bytes.length, 0);
+}
+
+/** Holds the latest consecutive batches of confirmed events. */
+export class RetainedLog {
+  #batches: RecordBatch[] = [];
+  size = 0;
+
+  /** Discards the oldest batches that are not needed to keep minSize bytes, or those that batch does not continue. */
+  add(batch: RecordBatch, minSize = Infinity): void {
+    const last = this.#batches.at(-1);
+    if (last && !areCursorsEqual(last.end, batch.start)) this.clear();
+    this.#batches.push(batch);
+    this.size += measureRecords(batch.records);
+    while (this.#batches.length > 1) {
+      const restSize = this.size - measureRecords((this.#batches[0] as RecordBatch).records);
+      if (restSize < minSize) break;
+      this.#batches.shift();
+      this.size = restSize;
+    }
+  }
+
+  clear(): void {
+    this.#batches = [];
+    this.size = 0;
+  }
+
+  get end() {
+    return this.#batches.at(-1)?.end;
+  }
+
+  containsEvent(seq: number): boolean {
+    return (this.#batches[0]?.start.seq ?? Infinity) < seq && seq <= (this.end?.seq ?? 0);
+  }
+
+  /** Returns the batches that hold any of the events afterSeq + 1 to untilSeq, joined into one. */
+  select(afterSeq: number, untilSeq = Infinity): RecordBatch | undefined {
+    const startIndex = this.#batches.findLastIndex((batch) => batch.end.seq <= afterSeq) + 1;
+    const batches = this.#batches.slice(startIndex).filter((batch) => batch.start.seq < untilSeq);
+    const [first, last] = [batches[0], batches.at(-1)];
+    return first && last && { start: first.start, end: last.end, records: batches.flatMap((batch) => batch.records) };
+  }
+}

@@ -1,0 +1,234 @@
+import type { StoreOptions } from "../api.js";
+import { Notifier, runCallback, yieldToEventLoop } from "../async.js";
+import { LinealError } from "../errors.js";
+import { formatCursor } from "../eventlog/cursor.js";
+import { areValuesEqual } from "../eventlog/json.js";
+import type { LoadedRows, SavedState } from "../storage/saved-state.js";
+import type { Effects } from "../syncstate/machine.js";
+import type { Resolution } from "../syncstate/pending.js";
+import type { Endpoint } from "../transport/endpoint.js";
+import type { Outcome, Status } from "../types.js";
+import type { Replica } from "./replica.js";
+import { Saver } from "./saver.js";
+import { type LinkState, Syncer } from "./syncer.js";
+import { Tabs } from "./tabs.js";
+
+/** Receives the outcome of one commit of this tab, or the reason why this tab will not learn it. */
+export type OutcomeListener = (result: Outcome | LinealError) => void;
+
+function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
+  return { kind, event: record.event, isReplaced, reason };
+}
+
+/**
+ * Keeps a replica in step with its storage, the other tabs and, while this tab is the owner, the server.
+ *
+ * Every tab appends its commits to the storage itself, so none depends on the owner staying open. Only
+ * the owner connects, runs the callbacks and writes checkpoints. A change of owner is the same as a crash
+ * and a restart.
+ */
+export class DeviceRuntime {
+  readonly notifier = new Notifier();
+  readonly saver: Saver;
+  readonly outcomeListeners = new Map<string, OutcomeListener>();
+  readonly #stopController = new AbortController();
+  readonly #tabs: Tabs;
+  #syncer: Syncer | undefined;
+  /** Resolves when the syncer has ended and the ownership is given up. */
+  #ownership: Promise<void> | undefined;
+  #closing: Promise<void> | undefined;
+  #isOffline: boolean;
+  /** The owner's state, for a tab that is not the owner. */
+  #ownerLink: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0 };
+  #catchUpStartSeq: number;
+  #status: Status;
+  readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
+
+  constructor(
+    readonly options: StoreOptions,
+    readonly endpoint: Endpoint,
+    readonly replica: Replica,
+    state: SavedState,
+    isOwner: boolean,
+  ) {
+    this.#isOffline = Boolean(options.startOffline) || endpoint.urls.length === 0;
+    this.#catchUpStartSeq = replica.machine.cursor.seq;
+    this.saver = new Saver(state, replica, {
+      isOwner: () => this.#syncer !== undefined,
+      onSaved: (rows, hasWritten) => this.#handleSaved(rows, hasWritten),
+      onFailure: (error) => this.#stop(error),
+    });
+    this.#tabs = new Tabs(state.database.tabs, {
+      onStorageChanged: () => this.saver.refresh(),
+      onTabJoined: () => this.#syncer && this.saver.saveCheckpoint().then(() => this.#shareLinkState(true)),
+      onLinkState: (link) => this.#followOwner(link),
+      onOfflineChanged: (isOffline) => this.#applyOffline(isOffline),
+      onNetworkAvailable: this.#onOnline,
+    });
+    globalThis.addEventListener?.("online", this.#onOnline);
+    if (isOwner) this.#becomeOwner();
+    else state.database.tabs?.acquire(() => this.saver.refresh().then(() => this.#becomeOwner()));
+    this.#status = this.#computeStatus();
+  }
+
+  /** Aborts when sync has ended for good, with the reason. */
+  get stopSignal(): AbortSignal {
+    return this.#stopController.signal;
+  }
+
+  get isClosed(): boolean {
+    return this.#closing !== undefined;
+  }
+
+  getStatus(): Status {
+    return this.#status;
+  }
+
+  #becomeOwner(): void {
+    if (this.stopSignal.aborted) return;
+    const host = {
+      onEffects: (effects: Effects) => this.#handleEffects(effects),
+      onFatalError: (error: LinealError) => this.#stop(error),
+    };
+    const syncer = new Syncer(this.replica.machine, this.endpoint, host, this.stopSignal, this.#isOffline);
+    this.#syncer = syncer;
+    // The callbacks for stored outcomes must not run before openStore has returned.
+    this.#ownership = yieldToEventLoop()
+      .then(() => (this.stopSignal.aborted ? undefined : syncer.run()))
+      .then(() => this.saver.saveCheckpoint())
+      .then(() => {
+        // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
+        this.#syncer = undefined;
+        this.saver.state.database.tabs?.release();
+        this.#publishStatus(false);
+      });
+  }
+
+  #stop(reason: LinealError): void {
+    this.#stopController.abort(reason);
+    if (!this.#syncer) this.saver.state.database.tabs?.release();
+    this.#publishStatus(false);
+  }
+
+  #handleEffects(effects: Effects): void {
+    const { onConfirmed, onOutcome } = this.options;
+    this.replica.applyEffects(effects);
+    const hasStatusChanged = this.#updateStatus();
+    // The checkpoint that forgets these outcomes is taken in a later task, after the callbacks.
+    for (const { records } of onConfirmed ? effects.confirmed : [])
+      runCallback(() => onConfirmed?.(records.map((record) => record.event)));
+    for (const resolution of effects.checkpoint?.outcomes ?? []) {
+      if (onOutcome) runCallback(() => onOutcome(toOutcome(resolution)));
+      this.#resolveReceipt(resolution.record.id, resolution);
+    }
+    // Other tabs see only what is stored, and the timers of a background tab are slow.
+    if (effects.checkpoint && this.#tabs.hasPeers) this.saver.saveCheckpoint();
+    else if (effects.checkpoint) this.saver.scheduleCheckpoint();
+    this.#shareLinkState(false);
+    if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
+  }
+
+  #resolveReceipt(id: string, resolution: Resolution | undefined): void {
+    this.outcomeListeners.get(id)?.(
+      resolution
+        ? toOutcome(resolution)
+        : new LinealError("storage", `event "${id}" is resolved, but its outcome is no longer stored`),
+    );
+    this.outcomeListeners.delete(id);
+  }
+
+  #handleSaved(rows: LoadedRows, hasWritten: boolean): void {
+    this.replica.applyRows(rows, (id, resolution) => this.#resolveReceipt(id, resolution));
+    if (rows.pending.length > 0 && !this.stopSignal.aborted) this.#syncer?.flush();
+    if (hasWritten) {
+      this.#tabs.send({ kind: "saved" });
+      this.#shareLinkState(this.#tabs.hasPeers);
+    }
+    this.#publishStatus(hasWritten || rows.pending.length + rows.view.length > 0);
+  }
+
+  #shareLinkState(isForced: boolean): void {
+    if (this.#syncer) this.#tabs.shareLinkState(this.#syncer.getLinkState(), isForced);
+  }
+
+  #followOwner(link: LinkState): void {
+    if (this.#syncer) return;
+    // The owner may have written between this tab's first read and its join message.
+    if (link.state !== this.#ownerLink.state || link.headSeq > this.replica.machine.cursor.seq) this.saver.refresh();
+    this.#ownerLink = link;
+    this.#applyOffline(link.state === "offline");
+  }
+
+  setOffline(isOffline: boolean): void {
+    if (this.endpoint.urls.length === 0 || this.isClosed) return;
+    this.#tabs.send({ kind: "offline", isOffline });
+    this.#applyOffline(isOffline);
+  }
+
+  #applyOffline(isOffline: boolean): void {
+    this.#isOffline = isOffline || this.endpoint.urls.length === 0;
+    this.#syncer?.setOffline(this.#isOffline);
+    this.#publishStatus(false);
+  }
+
+  notifyNetworkAvailable(): void {
+    this.#tabs.send({ kind: "network" });
+    this.#onOnline();
+  }
+
+  #publishStatus(hasStateChanged: boolean): void {
+    if (this.#updateStatus() || hasStateChanged) this.notifier.notify();
+  }
+
+  #updateStatus(): boolean {
+    const status = this.#computeStatus();
+    if (areValuesEqual(status, this.#status)) return false;
+    this.#status = status;
+    return true;
+  }
+
+  #computeStatus(): Status {
+    const link = this.#syncer?.getLinkState() ?? this.#ownerLink;
+    const { cursor } = this.replica.machine;
+    const headSeq = Math.max(link.headSeq, cursor.seq);
+    let { state } = link;
+    if (this.stopSignal.aborted) state = "stopped";
+    else if (this.#isOffline) state = "offline";
+    else if (state === "offline") state = "connecting";
+    else if (state === "live" && cursor.seq < link.liveSeq) state = "catching_up";
+    if (state === "live") this.#catchUpStartSeq = cursor.seq;
+    const lag = headSeq - cursor.seq;
+    return {
+      state,
+      url: state === "stopped" || state === "offline" ? undefined : link.url,
+      cursor: formatCursor(cursor),
+      seq: cursor.seq,
+      headSeq,
+      lag,
+      catchUpProgress: lag > 0 && state !== "live" ? 1 - lag / (headSeq - this.#catchUpStartSeq) : 1,
+      pendingCount: this.replica.pending.length,
+      isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
+      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error,
+    };
+  }
+
+  close(): Promise<void> {
+    if (!this.#closing) {
+      this.#closing = Promise.resolve().then(() => this.#closeStorage());
+      globalThis.removeEventListener?.("online", this.#onOnline);
+      this.#stop(new LinealError("closed", `store "${this.endpoint.storeId}" is closed`));
+      this.notifier.notify();
+    }
+    return this.#closing;
+  }
+
+  async #closeStorage(): Promise<void> {
+    await this.#ownership;
+    // The first transaction stores and announces the commits in progress, and the second is the last.
+    await this.saver.refresh();
+    this.#tabs.close();
+    await this.saver.refresh();
+    await this.saver.state.database.close();
+    if (this.saver.error) throw this.saver.error;
+  }
+}

@@ -1,0 +1,88 @@
+import type { Timer } from "../async.js";
+import { type LinealError, wrapError } from "../errors.js";
+import type { LogRecord } from "../eventlog/record.js";
+import type { LoadedRows, SavedState } from "../storage/saved-state.js";
+import type { Replica } from "./replica.js";
+
+/** How long changes accumulate before a checkpoint stores them. */
+const CHECKPOINT_DELAY_MS = 200;
+
+export interface SaverHost {
+  isOwner(): boolean;
+  /** Receives the result of each transaction. */
+  onSaved(rows: LoadedRows, hasWritten: boolean): void;
+  onFailure(error: LinealError): void;
+}
+
+/** Runs a store's transactions, one at a time. The requests that arrive during one share the next. */
+export class Saver {
+  /** A failed write may or may not be on the disk, so every later transaction fails too. */
+  error: LinealError | undefined;
+  /** The bytes of the commits that are not yet in the replica. */
+  unsavedSize = 0;
+  #commits: LogRecord[] = [];
+  #isCheckpointDue = false;
+  #checkpointTimer: Timer | undefined;
+  /** The transaction that has not started yet. */
+  #next: Promise<void> | undefined;
+  #last: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    readonly state: SavedState,
+    readonly replica: Replica,
+    readonly host: SaverHost,
+  ) {}
+
+  /** Resolves once records are durable and in the replica. */
+  saveCommits(records: readonly LogRecord[]): Promise<void> {
+    for (const record of records) {
+      this.#commits.push(record);
+      this.unsavedSize += record.bytes.length;
+    }
+    return this.#requestTransaction();
+  }
+
+  /** Loads what other tabs have stored. It never rejects; the host learns of a failure. */
+  refresh(): Promise<void> {
+    return this.#requestTransaction().catch(() => {});
+  }
+
+  scheduleCheckpoint(): void {
+    this.#checkpointTimer ??= setTimeout(() => this.saveCheckpoint(), CHECKPOINT_DELAY_MS);
+  }
+
+  /** Is like refresh, and stores the replica's unsaved changes. */
+  saveCheckpoint(): Promise<void> {
+    clearTimeout(this.#checkpointTimer);
+    this.#checkpointTimer = undefined;
+    this.#isCheckpointDue = true;
+    return this.refresh();
+  }
+
+  #requestTransaction(): Promise<void> {
+    if (!this.#next) {
+      this.#next = this.#last.then(() => this.#runTransaction());
+      this.#last = this.#next.catch(() => {});
+    }
+    return this.#next;
+  }
+
+  async #runTransaction(): Promise<void> {
+    const commits = this.#commits.splice(0);
+    const checkpoint = this.#isCheckpointDue ? this.replica.takeCheckpoint() : undefined;
+    this.#next = undefined;
+    this.#isCheckpointDue = false;
+    if (this.error) throw this.error;
+    let rows: LoadedRows;
+    try {
+      rows = await this.state.runTransaction(commits, checkpoint, this.host.isOwner());
+    } catch (cause) {
+      this.error = wrapError("storage", `local storage of store "${this.replica.config.storeId}" failed`, cause);
+      this.host.onFailure(this.error);
+      throw this.error;
+    }
+    for (const record of commits) this.unsavedSize -= record.bytes.length;
+    if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
+    this.host.onSaved(rows, commits.length > 0 || checkpoint !== undefined);
+  }
+}

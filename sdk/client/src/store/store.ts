@@ -1,0 +1,174 @@
+import type { Receipt, Store } from "../api.js";
+import { deriveController, raceSignal, throwIfAborted } from "../async.js";
+import { LinealError } from "../errors.js";
+import { formatCursor } from "../eventlog/cursor.js";
+import { areValuesEqual } from "../eventlog/json.js";
+import { createValidRecord } from "../eventlog/validate.js";
+import { RemoteLog } from "../transport/remote-log.js";
+import type {
+  LogEvent,
+  Message,
+  NewEvent,
+  Outcome,
+  Page,
+  PageOptions,
+  Snapshot,
+  Status,
+  StreamOptions,
+  View,
+  WaitOptions,
+} from "../types.js";
+import { DeviceReader } from "./device-reader.js";
+import { measureRecords } from "./retained.js";
+import type { DeviceRuntime } from "./runtime.js";
+
+const DEFAULT_MAX_PENDING_SIZE = 256 << 20;
+
+/** Implements the public methods, which Store documents. */
+export class LocalStore implements Store {
+  readonly storeId: string;
+  readonly clientId: string;
+  readonly #runtime: DeviceRuntime;
+  readonly #reader: DeviceReader;
+  /** Is new for each open store, so that tabs and restored copies never share an event ID. */
+  readonly #idPrefix: string;
+  #commitCount = 0;
+
+  constructor(runtime: DeviceRuntime, idPrefix: string) {
+    const { replica, notifier, stopSignal, endpoint } = runtime;
+    this.storeId = replica.config.storeId;
+    this.clientId = replica.config.clientId;
+    this.#runtime = runtime;
+    this.#idPrefix = idPrefix;
+    this.#reader = new DeviceReader({
+      replica,
+      notifier,
+      stopSignal,
+      remoteLog: new RemoteLog(endpoint),
+      getStatus: () => runtime.getStatus(),
+    });
+  }
+
+  async commit(event: NewEvent): Promise<Receipt> {
+    return (await this.commitAll([event]))[0] as Receipt;
+  }
+
+  async commitAll(events: readonly NewEvent[]): Promise<Receipt[]> {
+    const { replica, saver, isClosed, options } = this.#runtime;
+    if (isClosed) throw new LinealError("closed", `store "${this.storeId}" is closed`);
+    if (saver.error) throw saver.error;
+    const records = events.map((event, index) =>
+      createValidRecord(this.clientId, this.#idPrefix + (this.#commitCount + index + 1), event),
+    );
+    const { maxPendingSize = DEFAULT_MAX_PENDING_SIZE } = options;
+    const size = replica.pendingSize + saver.unsavedSize + measureRecords(records);
+    if (size > maxPendingSize) {
+      throw new LinealError(
+        "too_many_pending",
+        `pending events would have ${size} bytes, maxPendingSize is ${maxPendingSize}`,
+      );
+    }
+    this.#commitCount += records.length;
+    const receipts = records.map((record) => this.#createReceipt(record.id));
+    await saver.saveCommits(records);
+    return receipts;
+  }
+
+  #createReceipt(id: string): Receipt {
+    const { outcomeListeners, stopSignal } = this.#runtime;
+    const resolved = new Promise<Outcome | LinealError>((resolve) => outcomeListeners.set(id, resolve));
+    const wait = async ({ signal }: WaitOptions = {}) => {
+      // A known outcome is returned even after sync has stopped.
+      const controller = outcomeListeners.has(id) ? deriveController(signal, stopSignal) : undefined;
+      const result = await raceSignal(resolved, controller?.signal).finally(() => controller?.abort());
+      if (result instanceof LinealError) throw result;
+      return result;
+    };
+    return { id, wait };
+  }
+
+  query<Result>(query: (view: View) => Result): Result {
+    return query(this.#runtime.replica.machine.getView());
+  }
+
+  queryConfirmed<Result>(query: (view: View, cursor: string) => Result): Result {
+    const { machine } = this.#runtime.replica;
+    return query(machine.getConfirmedView(), formatCursor(machine.cursor));
+  }
+
+  getPendingEvents(): LogEvent[] {
+    return this.#runtime.replica.machine.getPendingRecords().map((record) => record.event);
+  }
+
+  getStatus(): Status {
+    return this.#runtime.getStatus();
+  }
+
+  subscribe(listener: () => void): () => void {
+    return this.#runtime.notifier.subscribe(listener);
+  }
+
+  async *changes({ signal }: WaitOptions = {}): AsyncGenerator<Status, void> {
+    const { notifier } = this.#runtime;
+    throwIfAborted(signal);
+    for (;;) {
+      const [version, isClosed] = [notifier.version, this.#runtime.isClosed];
+      yield this.getStatus();
+      if (isClosed) return;
+      await notifier.waitForChange(version, signal);
+    }
+  }
+
+  async *watch<Result>(query: (view: View) => Result, options?: WaitOptions): AsyncGenerator<Result, void> {
+    let previous: [Result] | undefined;
+    for await (const _ of this.changes(options)) {
+      const result = this.query(query);
+      if (!previous || !areValuesEqual(previous[0], result)) yield result;
+      previous = [result];
+    }
+  }
+
+  async waitUntilSynced(options?: WaitOptions): Promise<void> {
+    for await (const { state, lag, pendingCount, lastError } of this.changes(options)) {
+      if (state === "stopped") throw lastError;
+      if (state === "live" && lag === 0 && pendingCount === 0 && this.#runtime.saver.unsavedSize === 0) return;
+    }
+  }
+
+  stream(options?: StreamOptions): AsyncGenerator<Message, void> {
+    return this.#reader.stream(options);
+  }
+
+  readPage(options?: PageOptions): Promise<Page> {
+    return this.#reader.readPage(options);
+  }
+
+  goOffline(): void {
+    this.#runtime.setOffline(true);
+  }
+
+  goOnline(): void {
+    this.#runtime.setOffline(false);
+  }
+
+  notifyNetworkAvailable(): void {
+    this.#runtime.notifyNetworkAvailable();
+  }
+
+  getRecoverySnapshot(): Snapshot {
+    const pending = this.#runtime.replica.pending.map(({ record }) => record.event);
+    const pendingIds = new Set(pending.map((event) => event.id));
+    const confirmed = this.getRetainedEvents().filter(
+      ({ clientId, id }) => clientId === this.clientId && !pendingIds.has(id),
+    );
+    return { pending: [...confirmed, ...pending] };
+  }
+
+  getRetainedEvents(): LogEvent[] {
+    return this.#runtime.replica.retained.select(0)?.records.map((record) => record.event) ?? [];
+  }
+
+  close(): Promise<void> {
+    return this.#runtime.close();
+  }
+}

@@ -1,0 +1,290 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { getMessage, LinealError, ServerError } from "../errors.js";
+import { areBytesEqual } from "../eventlog/bytes.js";
+import { areValuesEqual } from "../eventlog/json.js";
+import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
+import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
+import type { ClientMessageSchema, Offer, Restart, VersionSchema } from "../generated/lineal/v1/sync_pb.js";
+import type { PendingEvent, PendingList, Version } from "./pending.js";
+import type { QueueEntry, TentativeQueue } from "./queue.js";
+import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
+import type { ScratchView } from "./scratch.js";
+
+/** The unresolved bytes at which pushing pauses. It bounds how long a replay waits behind an upload. */
+const MAX_IN_FLIGHT_SIZE = 256 << 10;
+/** A chain restarts after this time without an outcome or an offer, plus the time for its upload. */
+const PUSH_TIMEOUT_MS = 15_000;
+const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
+// The delays between consecutive failed chains double between these bounds.
+const MIN_RETRY_DELAY_MS = 25;
+const MAX_RETRY_DELAY_MS = 5000;
+
+export type OutgoingMessage = NonNullable<MessageInitShape<typeof ClientMessageSchema>["body"]>;
+type VersionMessage = MessageInitShape<typeof VersionSchema>;
+
+/** Returns the time that size bytes take on the slowest supported link. */
+export function getUploadTimeMs(size: number): number {
+  return Math.floor(size / MIN_UPLOAD_BYTES_PER_SECOND) * 1000;
+}
+
+/** The parts of the machine that a Chain works on. */
+export interface ChainContext {
+  readonly app: AppFunctions;
+  readonly pending: PendingList;
+  readonly scratch: ScratchView;
+  readonly queue: TentativeQueue;
+  send(message: OutgoingMessage): void;
+  reportError(error: LinealError): void;
+}
+
+/** The pushes of one connection. The sent events are a prefix of the unresolved pending events. */
+export class Chain {
+  readonly #context: ChainContext;
+  #number = 0n;
+  #nextIndex = 0;
+  // The count and size of the sent events that are unresolved.
+  #eventCount = 0;
+  #size = 0;
+  /** The latest offer, until it is answered. */
+  #offer: Offer | undefined;
+  /** When the chain was last known to be alive; undefined means now. */
+  #progressTime: number | undefined;
+  // The next chain starts no earlier than at minSeq and retryTime.
+  #minSeq = 0;
+  #retryTime = -Infinity;
+  #failureCount = 0;
+
+  constructor(context: ChainContext) {
+    this.#context = context;
+  }
+
+  get hasOffer(): boolean {
+    return this.#offer !== undefined;
+  }
+
+  recordResolution(pending: PendingEvent): void {
+    if (pending.sent) {
+      this.#eventCount--;
+      this.#size -= pending.sent.record.bytes.length;
+      pending.sent = undefined;
+    }
+    this.#progressTime = undefined;
+    this.#failureCount = 0;
+  }
+
+  end(): void {
+    for (const pending of this.#listSentEvents()) pending.sent = undefined;
+    this.#eventCount = this.#size = 0;
+    this.#offer = undefined;
+  }
+
+  /** Ends the chain and delays the next by at least minDelayMs. */
+  #fail(now: number, minDelayMs: number): void {
+    this.end();
+    const backoffMs =
+      this.#failureCount > 0 ? Math.min(MIN_RETRY_DELAY_MS * 2 ** this.#failureCount, MAX_RETRY_DELAY_MS) : 0;
+    this.#failureCount++;
+    this.#retryTime = now + Math.max(minDelayMs, backoffMs);
+  }
+
+  /** The result includes resolved events that wait for an earlier outcome. */
+  #listSentEvents(): PendingEvent[] {
+    const { pending } = this.#context;
+    return pending.events.slice(0, pending.findUnsentIndex());
+  }
+
+  receiveOffer(offer: Offer): void {
+    if (offer.chain !== this.#number || this.#eventCount === 0) return;
+    this.#offer = offer;
+    this.#progressTime = undefined;
+  }
+
+  receiveRestart(now: number, restart: Restart): void {
+    if (this.#eventCount === 0 || (restart.chain !== 0n && restart.chain !== this.#number)) return;
+    this.#minSeq = Number(restart.minSeq);
+    if (restart.retryAfterMs === 0 && restart.code !== "chain_broken") {
+      this.end();
+      return;
+    }
+    this.#context.reportError(new ServerError(restart));
+    // Contention is no failure.
+    if (restart.code === "server_ahead") this.#failureCount = 0;
+    this.#fail(now, restart.retryAfterMs);
+  }
+
+  /** Answers the offer and pushes what can be pushed. It returns when to call it again at the latest. */
+  advance(now: number, cursorSeq: number): number {
+    if (this.#eventCount === 0) {
+      this.#offer = undefined;
+    } else if (now >= this.#getDeadline(now)) {
+      this.#context.reportError(new LinealError("network", `push of ${this.#eventCount} events timed out`));
+      this.#fail(now, 0);
+    }
+    this.#pushUnsentEvents(now, cursorSeq, this.#answerOffer(now, cursorSeq));
+    if (this.#eventCount === 0) return now < this.#retryTime ? this.#retryTime : Infinity;
+    this.#progressTime ??= now;
+    return this.#getDeadline(now);
+  }
+
+  #getDeadline(now: number): number {
+    return (this.#progressTime ?? now) + PUSH_TIMEOUT_MS + getUploadTimeMs(this.#size);
+  }
+
+  /** Replays the chain once the offer's state is reached. It reports whether scratch holds the base for new events. */
+  #answerOffer(now: number, cursorSeq: number): boolean {
+    const { queue, pending } = this.#context;
+    const offer = this.#offer;
+    if (!offer || offer.term !== queue.term || queue.revision < offer.minRevision || cursorSeq < offer.minSeq)
+      return false;
+    this.#offer = undefined;
+    const hasUnsent = pending.findUnsentIndex() < pending.events.length;
+    const versions = this.#replayChain(queue.entries, Number(offer.firstIndex), hasUnsent);
+    if (!versions || this.#size > MAX_PUSH_SIZE) {
+      this.#fail(now, 0);
+      return false;
+    }
+    const { term, revision } = queue;
+    this.#context.send({
+      case: "replay",
+      value: { chain: this.#number, term, offerNumber: offer.number, baseSeq: BigInt(cursorSeq), revision, versions },
+    });
+    return hasUnsent;
+  }
+
+  /** Returns the events that may be pushed now. During catch-up, only the leading ones that depend on nothing. */
+  #selectUnsentEvents(now: number, cursorSeq: number): PendingEvent[] {
+    const { queue, pending: list } = this.#context;
+    const selected: PendingEvent[] = [];
+    if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
+    let size = this.#size;
+    for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
+      const pending = list.events[index] as PendingEvent;
+      if (pending.resolution) continue;
+      const isFull = size >= MAX_IN_FLIGHT_SIZE || this.#eventCount + selected.length >= MAX_PUSH_EVENT_COUNT;
+      if (isFull || (!queue.isInStep && !isScopeEmpty(pending.original.conflictKeys))) break;
+      selected.push(pending);
+      size += pending.original.bytes.length;
+    }
+    return selected;
+  }
+
+  #pushUnsentEvents(now: number, cursorSeq: number, hasQueueInScratch: boolean): void {
+    const selected = this.#selectUnsentEvents(now, cursorSeq);
+    if (selected.length === 0) return;
+    // Replaying on the queue before the first push makes it likely that the version
+    // survives its offer, and a changed version costs everyone behind it a replay.
+    let isSpeculative = selected.some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
+    if (!hasQueueInScratch && !this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true)) {
+      this.#fail(now, MIN_RETRY_DELAY_MS);
+      return;
+    }
+    if (this.#eventCount === 0) {
+      // With nothing in flight, a new chain lets the server forget idle devices.
+      this.#number++;
+      this.#nextIndex = 0;
+      this.#progressTime = undefined;
+    }
+    const versions: VersionMessage[] = [];
+    for (const pending of selected) {
+      // Replacements can be larger than their originals.
+      if (versions.length > 0 && this.#size >= MAX_IN_FLIGHT_SIZE) break;
+      const sent = this.#replayStep(pending);
+      pending.sent = sent;
+      pending.chainIndex = this.#nextIndex++;
+      this.#eventCount++;
+      this.#size += sent.record.bytes.length;
+      const message = encodeVersion(pending, sent);
+      if (message.originalScope && hasQueueInScratch) isSpeculative ||= this.#dependsOnQueue(sent.record.conflictKeys);
+      versions.push(message);
+    }
+    this.#context.send({
+      case: "push",
+      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative },
+    });
+  }
+
+  /**
+   * Applies the sent events to scratch, each at its position in entries or else at the end, and returns
+   * the versions that changed. Those before firstIndex keep their version. If isComplete, scratch ends up
+   * with all entries, as new events need it. The result is undefined if the reducer fails on an entry.
+   */
+  #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
+    const { app, scratch, pending: list } = this.#context;
+    const remaining = this.#listSentEvents().reverse();
+    const changed: VersionMessage[] = [];
+    const applyThrough = (position: number) => {
+      for (let next = remaining.at(-1); next && next.position <= position; next = remaining.at(-1)) {
+        remaining.pop();
+        if (next.sent) this.#applySentEvent(next, next.sent, next.chainIndex >= firstIndex, changed);
+      }
+    };
+    scratch.rewind();
+    for (const { record } of entries) {
+      if (remaining.length === 0 && !isComplete) break;
+      if (scratch.skipStep(record, false)) continue;
+      const own = list.findUnresolved(record.id, record.clientId);
+      if (own) {
+        // An attempt from another chain is superseded or makes this chain restart.
+        if (own.sent) applyThrough(own.position);
+        continue;
+      }
+      try {
+        reduceForeign(app, scratch.beginStep(), record);
+      } catch (cause) {
+        const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
+        this.#context.reportError(new LinealError("reducer", message, { cause }));
+        return undefined;
+      }
+      scratch.endStep(record, false);
+    }
+    applyThrough(Infinity);
+    return changed;
+  }
+
+  #applySentEvent(pending: PendingEvent, sent: Version, needsReplay: boolean, changed: VersionMessage[]): void {
+    const { app, scratch } = this.#context;
+    if (scratch.skipStep(sent.record, needsReplay)) return;
+    if (needsReplay) {
+      pending.sent = this.#replayStep(pending);
+      this.#size += pending.sent.record.bytes.length - sent.record.bytes.length;
+      if (!areBytesEqual(pending.sent.record.bytes, sent.record.bytes))
+        changed.push(encodeVersion(pending, pending.sent));
+      return;
+    }
+    try {
+      scratch.beginStep().reduce(app.reduce, sent.record);
+    } catch {
+      // The version is outdated and will be offered again.
+    }
+    scratch.endStep(sent.record, false);
+  }
+
+  #replayStep(pending: PendingEvent): Version {
+    const { app, scratch } = this.#context;
+    const version = replayEvent(app, scratch.beginStep(), pending.original);
+    scratch.endStep(version.record, true);
+    return version;
+  }
+
+  /** Reports whether scope depends on a queued event of another author. */
+  #dependsOnQueue(scope: Scope): boolean {
+    const { queue, pending } = this.#context;
+    return (
+      !isScopeEmpty(scope) &&
+      queue.entries.some(
+        ({ record }) =>
+          !record.isTombstone &&
+          dependsOnScope(scope, record.conflictKeys) &&
+          !pending.findUnresolved(record.id, record.clientId),
+      )
+    );
+  }
+}
+
+function encodeVersion(pending: PendingEvent, { record }: Version): VersionMessage {
+  const scope = pending.original.conflictKeys;
+  const originalScope = areValuesEqual(scope, record.conflictKeys)
+    ? undefined
+    : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
+  return { index: BigInt(pending.chainIndex), record: record.bytes, originalScope };
+}

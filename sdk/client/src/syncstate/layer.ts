@@ -1,0 +1,122 @@
+import { freezeJson } from "../eventlog/json.js";
+import type { LogRecord } from "../eventlog/record.js";
+import type { Json, Reducer, Transaction } from "../types.js";
+
+/** Maps keys to their new values; undefined deletes a key. */
+export type ViewChanges = Map<string, Json | undefined>;
+
+export function applyViewChanges(
+  view: Map<string, Json>,
+  changes: Iterable<readonly [string, (Json | undefined)?]>,
+): void {
+  for (const [key, value] of changes) {
+    if (value === undefined) view.delete(key);
+    else view.set(key, value);
+  }
+}
+
+interface Write {
+  readonly key: string;
+  /** Undefined hides the key of the layers below. */
+  readonly value: Json | undefined;
+  readonly number: number;
+  /** The write of this layer that it hides. */
+  previous: Write | undefined;
+}
+
+/** Holds writes on top of a base layer or, at the bottom, of stored values. */
+export class Layer implements Transaction {
+  readonly #base: Layer | Map<string, Json>;
+  readonly #latest = new Map<string, Write>();
+  /** The writes that can be rolled back, numbered consecutively from firstWrite. */
+  #writes: Write[] = [];
+  firstWrite = 0;
+
+  constructor(base: Layer | Map<string, Json>) {
+    this.#base = base;
+  }
+
+  get nextWrite(): number {
+    return this.firstWrite + this.#writes.length;
+  }
+
+  get(key: string): Json | undefined {
+    const write = this.#latest.get(key);
+    return write ? write.value : this.#base.get(key);
+  }
+
+  scan(prefix: string): never[] {
+    const keys = new Set<string>();
+    this.#collectKeys(prefix, keys);
+    const entries = [...keys].sort().map((key) => [key, this.get(key)]);
+    return entries.filter(([, value]) => value !== undefined) as never[];
+  }
+
+  #collectKeys(prefix: string, keys: Set<string>): void {
+    if (this.#base instanceof Layer) this.#base.#collectKeys(prefix, keys);
+    else for (const key of this.#base.keys()) if (key.startsWith(prefix)) keys.add(key);
+    for (const key of this.#latest.keys()) if (key.startsWith(prefix)) keys.add(key);
+  }
+
+  set(key: string, value: Json): void {
+    this.#addWrite(key, freezeJson(value));
+  }
+
+  delete(key: string): void {
+    this.#addWrite(key, undefined);
+  }
+
+  #addWrite(key: string, value: Json | undefined): void {
+    if (typeof key !== "string") throw new TypeError(`view key is a ${typeof key}, expected a string`);
+    const write = { key, value, number: this.nextWrite, previous: this.#latest.get(key) };
+    this.#latest.set(key, write);
+    this.#writes.push(write);
+  }
+
+  clear(): void {
+    if (this.#writes.length === 0) return;
+    this.#latest.clear();
+    this.#writes = [];
+  }
+
+  /** Applies record, or leaves the layer unchanged and throws what the reducer threw. */
+  reduce(reducer: Reducer | undefined, record: LogRecord): void {
+    if (!reducer || record.isTombstone) return;
+    const startWrite = this.nextWrite;
+    try {
+      if ((reducer(this, record.event) as unknown) instanceof Promise) {
+        throw new TypeError("reduce returned a promise, but must be synchronous");
+      }
+    } catch (error) {
+      this.rollBack(startWrite);
+      throw error;
+    }
+  }
+
+  /** Undoes the writes from number startWrite on. */
+  rollBack(startWrite: number): void {
+    while (this.nextWrite > startWrite) {
+      const { key, previous } = this.#writes.pop() as Write;
+      if (previous && previous.number >= this.firstWrite) this.#latest.set(key, previous);
+      else this.#latest.delete(key);
+    }
+  }
+
+  /** Forgets the writes before number endWrite, whose event the base now has. */
+  release(endWrite: number): void {
+    for (; this.firstWrite < endWrite; this.firstWrite++) {
+      const write = this.#writes.shift() as Write;
+      write.previous = undefined;
+      if (this.#latest.get(write.key) === write) this.#latest.delete(write.key);
+    }
+  }
+
+  /** Moves the writes of the bottom layer to its stored values, and returns them. */
+  mergeIntoStored(): ViewChanges {
+    const changes: ViewChanges = new Map();
+    for (const { key, value } of this.#latest.values()) changes.set(key, value);
+    applyViewChanges(this.#base as Map<string, Json>, changes);
+    this.clear();
+    return changes;
+  }
+}

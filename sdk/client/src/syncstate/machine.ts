@@ -1,0 +1,339 @@
+// The sync state machine of a device, a port of Go's internal/syncstate. The
+// scenarios in spec/scenarios run against both.
+//
+// It holds a prefix of the confirmed log as a cursor and a view, and the pending
+// events as they were committed. Those are replayed in two ways, each from the
+// original: on the confirmed view for the app, and on the confirmed view plus the
+// rebase queue for the server. The app never sees the second.
+//
+// This directory does no I/O and reads no clock. Times are in milliseconds.
+import { LinealError, ReducerError, ServerError } from "../errors.js";
+import { advanceOverRecords, decodeBlock, type RecordBatch } from "../eventlog/batch.js";
+import { areBytesEqual } from "../eventlog/bytes.js";
+import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import type { Json, View } from "../types.js";
+import { Chain, type OutgoingMessage } from "./chain.js";
+import { Layer, type ViewChanges } from "./layer.js";
+import { type PendingEvent, PendingList, type Resolution } from "./pending.js";
+import { TentativeQueue } from "./queue.js";
+import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
+import { ScratchView } from "./scratch.js";
+
+// The times after which a device that knows of newer events pulls them over a new
+// connection. Catch-up may have to wait for admission.
+const LIVE_DELIVERY_TIMEOUT_MS = 10_000;
+const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
+
+export interface MachineConfig extends AppFunctions {
+  readonly storeId: string;
+  readonly clientId: string;
+}
+
+/** What a device stores. */
+export interface MachineState {
+  readonly cursor: Cursor;
+  /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
+  readonly view: Map<string, Json>;
+  /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
+  readonly pending: readonly { readonly record: LogRecord; readonly resolution?: Resolution | undefined }[];
+}
+
+/** A change to MachineState that must be stored atomically. Losing the latest checkpoints is safe. */
+export interface Checkpoint {
+  cursor: Cursor;
+  readonly viewChanges: ViewChanges;
+  /** Final and in commit order. Their events are no longer pending. */
+  readonly outcomes: Resolution[];
+  /** Each appears again in the outcomes of a later checkpoint. */
+  readonly deferredOutcomes: Resolution[];
+}
+
+export interface Effects {
+  /** Go to the node in order. They need not wait for the checkpoint. */
+  readonly messages: OutgoingMessage[];
+  /** The newly confirmed events. */
+  readonly confirmed: RecordBatch[];
+  /** Is undefined if the stored state is unchanged. */
+  checkpoint?: Checkpoint | undefined;
+  /** Means that the caller must close the connection and reconnect. */
+  error?: LinealError | undefined;
+}
+
+/** The state that ends with a connection. */
+interface ConnectionState {
+  isWelcomed: boolean;
+  isCurrent: boolean;
+  readonly queue: TentativeQueue;
+  readonly chain: Chain;
+  /** When the device began to wait for announced data. */
+  waitStartTime: number | undefined;
+}
+
+/** Synchronizes one store on one device. */
+export class Machine {
+  cursor: Cursor;
+  /** The highest confirmed sequence number that a node has reported. */
+  headSeq: number;
+  /** Why the last push was delayed, until an event is resolved. */
+  pushError: LinealError | undefined;
+  /** When flush must be called without further input. */
+  deadline = Infinity;
+
+  readonly #config: MachineConfig;
+  #checkpointCursor: Cursor;
+  /** Holds the writes since the last checkpoint. */
+  readonly #confirmed: Layer;
+  readonly #pending: PendingList;
+  /** Holds the effects of localRecords, the results for the first localCount pending events. */
+  readonly #local: Layer;
+  #localRecords: LogRecord[] = [];
+  #localCount = 0;
+  #isLocalStale = false;
+  readonly #scratch: ScratchView;
+  #connection: ConnectionState;
+  #effects: Effects = { messages: [], confirmed: [] };
+
+  constructor(config: MachineConfig, state: MachineState) {
+    this.#config = config;
+    this.cursor = this.#checkpointCursor = state.cursor;
+    this.headSeq = state.cursor.seq;
+    this.#confirmed = new Layer(state.view);
+    this.#local = new Layer(this.#confirmed);
+    this.#scratch = new ScratchView(this.#confirmed);
+    this.#pending = new PendingList(config.clientId);
+    for (const { record, resolution } of state.pending) this.#pending.add(record, resolution);
+    this.#connection = this.#createConnectionState();
+  }
+
+  #createConnectionState(): ConnectionState {
+    const queue = new TentativeQueue();
+    const chain = new Chain({
+      app: this.#config,
+      pending: this.#pending,
+      scratch: this.#scratch,
+      queue,
+      send: (message) => this.#send(message),
+      reportError: (error) => {
+        this.pushError = error;
+      },
+    });
+    return { isWelcomed: false, isCurrent: false, queue, chain, waitStartTime: undefined };
+  }
+
+  get pendingCount(): number {
+    return this.#pending.events.length;
+  }
+
+  /** Whether a node accepted the current connection. */
+  get isWelcomed(): boolean {
+    return this.#connection.isWelcomed;
+  }
+
+  /** Whether catch-up has ended and the node is in contact with a majority of the replicas. */
+  get isLive(): boolean {
+    return this.#connection.queue.isInStep && this.#connection.isCurrent;
+  }
+
+  /** Adds a valid event that is already durable to the pending events. */
+  commit(record: LogRecord): void {
+    this.#pending.add(record);
+  }
+
+  /** Starts a new connection and queues its Hello. */
+  connect(token: string, acceptsRedirect = false): void {
+    this.disconnect();
+    const { storeId, clientId } = this.#config;
+    const position = { cursorSeq: BigInt(this.cursor.seq), cursorHash: getHash(this.cursor) };
+    this.#send({ case: "hello", value: { storeId, clientId, ...position, token, acceptsRedirect } });
+  }
+
+  /** Forgets the connection. Pending events stay pending. */
+  disconnect(): void {
+    this.#connection.chain.end();
+    this.#scratch.reset();
+    this.#connection = this.#createConnectionState();
+    this.#effects.messages.length = 0;
+    this.deadline = Infinity;
+  }
+
+  #send(message: OutgoingMessage): void {
+    this.#effects.messages.push(message);
+  }
+
+  /** Handles one message. If it throws, the caller must close the connection; the state so far stays valid. */
+  receive(now: number, { body }: ServerMessage): void {
+    const connection = this.#connection;
+    switch (body.case) {
+      case "welcome":
+        connection.isWelcomed = connection.isCurrent = true;
+        this.headSeq = Math.max(this.cursor.seq, Number(body.value.headSeq));
+        break;
+      case "block":
+        this.#receiveBlock(body.value);
+        break;
+      case "frame":
+        connection.waitStartTime = undefined;
+        this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
+        break;
+      case "offer":
+        connection.chain.receiveOffer(body.value);
+        break;
+      case "restart":
+        this.#resolveDuplicates(body.value);
+        connection.chain.receiveRestart(now, body.value);
+        break;
+      case "dropped":
+        this.#resolveDrops(body.value);
+        break;
+      case "heartbeat":
+        this.#raiseHead(body.value.headSeq);
+        connection.isCurrent = body.value.isCurrent;
+        if (body.value.pingId !== 0n) this.#send({ case: "pong", value: { pingId: body.value.pingId } });
+        break;
+      case "error":
+        throw new ServerError(body.value);
+    }
+  }
+
+  #raiseHead(seq: number | bigint): void {
+    this.headSeq = Math.max(this.headSeq, Number(seq));
+  }
+
+  #receiveBlock(block: Block): void {
+    this.#connection.queue.invalidate();
+    this.#connection.waitStartTime = undefined;
+    if (block.endSeq > this.cursor.seq) this.#applyConfirmed(decodeBlock(block, this.cursor));
+    this.#send({ case: "progress", value: { seq: block.endSeq } });
+  }
+
+  /** Applies a verified batch that starts at the cursor. */
+  #applyConfirmed(batch: RecordBatch): void {
+    this.#raiseHead(batch.end.seq);
+    for (const record of batch.records) {
+      try {
+        reduceForeign(this.#config, this.#confirmed, record);
+      } catch (error) {
+        const records = batch.records.slice(0, record.seq - batch.start.seq - 1);
+        this.#advanceCursor({ start: batch.start, end: advanceOverRecords(batch.start, records), records });
+        this.#connection.queue.invalidate();
+        throw new ReducerError(record.seq, error);
+      }
+      this.#scratch.confirm(record);
+      const own = this.#pending.findUnresolved(record.id, record.clientId);
+      if (own) this.#resolveConfirmed(own, record);
+    }
+    this.#advanceCursor(batch);
+  }
+
+  #advanceCursor(batch: RecordBatch): void {
+    if (batch.records.length === 0) return;
+    this.cursor = batch.end;
+    this.#effects.confirmed.push(batch);
+    this.#isLocalStale = true;
+  }
+
+  #resolveDuplicates(restart: Restart): void {
+    this.#raiseHead(restart.minSeq);
+    for (const { eventId, seq } of restart.duplicates) {
+      // A later event arrives with the log. An earlier one was delivered before it
+      // was pending, as when the app starts from a cursor; the view already has it.
+      const own = this.#pending.findUnresolved(eventId);
+      if (own && seq <= this.cursor.seq) this.#resolveConfirmed(own, own.original.withSeq(Number(seq)));
+    }
+  }
+
+  #resolveDrops(dropped: Dropped): void {
+    this.#raiseHead(dropped.seq);
+    for (const id of dropped.eventIds) {
+      const own = this.#pending.findUnresolved(id);
+      if (!own) continue;
+      const cause = own.sent?.drop ?? { kind: "dropped", reason: "an earlier replay dropped the event" };
+      this.#resolve(own, { ...cause, record: own.original, isReplaced: false }, Number(dropped.seq));
+    }
+  }
+
+  /** Accepts any version in the log as the event's outcome. */
+  #resolveConfirmed(pending: PendingEvent, record: LogRecord): void {
+    const isReplaced = !areBytesEqual(record.bytes, pending.original.bytes);
+    this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: "" }, record.seq);
+  }
+
+  #resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
+    this.#pending.resolve(pending, resolution, seq);
+    this.#connection.chain.recordResolution(pending);
+    this.#isLocalStale = true;
+    this.pushError = undefined;
+  }
+
+  /** Does the work that the inputs since the last call require, once for all of them. */
+  flush(now: number): Effects {
+    const effects = this.#effects;
+    effects.checkpoint = this.#takeCheckpoint();
+    this.deadline = Infinity;
+    if (this.#connection.isWelcomed) {
+      this.deadline = this.#connection.chain.advance(now, this.cursor.seq);
+      effects.error = this.#checkDelivery(now);
+    }
+    this.#effects = { messages: [], confirmed: [] };
+    return effects;
+  }
+
+  #takeCheckpoint(): Checkpoint | undefined {
+    const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(this.cursor.seq);
+    if (areCursorsEqual(this.cursor, this.#checkpointCursor) && outcomes.length + deferredOutcomes.length === 0)
+      return undefined;
+    this.#checkpointCursor = this.cursor;
+    this.#isLocalStale ||= outcomes.length > 0;
+    return { cursor: this.cursor, viewChanges: this.#confirmed.mergeIntoStored(), outcomes, deferredOutcomes };
+  }
+
+  /** Ends a connection that announces data and does not deliver it. */
+  #checkDelivery(now: number): LinealError | undefined {
+    const connection = this.#connection;
+    if (this.headSeq <= this.cursor.seq && !connection.chain.hasOffer) {
+      connection.waitStartTime = undefined;
+      return undefined;
+    }
+    const timeoutMs = connection.queue.isInStep ? LIVE_DELIVERY_TIMEOUT_MS : CATCH_UP_DELIVERY_TIMEOUT_MS;
+    connection.waitStartTime ??= now;
+    if (now >= connection.waitStartTime + timeoutMs) {
+      return new LinealError("network", `no data for ${timeoutMs} ms at seq ${this.cursor.seq}, head ${this.headSeq}`);
+    }
+    this.deadline = Math.min(this.deadline, connection.waitStartTime + timeoutMs);
+    return undefined;
+  }
+
+  /** Returns the state at the cursor. It is valid until the next input. */
+  getConfirmedView(): View {
+    return this.#confirmed;
+  }
+
+  /** Returns the confirmed state plus the effects of the pending events. It is valid until the next input. */
+  getView(): View {
+    this.#replayLocally();
+    return this.#local;
+  }
+
+  /** Returns the pending events as replayed on the confirmed log, without those that the replay drops. */
+  getPendingRecords(): LogRecord[] {
+    this.#replayLocally();
+    return this.#localRecords.slice();
+  }
+
+  /** Runs only when the app reads, so a long backlog costs at most one replay per batch. */
+  #replayLocally(): void {
+    if (this.#isLocalStale) {
+      this.#local.clear();
+      this.#localRecords = [];
+      this.#localCount = 0;
+      this.#isLocalStale = false;
+    }
+    for (const { original, resolution } of this.#pending.events.slice(this.#localCount)) {
+      const version = resolution ? undefined : replayEvent(this.#config, this.#local, original);
+      if (version && !version.drop) this.#localRecords.push(version.record);
+    }
+    this.#localCount = this.#pending.events.length;
+  }
+}

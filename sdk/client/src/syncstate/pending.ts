@@ -1,0 +1,82 @@
+import type { LogRecord } from "../eventlog/record.js";
+import type { OutcomeKind } from "../types.js";
+
+/** The outcome of a pending event. */
+export interface Resolution {
+  readonly kind: OutcomeKind;
+  /** The version in the log if kind is confirmed, and else the original. */
+  readonly record: LogRecord;
+  readonly isReplaced: boolean;
+  readonly reason: string;
+}
+
+/** The result of replaying a pending event: itself, a replacement or a tombstone. */
+export interface Version {
+  readonly record: LogRecord;
+  /** Is set for a tombstone. */
+  readonly drop?: { readonly kind: "dropped" | "refused"; readonly reason: string };
+}
+
+/** An event from its commit until its outcome is reported. */
+export interface PendingEvent {
+  readonly original: LogRecord;
+  /** Counts the events that were added before it. */
+  readonly position: number;
+  /** The version that the open chain has at chainIndex. */
+  sent: Version | undefined;
+  chainIndex: number;
+  /** Is reported once the cursor has reached resolutionSeq, so that the view shows what caused a drop. */
+  resolution: Resolution | undefined;
+  resolutionSeq: number;
+}
+
+/** Holds the pending events in commit order. */
+export class PendingList {
+  readonly events: PendingEvent[] = [];
+  readonly #byId = new Map<string, PendingEvent>();
+  #nextPosition = 0;
+  #newlyResolved: Resolution[] = [];
+
+  constructor(readonly clientId: string) {}
+
+  add(original: LogRecord, resolution?: Resolution): void {
+    if (this.#byId.has(original.id)) return;
+    const position = this.#nextPosition++;
+    const pending = { original, position, sent: undefined, chainIndex: 0, resolution, resolutionSeq: 0 };
+    this.events.push(pending);
+    this.#byId.set(original.id, pending);
+  }
+
+  /** Returns the pending event with this identity, unless it has an outcome. */
+  findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
+    const found = clientId === this.clientId ? this.#byId.get(id) : undefined;
+    return found?.resolution ? undefined : found;
+  }
+
+  /** Returns the index of the first event that needs a push, or the number of events. */
+  findUnsentIndex(): number {
+    const index = this.events.findIndex((pending) => !pending.sent && !pending.resolution);
+    return index < 0 ? this.events.length : index;
+  }
+
+  resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
+    pending.resolution = resolution;
+    pending.resolutionSeq = seq;
+    this.#newlyResolved.push(resolution);
+  }
+
+  /** Removes the events whose outcomes can be reported in commit order, and lists the new outcomes that must wait. */
+  takeOutcomes(cursorSeq: number): { outcomes: Resolution[]; deferredOutcomes: Resolution[] } {
+    const outcomes: Resolution[] = [];
+    for (const { original, resolution, resolutionSeq } of this.events) {
+      if (!resolution || resolutionSeq > cursorSeq) break;
+      outcomes.push(resolution);
+      this.#byId.delete(original.id);
+    }
+    this.events.splice(0, outcomes.length);
+    return {
+      outcomes,
+      deferredOutcomes: this.#newlyResolved.splice(0).filter(({ record }) => this.#byId.has(record.id)),
+    };
+  }
+}

@@ -1,0 +1,99 @@
+import { fromBinary } from "@bufbuild/protobuf";
+import { LinealError } from "../errors.js";
+import { advanceOverRecords, type RecordBatch } from "../eventlog/batch.js";
+import { type Cursor, checkCursor, createCursor } from "../eventlog/cursor.js";
+import { decodeRecord, decodeRecords, type LogRecord } from "../eventlog/record.js";
+import { decompressFrame, ZstdStream } from "../eventlog/zstd.js";
+import { type Change, ChangeKind, Encoding, type Frame, UpdateSchema } from "../generated/lineal/v1/sync_pb.js";
+
+export interface QueueEntry {
+  readonly ref: number;
+  readonly record: LogRecord;
+}
+
+/** A connection's copy of the rebase queue. The app never sees it. */
+export class TentativeQueue {
+  /** Is 0 until a reset, and after an error or a block. */
+  term = 0n;
+  revision = 0n;
+  entries: QueueEntry[] = [];
+  #stream: ZstdStream | undefined;
+
+  /** Whether the connection delivers live updates. */
+  get isInStep(): boolean {
+    return this.term !== 0n;
+  }
+
+  invalidate(): void {
+    this.term = this.revision = 0n;
+    this.entries = [];
+  }
+
+  /** Applies the update in frame and returns the verified events that it confirms after cursor. */
+  applyFrame(frame: Frame, cursor: Cursor): RecordBatch {
+    try {
+      const update = fromBinary(UpdateSchema, this.#decompress(frame));
+      const head = createCursor(update.headSeq, update.headHash);
+      if (update.resetTerm !== 0n) {
+        checkCursor("a reset", head, cursor, "corrupt");
+        this.invalidate();
+        this.term = update.resetTerm;
+      }
+      if (!this.isInStep) throw new LinealError("corrupt", "an update precedes the first reset");
+      const records: LogRecord[] = [];
+      for (const change of update.changes) this.#applyChange(change, cursor.seq, records);
+      checkCursor("the result of an update", advanceOverRecords(cursor, records), head, "corrupt");
+      this.revision = update.revision;
+      return { start: cursor, end: head, records };
+    } catch (error) {
+      this.invalidate();
+      throw error;
+    }
+  }
+
+  #decompress({ encoding, data, plainSize }: Frame): Uint8Array {
+    if (encoding === Encoding.UNSPECIFIED) return data;
+    if (encoding === Encoding.ZSTD) return decompressFrame(data, plainSize);
+    if (encoding === Encoding.ZSTD_STREAM_START) this.#stream = new ZstdStream();
+    if (!this.#stream || encoding > Encoding.ZSTD_STREAM_NEXT) {
+      throw new LinealError("corrupt", `frame has the unexpected encoding ${encoding}`);
+    }
+    return this.#stream.decompressChunk(data, plainSize);
+  }
+
+  #applyChange(change: Change, afterSeq: number, confirmed: LogRecord[]): void {
+    let ref = Number(change.ref);
+    switch (change.kind) {
+      case ChangeKind.CONFIRM_RECORDS:
+        for (const record of decodeRecords(change.records, afterSeq + confirmed.length)) confirmed.push(record);
+        return;
+      case ChangeKind.ENQUEUE:
+        for (const record of decodeRecords(change.records)) this.entries.push({ ref: ref++, record });
+        return;
+      case ChangeKind.REPLACE:
+        this.entries[this.#findIndex(Number(change.replacedRef))] = { ref, record: decodeRecord(change.records) };
+        return;
+      case ChangeKind.CONFIRM_QUEUED:
+      case ChangeKind.REMOVE:
+        for (const endRef = ref + change.count; ref < endRef;) {
+          const startIndex = this.#findIndex(ref);
+          let endIndex = startIndex;
+          for (; ref < endRef && this.entries[endIndex]?.ref === ref; ref++) endIndex++;
+          for (const { record } of this.entries.splice(startIndex, endIndex - startIndex)) {
+            if (change.kind === ChangeKind.CONFIRM_QUEUED && !record.isTombstone) {
+              confirmed.push(record.withSeq(afterSeq + confirmed.length + 1));
+            }
+          }
+        }
+        return;
+      default:
+        throw new LinealError("corrupt", `update has the unknown change kind ${change.kind}`);
+    }
+  }
+
+  #findIndex(ref: number): number {
+    const index = this.entries.findIndex((entry) => entry.ref === ref);
+    if (index < 0) throw new LinealError("corrupt", `ref ${ref} is not queued`);
+    return index;
+  }
+}

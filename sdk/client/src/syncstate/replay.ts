@@ -1,0 +1,58 @@
+import type { StoreOptions } from "../api.js";
+import { getMessage } from "../errors.js";
+import { createRecord, type LogRecord } from "../eventlog/record.js";
+import { createValidRecord } from "../eventlog/validate.js";
+import type { LogEvent, NewEvent } from "../types.js";
+import type { Layer } from "./layer.js";
+import type { Version } from "./pending.js";
+
+/** The app's pure functions. */
+export type AppFunctions = Pick<StoreOptions, "reduce" | "rebase" | "skipEvent">;
+
+/** Rebases original on target and applies the result to it. */
+export function replayEvent(app: AppFunctions, target: Layer, original: LogRecord): Version {
+  try {
+    const decision = app.rebase?.(target, original.event) ?? { kind: "keep" };
+    let record = original;
+    if (decision.kind === "drop") return createTombstone(original, "dropped", String(decision.reason));
+    if (decision.kind === "replace") {
+      record = createValidRecord(
+        original.clientId,
+        original.id,
+        removeStalePayload(decision.replacement, original.event),
+      );
+    } else if (decision.kind !== "keep") {
+      throw new TypeError("rebase must return keep(), replace(event) or drop(reason) synchronously");
+    }
+    // An event that its author cannot reduce would stop every device.
+    target.reduce(app.reduce, record);
+    return { record };
+  } catch (error) {
+    return createTombstone(original, "refused", getMessage(error));
+  }
+}
+
+/** Lets `{ ...event, data }` and `{ ...event, dataJson }` mean what their author intends. */
+function removeStalePayload(replacement: NewEvent, original: LogEvent): NewEvent {
+  if (!("data" in replacement && "dataJson" in replacement)) return replacement;
+  const { data, dataJson, ...rest } = replacement as LogEvent;
+  if (data === original.data) return { ...rest, dataJson };
+  return dataJson === original.dataJson ? { ...rest, data } : replacement;
+}
+
+function createTombstone(
+  { clientId, id, conflictKeys }: LogRecord,
+  kind: "dropped" | "refused",
+  reason: string,
+): Version {
+  return { record: createRecord({ clientId, id, conflictKeys, type: "", dataJson: "" }), drop: { kind, reason } };
+}
+
+/** Applies an event that this device can no longer change. It throws unless skipEvent accepts the failure. */
+export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord): void {
+  try {
+    target.reduce(app.reduce, record);
+  } catch (error) {
+    if (!app.skipEvent?.(record.event, error)) throw error;
+  }
+}

@@ -1,0 +1,67 @@
+import { areBytesEqual } from "../eventlog/bytes.js";
+import type { LogRecord } from "../eventlog/record.js";
+import { Layer } from "./layer.js";
+
+/** One applied version. */
+interface Step {
+  readonly record: LogRecord;
+  /** Whether the rebase function produced it on the steps before it. */
+  readonly isReplayed: boolean;
+  readonly endWrite: number;
+}
+
+/**
+ * The view of the replays for the server. It remembers the events that it has applied, so that the
+ * next replay starts at the first difference. In a busy store that is near the end of a long queue.
+ */
+export class ScratchView {
+  readonly #layer: Layer;
+  readonly #steps: Step[] = [];
+  /** The number of steps that the current replay has passed. */
+  #nextIndex = 0;
+
+  constructor(confirmed: Layer) {
+    this.#layer = new Layer(confirmed);
+  }
+
+  /** Starts a replay on the confirmed view. */
+  rewind(): void {
+    this.#nextIndex = 0;
+  }
+
+  /** Passes the next step if it has applied record already. */
+  skipStep(record: LogRecord, needsReplay: boolean): boolean {
+    const step = this.#steps[this.#nextIndex];
+    const isSame = step?.record === record && (step.isReplayed || !needsReplay);
+    if (isSame) this.#nextIndex++;
+    return isSame;
+  }
+
+  /** Rolls back the steps that the current replay has not passed. */
+  beginStep(): Layer {
+    this.#steps.length = this.#nextIndex;
+    this.#layer.rollBack(this.#steps.at(-1)?.endWrite ?? this.#layer.firstWrite);
+    return this.#layer;
+  }
+
+  endStep(record: LogRecord, isReplayed: boolean): void {
+    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite: this.#layer.nextWrite });
+  }
+
+  /** Follows the confirmed view, which has just applied record. */
+  confirm(record: LogRecord): void {
+    for (let step = this.#steps.shift(); step; step = this.#steps.shift()) {
+      if (!step.record.isTombstone && !areBytesEqual(step.record.bytes, record.bytes)) {
+        this.reset();
+        return;
+      }
+      this.#layer.release(step.endWrite);
+      if (!step.record.isTombstone) return;
+    }
+  }
+
+  reset(): void {
+    this.#layer.clear();
+    this.#steps.length = 0;
+  }
+}

@@ -1,0 +1,132 @@
+import { awaitWithTimeout, deriveController, sleep, throwIfAborted } from "../async.js";
+import { hasCode, LinealError, ServerError, wrapError } from "../errors.js";
+import type { Endpoint } from "./endpoint.js";
+import { getBackoffMs } from "./redial.js";
+
+/** How long a request tries the addresses. It covers an election. */
+const RETRY_TIMEOUT_MS = 5000;
+/** Is longer than a node's wait for a leader and than the keep-alive interval of an event stream, 5 s each. */
+const SILENCE_TIMEOUT_MS = 12_000;
+
+export type Parameters = readonly (readonly [name: string, value: string | number])[];
+
+export interface HttpResponse {
+  readonly headers: Headers;
+  /** Must be iterated, which releases the connection. */
+  readonly body: AsyncGenerator<Uint8Array, void>;
+}
+
+function isRefusal(error: unknown): error is ServerError {
+  return (
+    error instanceof ServerError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status)
+  );
+}
+
+/** Sends the GET requests of one store, and moves to the next address after a failure. */
+export class HttpClient {
+  #urlIndex = 0;
+
+  constructor(readonly endpoint: Endpoint) {}
+
+  /** Reports whether repeating a read that failed with error is pointless. */
+  isPermanent(error: unknown): boolean {
+    if (isRefusal(error)) return error.status !== 401 || !this.endpoint.server.getToken;
+    return !(error instanceof ServerError || hasCode(error, "network", "corrupt", "unauthenticated"));
+  }
+
+  switchUrl(): void {
+    this.#urlIndex++;
+  }
+
+  /** Returns the first successful response. It throws after a refusal or RETRY_TIMEOUT_MS. */
+  request(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<HttpResponse> {
+    return this.#retry(() => this.#send(resource, parameters, signal), signal);
+  }
+
+  /** Is like request, and also retries a body that ends early. */
+  requestText(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<string> {
+    return this.#retry(async () => readText((await this.#send(resource, parameters, signal)).body), signal);
+  }
+
+  async #retry<Result>(attempt: () => Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
+    let deadline: number | undefined;
+    let hasRenewedToken = false;
+    for (let failureCount = 1; ; failureCount++) {
+      try {
+        return await attempt();
+      } catch (error) {
+        throwIfAborted(signal);
+        this.endpoint.recordError(error);
+        if (this.isPermanent(error) || (isRefusal(error) && hasRenewedToken)) throw error;
+        hasRenewedToken = isRefusal(error);
+        const { status = 0, retryAfterMs = 0 } = error instanceof ServerError ? error : {};
+        const roundCount = failureCount / this.endpoint.urls.length;
+        // Moving to another node would evade a rate limit.
+        if (status !== 429) this.switchUrl();
+        const delayMs =
+          getBackoffMs(Math.floor(roundCount) - 1) +
+          (status === 429 || Number.isInteger(roundCount) ? retryAfterMs : 0);
+        deadline ??= performance.now() + RETRY_TIMEOUT_MS;
+        if (performance.now() + delayMs > deadline) throw error;
+        await sleep(delayMs, signal);
+      }
+    }
+  }
+
+  async #send(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<HttpResponse> {
+    const { storeId, urls, server } = this.endpoint;
+    if (storeId === "." || storeId === "..")
+      throw new LinealError("invalid", `fetch cannot address the store "${storeId}"`);
+    const baseUrl = urls[this.#urlIndex % urls.length];
+    const query = parameters.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&");
+    const token = await this.endpoint.getToken(signal);
+    const controller = deriveController(signal);
+    const awaitNetwork = <Result>(promise: Promise<Result>) =>
+      awaitWithTimeout(
+        promise,
+        controller,
+        SILENCE_TIMEOUT_MS,
+        () => new Error(`no data for ${SILENCE_TIMEOUT_MS} ms`),
+      ).catch((error) => {
+        controller.abort();
+        throwIfAborted(signal);
+        throw wrapError("network", `read ${resource} of store "${storeId}" from ${baseUrl}`, error);
+      });
+    const response = await awaitNetwork(
+      (server.fetch ?? fetch)(`${baseUrl}/v1/stores/${encodeURIComponent(storeId)}/${resource}?${query}`, {
+        headers: token ? { Authorization: `Bearer ${token}` } : {},
+        signal: controller.signal,
+      }),
+    );
+    async function* readBody(): AsyncGenerator<Uint8Array, void> {
+      try {
+        for (const reader = response.body?.getReader(); reader;) {
+          const { value } = await awaitNetwork(reader.read());
+          if (!value) return;
+          yield value;
+        }
+      } finally {
+        controller.abort();
+      }
+    }
+    if (!response.ok) throw parseError(response, await readText(readBody()));
+    return { headers: response.headers, body: readBody() };
+  }
+}
+
+async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
+  const decoder = new TextDecoder();
+  let text = "";
+  for await (const chunk of body) text += decoder.decode(chunk, { stream: true });
+  return text;
+}
+
+function parseError({ status, headers }: Response, body: string): ServerError {
+  const fields = { code: "unavailable", message: `HTTP status ${status}` };
+  try {
+    Object.assign(fields, JSON.parse(body).error);
+  } catch {
+    // The response is a proxy's.
+  }
+  return new ServerError({ ...fields, status, retryAfterMs: 1000 * Number(headers.get("Retry-After")) || 0 });
+}

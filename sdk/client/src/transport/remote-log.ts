@@ -1,0 +1,196 @@
+// The reads of the HTTP API (docs/http.md). Payloads are cut from the source text
+// of a response, because JSON.parse would not preserve them.
+import { fromBinary } from "@bufbuild/protobuf";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
+import { throwIfAborted, yieldToEventLoop } from "../async.js";
+import { LinealError, wrapError } from "../errors.js";
+import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
+import { concatenateBytes } from "../eventlog/bytes.js";
+import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
+import { splitElements, splitMembers } from "../eventlog/json.js";
+import { createRecord } from "../eventlog/record.js";
+import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
+import { BlockSchema } from "../generated/lineal/v1/sync_pb.js";
+import type { Filter, LogEvent, Page } from "../types.js";
+import { HttpClient, type Parameters } from "./http.js";
+
+/** A message of an event stream. One without an event is a signal. */
+export interface RemoteMessage {
+  readonly kind: string;
+  readonly cursor: Cursor;
+  readonly event?: LogEvent | undefined;
+}
+
+/** A store's confirmed log on the server. */
+export class RemoteLog extends HttpClient {
+  /** Returns a position that includes every event acknowledged before the call. */
+  async readHead(signal: AbortSignal | undefined): Promise<Cursor> {
+    const text = await this.requestText("head", [], signal);
+    return decodeResponse(() => parseCursor(JSON.parse(text).cursor));
+  }
+
+  async readPage(
+    cursor: Cursor,
+    isBackward: boolean,
+    limit: number,
+    filter: Filter | undefined,
+    signal: AbortSignal | undefined,
+  ): Promise<Page> {
+    const parameters: Parameters = [
+      ...encodeStart(cursor, filter),
+      ["direction", isBackward ? "backward" : "forward"],
+      ["limit", limit],
+      ["event_cursors", "true"],
+    ];
+    const text = await this.requestText("events", parameters, signal);
+    return decodeResponse(() => {
+      const members = splitMembers(text);
+      const messages = splitElements(members.get("events") ?? "")
+        .map(splitMembers)
+        .map((event) => ({
+          kind: "confirmed" as const,
+          event: decodeEvent(event),
+          cursor: parseMember(event, "cursor"),
+        }));
+      return { messages, cursor: parseMember(members, "cursor"), isEnd: !parseMember(members, "has_more") };
+    });
+  }
+
+  /** Yields the verified log from cursor to untilSeq, by default the head. It resumes as long as it progresses. */
+  async *readBatches(
+    cursor: Cursor,
+    untilSeq: number | undefined,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<RecordBatch, void> {
+    do {
+      const startSeq = cursor.seq;
+      const bound = untilSeq === undefined ? (["until", "head"] as const) : (["until_seq", untilSeq] as const);
+      const { headers, body } = await this.request("blocks", [...encodeStart(cursor), bound], signal);
+      untilSeq ??= Number(headers.get("Lineal-Head-Seq") ?? Infinity);
+      try {
+        for await (const message of splitDelimited(body)) {
+          // Buffered chunks would otherwise be decoded in one task.
+          await yieldToEventLoop();
+          const batch = sliceBatch(
+            decodeResponse(() => decodeBlock(fromBinary(BlockSchema, message), cursor)),
+            cursor,
+            untilSeq,
+          );
+          cursor = batch.end;
+          yield batch;
+        }
+        if (cursor.seq < untilSeq)
+          throw new LinealError("network", `blocks ended at seq ${cursor.seq}, expected ${untilSeq}`);
+      } catch (error) {
+        throwIfAborted(signal);
+        this.switchUrl();
+        if (cursor.seq === startSeq || this.isPermanent(error)) throw error;
+      }
+    } while (cursor.seq < untilSeq);
+  }
+
+  /** Yields the messages of one event stream. It throws if that is stale, or ends before the head or while isLive. */
+  async *readMessages(
+    cursor: Cursor,
+    isLive: boolean,
+    filter: Filter | undefined,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<RemoteMessage, void> {
+    const parameters: Parameters = [
+      ...encodeStart(cursor, filter),
+      ["until", isLive ? "never" : "head"],
+      ["signals", "true"],
+    ];
+    const { headers, body } = await this.request("stream", parameters, signal);
+    const untilSeq = isLive ? Infinity : Number(headers.get("Lineal-Head-Seq") ?? Infinity);
+    try {
+      for await (const text of splitServerSentEvents(body)) {
+        const message = decodeResponse(() => decodeMessage(text));
+        // Another node may still reach a majority.
+        if (message?.kind === "stale")
+          throw new LinealError("network", "the node has no contact with a majority of the replicas");
+        if (!message) continue;
+        cursor = message.cursor;
+        yield message;
+      }
+      if (cursor.seq < untilSeq) throw new LinealError("network", `the event stream ended at seq ${cursor.seq}`);
+    } catch (error) {
+      this.switchUrl();
+      throw error;
+    }
+  }
+}
+
+function encodeStart(cursor: Cursor, { types = [], clientIds = [], conflictKeys = [] }: Filter = {}): Parameters {
+  return [
+    ["cursor", formatCursor(cursor)],
+    ...types.map((type) => ["type", type] as const),
+    ...clientIds.map((clientId) => ["client_id", clientId] as const),
+    ...conflictKeys.map((key) => ["conflict_key", key] as const),
+  ];
+}
+
+function decodeResponse<Result>(decode: () => Result): Result {
+  try {
+    return decode();
+  } catch (error) {
+    throw wrapError("corrupt", "decode a response", error);
+  }
+}
+
+function parseMember(members: Map<string, string>, name: string) {
+  return JSON.parse(members.get(name) ?? "null");
+}
+
+function decodeEvent(members: Map<string, string>): LogEvent {
+  const parse = (name: string) => parseMember(members, name);
+  const identity = { clientId: parse("client_id"), id: parse("id"), type: parse("type") };
+  const dataJson = parse("data_text") ?? members.get("data");
+  return createRecord({ ...identity, conflictKeys: parse("conflict_keys"), dataJson }, parse("seq")).event;
+}
+
+/** Returns undefined for a comment or a message without a position. */
+function decodeMessage(text: string): RemoteMessage | undefined {
+  const lines = text.split("\n");
+  const getField = (prefix: string) =>
+    lines.flatMap((line) => (line.startsWith(prefix) ? [line.slice(prefix.length)] : [])).join("\n");
+  const [id, kind, data] = [getField("id: "), getField("event: ") || "message", getField("data: ")];
+  if (!id || !data) return undefined;
+  return { kind, cursor: parseCursor(id), event: kind === "message" ? decodeEvent(splitMembers(data)) : undefined };
+}
+
+/** Yields the complete messages of a node's event stream, whose lines end in LF. */
+async function* splitServerSentEvents(body: AsyncIterable<Uint8Array>): AsyncGenerator<string> {
+  const decoder = new TextDecoder();
+  let rest = "";
+  for await (const chunk of body) {
+    const parts = (rest + decoder.decode(chunk, { stream: true })).split("\n\n");
+    rest = parts.pop() as string;
+    if (rest.length > MAX_PLAIN_SIZE)
+      throw new LinealError("corrupt", `a stream message has over ${MAX_PLAIN_SIZE} characters`);
+    yield* parts;
+  }
+}
+
+/** Yields the complete messages of a body in which each is preceded by its size as a varint. */
+async function* splitDelimited(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array> {
+  let chunks: Uint8Array[] = [];
+  let missingSize = 1;
+  for await (const chunk of body) {
+    chunks.push(chunk);
+    missingSize -= chunk.length;
+    if (missingSize > 0) continue;
+    let rest = concatenateBytes(chunks);
+    // A varint ends with a byte below 0x80.
+    while (missingSize <= 0 && rest.some((byte) => byte < 0x80)) {
+      const reader = new BinaryReader(rest);
+      const size = decodeResponse(() => reader.uint32());
+      if (size > MAX_PLAIN_SIZE) throw new LinealError("corrupt", `block has ${size} bytes, maximum ${MAX_PLAIN_SIZE}`);
+      missingSize = reader.pos + size - rest.length;
+      if (missingSize > 0) break;
+      yield rest.subarray(reader.pos, reader.pos + size);
+      rest = rest.subarray(reader.pos + size);
+    }
+    chunks = [rest];
+  }
+}

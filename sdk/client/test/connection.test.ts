@@ -1,0 +1,121 @@
+import { createServer } from "node:http";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { describe, expect, onTestFinished, test } from "vitest";
+import { WebSocketServer } from "ws";
+import { ClientEnvelopeSchema, ServerEnvelopeSchema } from "../src/generated/lineal/v1/sync_pb.js";
+import { createReader, ServerError } from "../src/index.js";
+import { Redialer } from "../src/transport/redial.js";
+import { openDevice, shareNode, startProxy } from "./support/fixture.js";
+import { collect, createNotes } from "./support/jobs.js";
+import { createStoreId, findUnusedUrl, listenOnLoopback, mintToken } from "./support/server.js";
+
+describe("tokens", () => {
+  const secret = "a secret of at least thirty-two bytes";
+  const getNode = shareNode(`--jwt-secret=${secret}`);
+  const mintWriteToken = (lifetime: string) =>
+    mintToken(secret, "--right=write", "--all-stores", "--client-id=phone", `--lifetime=${lifetime}`);
+
+  test("are refreshed on the open connection, also after a failure of the source", async () => {
+    const proxy = await startProxy(getNode().url);
+    let callCount = 0;
+    const getToken = async () => {
+      if (++callCount === 2) throw new Error("login is down");
+      return mintWriteToken(callCount === 1 ? "12s" : "1h");
+    };
+    const store = await openDevice(createStoreId(), undefined, {
+      clientId: "phone",
+      server: { urls: [proxy.url], getToken },
+    });
+    await new Promise((resolve) => setTimeout(resolve, 13_000));
+    await store.commitAll(createNotes(1));
+    await store.waitUntilSynced();
+    expect([callCount, proxy.connectionCount, store.getStatus().lastError]).toEqual([3, 1, undefined]);
+  });
+
+  test("a rejected token is replaced and no commit is lost", async () => {
+    let token = "expired";
+    const server = { urls: [getNode().url], getToken: () => token };
+    const store = await openDevice(createStoreId(), undefined, { clientId: "phone", server });
+    const receipt = await store.commit({ type: "note", data: { index: 1 } });
+    await expect
+      .poll(() => store.getStatus())
+      .toMatchObject({ state: "unauthenticated", lastError: { code: "unauthenticated" } });
+    token = mintWriteToken("1h");
+    store.notifyNetworkAvailable();
+    expect((await receipt.wait()).kind).toBe("confirmed");
+  });
+
+  test("a reader renews a rejected token and reports a missing right", async () => {
+    const tokens = ["expired", mintToken(secret, "--store=open")];
+    const server = {
+      urls: [getNode().url],
+      getToken: () => (tokens.length > 1 ? tokens.shift() : tokens[0]) as string,
+    };
+    expect((await createReader("open", server).readPage()).isEnd).toBe(true);
+    await expect(collect(createReader("other", server).stream())).rejects.toMatchObject({
+      code: "forbidden",
+      status: 403,
+    });
+  });
+});
+
+describe("addresses", () => {
+  const getNode = shareNode();
+
+  test("unreachable ones are skipped", async () => {
+    const server = { urls: [await findUnusedUrl(), `${getNode().url}/`, await findUnusedUrl()] };
+    const store = await openDevice(createStoreId(), undefined, { server });
+    await store.waitUntilSynced();
+    expect(store.getStatus().url).toBe(getNode().url);
+    expect((await createReader(store.storeId, server).readPage()).isEnd).toBe(true);
+  });
+
+  test("a malformed one is refused", async () => {
+    await expect(openDevice("store", "ws://127.0.0.1")).rejects.toMatchObject({ code: "invalid" });
+  });
+
+  test("a silent connection is replaced after a push", async () => {
+    const proxy = await startProxy(getNode().url);
+    const store = await openDevice(createStoreId(), proxy.url);
+    await store.waitUntilSynced();
+    proxy.discardsUpstream = proxy.discardsDownstream = true;
+    const receipt = await store.commit({ type: "note", data: { index: 1 } });
+    await expect.poll(() => store.getStatus().lastError?.message).toMatch(/has sent nothing/);
+    proxy.heal();
+    expect((await receipt.wait()).kind).toBe("confirmed");
+  });
+
+  test("a redirect is followed", async () => {
+    const server = createServer();
+    const acceptsRedirect: boolean[] = [];
+    new WebSocketServer({ server }).on("connection", (socket) =>
+      socket.once("message", (data: Buffer) => {
+        const hello = fromBinary(ClientEnvelopeSchema, data).messages[0]?.body;
+        acceptsRedirect.push(hello?.case === "hello" && hello.value.acceptsRedirect);
+        const body = { case: "error", value: { code: "redirect", redirectUrl: getNode().url } } as const;
+        socket.send(toBinary(ServerEnvelopeSchema, create(ServerEnvelopeSchema, { messages: [{ body }] })));
+        socket.close();
+      }),
+    );
+    onTestFinished(() => void server.close());
+    const store = await openDevice(createStoreId(), await listenOnLoopback(server));
+    await store.waitUntilSynced();
+    expect([store.getStatus().url, acceptsRedirect]).toEqual([getNode().url, [true]]);
+  });
+
+  test.each([
+    ["would leave TLS", "http://b.example", "https://a.example"],
+    ["leads nowhere", "https://b.example", "https://b.example"],
+  ])("after a redirect that %s, the device declines the next", (_, redirectUrl, expectedUrl) => {
+    const redialer = new Redialer(["https://a.example"]);
+    redialer.recordEnd(
+      redialer.takeTarget(),
+      undefined,
+      new ServerError({ code: "redirect", message: "", redirectUrl }),
+    );
+    const target = redialer.takeTarget();
+    expect(target).toMatchObject({ url: expectedUrl, acceptsRedirect: false });
+    redialer.recordEnd(target, undefined, new Error("refused"));
+    expect(redialer.takeTarget()).toMatchObject({ url: "https://a.example", acceptsRedirect: false });
+  });
+});
