@@ -98,6 +98,8 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 		targets[group] = listRange(uint64(1), replicaCount)
 	}
 	c := startCluster(t, nodeCount, replicaCount, groupCount, replicationtest.Options{Seed: seed, Tuning: smallTuning, CreateExtension: createTargetSetter(targets)})
+	// Reads send heartbeats, which would hide a missing retransmission.
+	c.ReadRate *= float64(seed % 3)
 	backups := map[uint64][]*kv.Memory{}
 	for range 3 {
 		stopWrites := c.StartWrites(20*time.Millisecond, groups...)

@@ -24,6 +24,8 @@ type leaderState struct {
 	idleHeartbeatTime time.Duration
 	// retryCount counts the heartbeats since a follower last made progress.
 	retryCount int
+	// expectedIndex was the last index at the previous heartbeatTime.
+	expectedIndex uint64
 
 	reads          []pendingRead
 	readBatchCount uint64
@@ -46,6 +48,8 @@ type follower struct {
 	isResponsive bool
 	matchIndex   uint64
 	commitIndex  uint64
+	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
+	needsAppend bool
 }
 
 func (l *leaderState) findFollower(nodeID uint64) *follower {
@@ -169,8 +173,10 @@ func (h *Host) checkFollowerResponse(r *replica, m *replicationpb.RaftMessage) b
 		return false
 	}
 	f.isResponsive, f.commitIndex = f.peer.isLive, m.Commit
+	isAppendResponse := raftpb.MessageType(m.Type) == raftpb.MsgAppResp
+	f.needsAppend = f.needsAppend || !isAppendResponse || m.Reject
 	switch {
-	case raftpb.MessageType(m.Type) != raftpb.MsgAppResp:
+	case !isAppendResponse:
 	case m.Reject && m.Index <= f.matchIndex && f.matchIndex > 0:
 		// Raft never lowers a follower's match index within a term.
 		h.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
@@ -212,23 +218,6 @@ func (h *Host) resetFollower(r *replica, nodeID uint64) {
 	}
 }
 
-// wakeGroup sends heartbeats now and until every live follower is up to date.
-func (h *Host) wakeGroup(r *replica) {
-	r.leader.heartbeatTime, r.leader.retryCount = h.scheduleScan(h.now), 0
-}
-
-// expectResponses starts the retransmission timer.
-func (h *Host) expectResponses(r *replica) {
-	r.leader.heartbeatTime = h.scheduleScan(min(r.leader.heartbeatTime, h.now+h.tuning.HeartbeatInterval))
-}
-
-// isSettled reports whether every live follower knows that the whole log is committed.
-func (r *replica) isSettled() bool {
-	return len(r.leader.reads) == 0 && r.leader.transferee == 0 && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
-		return f.peer.isLive && (!f.isResponsive || min(f.matchIndex, f.commitIndex) < r.log.last.Index)
-	})
-}
-
 func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	l := r.leader
 	if r.hasMajorityContact() {
@@ -249,22 +238,7 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	if h.now >= l.checkpointTime {
 		h.proposeCheckpoint(r)
 	}
-	if !h.isDue(l.heartbeatTime) {
-		return
+	if h.isDue(l.heartbeatTime) {
+		h.runHeartbeatTimer(r)
 	}
-	isSettled := r.isSettled()
-	if h.now >= l.idleHeartbeatTime {
-		l.idleHeartbeatTime = h.alignWithPings(h.now + h.tuning.IdleHeartbeatInterval)
-		h.truncateIdleLog(r)
-		h.stepLocal(r, raftpb.MsgBeat)
-	} else if !isSettled {
-		h.stepLocal(r, raftpb.MsgBeat)
-	}
-	if isSettled {
-		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
-		return
-	}
-	h.repeatTransfer(r)
-	l.heartbeatTime = h.scheduleScan(h.now + h.tuning.HeartbeatInterval<<min(l.retryCount/4, 3))
-	l.retryCount++
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,6 +11,9 @@ import (
 )
 
 var errDiverged = errors.New("prefix hashes differ from those of a majority")
+
+// maxRepairDelay bounds the backoff between repairs of a replica whose disk keeps damaging it.
+const maxRepairDelay = 5 * time.Minute
 
 // remnant is what a node knows of a group apart from its replica.
 type remnant struct {
@@ -20,6 +24,8 @@ type remnant struct {
 	// reports the term and the committed entry that it had reached.
 	damage error
 	term   uint64
+	// No snapshot is accepted before repairTime, which is repairDelay after the damage.
+	repairTime, repairDelay time.Duration
 }
 
 func (known *remnant) getRemovedID() replicaID {
@@ -151,7 +157,11 @@ func (h *Host) discardReplica(r *replica, damage error) {
 func (h *Host) recordDamage(group uint64, id replicaID, known remnant) {
 	h.logger.Error("replica is damaged and will be rebuilt from its peers", "group", group, "error", known.damage)
 	h.counters.DamageCount++
-	known.removedID = h.remnants[group].getRemovedID()
+	previous := h.getRemnant(group)
+	if previous.repairTime > 0 && h.now-previous.repairTime < 2*maxRepairDelay {
+		known.repairDelay = min(max(2*previous.repairDelay, h.tuning.PeerTimeout), maxRepairDelay)
+	}
+	known.removedID, known.repairTime = previous.removedID, h.now+known.repairDelay
 	h.remnants[group] = &known
 	if id > known.removedID {
 		h.createEmptyReplica(group, id)

@@ -89,6 +89,7 @@ func (h *Host) applyMembershipChange(r *replica, entry *raftpb.Entry) *raftpb.Co
 	if r.leader != nil {
 		h.counters.MembershipChangeCount++
 		h.updateFollowers(r)
+		h.stepLocal(r, raftpb.MsgBeat)
 		h.expectResponses(r)
 	}
 	return state

@@ -203,9 +203,21 @@ func TestAnyDamagedValueIsRepaired(t *testing.T) {
 	}
 }
 
+func TestRepeatedDamageBacksOff(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	n := c.GetNode(1)
+	for range 600 {
+		n.Host.ReportDamage(0, eventlog.ErrCorrupt)
+		c.Run(100 * time.Millisecond)
+	}
+	require.InDelta(t, 6, n.Host.Counters().SnapshotCount, 1)
+	waitForConvergence(t, c, 0)
+}
+
 func TestDamageOnEveryReplicaDeletesNothing(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	commitEvents(t, c)
+	waitForConvergence(t, c, 0)
 	c.GetNode(1).Host.ReportDamage(0, eventlog.ErrCorrupt)
 	c.GetNode(2).Host.ReportDamage(0, eventlog.ErrCorrupt)
 	restartWithDisk(c.GetNode(3), kv.NewMemory())

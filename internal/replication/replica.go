@@ -175,6 +175,10 @@ func (h *Host) processReady(r *replica, ready raft.Ready) {
 		case raftpb.MsgVote:
 			// Recovery relies on a candidate remembering every term in which it asked for votes.
 			write.responses = append(write.responses, message)
+		case raftpb.MsgApp:
+			if r.leader == nil || !r.leader.isRedundantAppend(message) {
+				h.sendRaftMessage(r, message)
+			}
 		case raftpb.MsgSnap:
 			h.queueSnapshot(r, replicaID(message.GetTo()))
 		default:

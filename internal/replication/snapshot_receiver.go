@@ -53,7 +53,8 @@ func (h *Host) findIncomingSnapshot(p *peer, chunk *replicationpb.SnapshotChunk)
 	if r.incoming != nil && r.incoming.id == chunk.TransferId {
 		return r.incoming
 	}
-	if chunk.ChunkIndex >= snapshotWindow || h.lanes.barrierCounts[r.group] > 0 {
+	known := h.remnants[r.group]
+	if chunk.ChunkIndex >= snapshotWindow || h.lanes.barrierCounts[r.group] > 0 || (known != nil && h.now < known.repairTime) {
 		return nil
 	}
 	h.cancelIncomingSnapshot(r)

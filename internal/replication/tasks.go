@@ -183,9 +183,12 @@ func (h *Host) startTask(task *Task) {
 	h.output.Tasks = append(h.output.Tasks, task)
 }
 
+// maxReservedWriteCount bounds the capacity reserved for the next batch, which tends to be as large as the last.
+const maxReservedWriteCount = 256
+
 func (h *Host) startLogTask() {
 	task := &Task{Lane: LogLane, writes: h.lanes.writes}
-	h.lanes.writes = nil
+	h.lanes.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
 	for index := range task.writes {
 		write := &task.writes[index]
 		if write.isBarrier() && h.isApplying(write.replica) {

@@ -41,6 +41,8 @@ type Cluster struct {
 	// LossRate and DuplicateRate are probabilities per envelope. MaxDelay above the default reorders envelopes.
 	LossRate, DuplicateRate float64
 	MaxDelay                time.Duration
+	// ReadRate is the probability that a write is followed by a read.
+	ReadRate float64
 	// EnvelopeCount, ByteCount and TraceHash summarize all envelopes that were sent.
 	EnvelopeCount, ByteCount, TraceHash uint64
 
@@ -97,7 +99,7 @@ func (q *eventQueue) Pop() any {
 // NewCluster starts nodeCount nodes with empty disks.
 func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 	c := &Cluster{
-		Random: rand.New(rand.NewPCG(options.Seed, 0)), t: t, options: options,
+		Random: rand.New(rand.NewPCG(options.Seed, 0)), ReadRate: 0.25, t: t, options: options,
 		cutLinks: map[[2]uint64]bool{}, histories: map[uint64]*history{},
 	}
 	for range nodeCount {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -98,11 +97,11 @@ func (c *Cluster) Write(group uint64) {
 			continue
 		}
 		id := c.Random.Uint64()
-		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "client", ID: strconv.FormatUint(id, 36), Type: "test", Data: []byte("{}")})
+		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "client", ID: fmt.Sprint("term", l.term, ".", l.head.Seq), Type: "test", Data: []byte("{}")})
 		block := eventlog.NewBlock(l.head, record, 1)
 		l.head = block.End
 		command := storage.Command{Term: l.term, Commits: []storage.StoreCommit{{StoreID: StoreID, Commit: eventlog.Commit{Block: block}}}}
-		if n.Host.Propose(group, storage.EncodeCommand(command)) == nil && id%4 == 0 && n.Host.ReadIndex(group, id) == nil {
+		if n.Host.Propose(group, storage.EncodeCommand(command)) == nil && c.Random.Float64() < c.ReadRate && n.Host.ReadIndex(group, id) == nil {
 			n.reads[id] = c.CountCommits(group)
 		}
 		n.Wake()

@@ -1,0 +1,215 @@
+package placement
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const depotLoad = 700 << 10
+
+// fleet drives a controller with modelled nodes, which is fast enough for a thousand
+// of them. A move takes a random time, and fails while its group lacks a majority.
+type fleet struct {
+	t          *testing.T
+	random     *rand.Rand
+	now        time.Duration
+	current    *Map
+	controller *controller
+	isDown     map[uint64]bool
+	// leaders and loads have the indexes of Map.groups.
+	leaders []uint64
+	loads   []uint64
+	// changeCount counts the moves and transfers, and changeTime is the time of the last.
+	changeCount int
+	changeTime  time.Duration
+}
+
+func newFleet(t *testing.T, seed uint64, initial *Map) *fleet {
+	f := &fleet{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), current: initial, isDown: map[uint64]bool{},
+		leaders: make([]uint64, len(initial.groups)), loads: make([]uint64, len(initial.groups)),
+	}
+	f.replaceController()
+	return f
+}
+
+func (f *fleet) replaceController() {
+	f.controller = newController(f.now, 1, f.current, Config{RebuildDelay: time.Minute, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func (f *fleet) submit(action Action, node Node) {
+	f.controller.receiveRequest(1, 0, Request{Action: action, Node: node})
+}
+
+func (f *fleet) sendReports() {
+	reports := map[uint64][]groupReport{}
+	for index, group := range f.current.groups {
+		live := slices.DeleteFunc(slices.Clone(group.Replicas), func(nodeID uint64) bool { return f.isDown[nodeID] })
+		if len(live) <= len(group.Replicas)/2 {
+			continue
+		}
+		if !slices.Contains(live, f.leaders[index]) {
+			f.leaders[index] = live[f.random.IntN(len(live))]
+		}
+		isBlocked := slices.ContainsFunc(group.Target, func(nodeID uint64) bool { return f.isDown[nodeID] && !slices.Contains(group.Replicas, nodeID) })
+		reports[f.leaders[index]] = append(reports[f.leaders[index]], groupReport{
+			Group: f.current.getGroupID(index), Load: uint64(float64(f.loads[index]) * (0.7 + 0.6*f.random.Float64())),
+			HasArrived: group.Target != nil && !isBlocked && f.random.IntN(3) == 0, IsDegraded: len(live) < len(group.Replicas),
+		})
+	}
+	for _, node := range f.current.Nodes() {
+		if !f.isDown[node.ID] && f.random.IntN(50) > 0 {
+			f.controller.receiveReport(f.now, node.ID, &report{MapVersion: f.current.Version, IsAvailable: true, LedGroups: reports[node.ID]})
+		}
+	}
+}
+
+func (f *fleet) run(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.now += f.current.getReportInterval() {
+		f.sendReports()
+		proposal, messages := f.controller.flush(f.now, f.current)
+		if proposal != nil {
+			f.checkProposal(proposal)
+			f.current = proposal
+			_, published := f.controller.flush(f.now, proposal)
+			messages = append(messages, published...)
+		}
+		for _, outgoing := range messages {
+			if response := outgoing.message.Response; response != nil {
+				require.Empty(f.t, response.Refusal)
+			}
+			for _, order := range outgoing.message.Instruction.Transfers {
+				f.leaders[order.Group] = order.To
+				f.changeCount, f.changeTime = f.changeCount+1, f.now
+			}
+		}
+	}
+}
+
+// checkProposal checks the rules that hold for every version of the map.
+func (f *fleet) checkProposal(next *Map) {
+	incomingCounts := map[uint64]int{}
+	for index, group := range next.groups {
+		if group.Target == nil {
+			continue
+		}
+		var nodes []Node
+		var added []uint64
+		for _, nodeID := range group.Target {
+			node, _ := next.FindNode(nodeID)
+			if nodes = append(nodes, node); !slices.Contains(group.Replicas, nodeID) {
+				added = append(added, nodeID)
+			}
+		}
+		require.Len(f.t, added, 1, "a move of group %d replaces one replica", index)
+		require.Equal(f.t, DefaultReplicaCount, countDomains(nodes), "domains of group %d", index)
+		incomingCounts[added[0]]++
+		require.LessOrEqual(f.t, incomingCounts[added[0]], maxMovesPerNode)
+		if group.Version == next.Version {
+			f.changeCount, f.changeTime = f.changeCount+1, f.now
+		}
+	}
+}
+
+// settle runs until nothing has moved for five minutes, and checks the result.
+func (f *fleet) settle(step string) {
+	start, startCount := f.now, f.changeCount
+	for f.changeTime = f.now; f.now-f.changeTime < 5*time.Minute; f.run(10 * time.Second) {
+		require.Less(f.t, f.now-start, time.Hour, "%s: placement does not settle", step)
+	}
+	status := f.controller.describeCluster(f.now, f.current)
+	require.Zero(f.t, status.MovingGroupCount+status.MisplacedGroupCount+status.DegradedGroupCount, step)
+	var replicaCounts []int
+	for _, node := range status.Nodes {
+		if node.State == NodeActive && !f.isDown[node.ID] {
+			replicaCounts = append(replicaCounts, node.ReplicaCount)
+		} else {
+			require.Zero(f.t, node.ReplicaCount, "%s: node %d", step, node.ID)
+		}
+	}
+	low, high := slices.Min(replicaCounts), slices.Max(replicaCounts)
+	require.LessOrEqual(f.t, high, low+2+low/8, step)
+
+	ledDepots, heldDepots, depotCount := make([]int, len(f.current.nodes)+1), make([]int, len(f.current.nodes)+1), 0
+	for index, group := range f.current.groups {
+		if f.loads[index] == depotLoad {
+			depotCount++
+			ledDepots[f.leaders[index]]++
+			for _, nodeID := range group.Replicas {
+				heldDepots[nodeID]++
+			}
+		}
+	}
+	f.t.Logf("%s: %d changes in %v; %d to %d replicas a node; at most %d depots held and %d led", step,
+		f.changeCount-startCount, (f.changeTime - start).Round(time.Second), low, high, slices.Max(heldDepots), slices.Max(ledDepots))
+	mean := float64(depotCount) / float64(len(replicaCounts))
+	require.LessOrEqual(f.t, slices.Max(ledDepots), int(1.25*mean)+2, step)
+	require.LessOrEqual(f.t, slices.Max(heldDepots), int(1.5*DefaultReplicaCount*mean)+2, step)
+}
+
+func TestFleetPlacement(t *testing.T) {
+	const domainCount = 4
+	for _, nodeCount := range []int{32, 300, 1000} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, uint64(nodeCount), buildMap(t, nodeCount/4, domainCount, 0))
+			for index := range f.loads {
+				f.loads[index] = uint64(f.random.ExpFloat64() * 4000)
+			}
+			for _, index := range f.random.Perm(DefaultPartitionCount)[:40] {
+				f.loads[index] = depotLoad
+			}
+			f.settle("start")
+			for nodeID := nodeCount/4 + 1; nodeID <= nodeCount; nodeID++ {
+				f.submit(ActionJoin, buildNode(uint64(nodeID), domainCount))
+			}
+			f.run(10 * time.Second)
+			// In the middle of the moves the controller fails, and so do some destinations.
+			f.replaceController()
+			for index := range nodeCount / 16 {
+				f.isDown[uint64(nodeCount-domainCount*index)] = true
+			}
+			f.settle("grow and lose")
+			for nodeID := 1; nodeID <= nodeCount/2; nodeID++ {
+				f.submit(ActionDrain, Node{ID: uint64(nodeID)})
+			}
+			f.settle("drain half")
+		})
+	}
+}
+
+func TestRestartMovesNoReplica(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 8, 8, 0))
+	for nodeID := uint64(1); nodeID <= 8; nodeID++ {
+		f.run(30 * time.Second)
+		f.isDown[nodeID] = true
+		f.run(30 * time.Second)
+		f.isDown[nodeID] = false
+	}
+	f.settle("rolling restart")
+	require.True(t, f.current.IsInitial())
+}
+
+func TestSingleDepotStaysWhereItIs(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 5, 5, 0))
+	f.loads[7] = 10 * depotLoad
+	f.run(time.Second)
+	leader := f.leaders[7]
+	f.settle("one depot")
+	require.Equal(t, leader, f.leaders[7])
+	require.True(t, f.current.IsInitial())
+}
+
+func TestLostDomainIsNotRebuiltInAnother(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 6, 3, 16))
+	f.isDown[3], f.isDown[6] = true, true
+	f.run(10 * time.Minute)
+	require.True(t, f.current.IsInitial())
+	require.Equal(t, 17, f.controller.describeCluster(f.now, f.current).MisplacedGroupCount)
+}

@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// commitDelayFactor times Tuning.HeartbeatInterval is how long a leader waits for
+// another append to carry its commit index, before it sends a heartbeat for it.
+const commitDelayFactor = 3
+
+// wakeGroup sends heartbeats now and until every live follower is up to date.
+func (h *Host) wakeGroup(r *replica) {
+	r.leader.heartbeatTime, r.leader.retryCount = h.scheduleScan(h.now), 0
+}
+
+// expectResponses starts the retransmission timer.
+func (h *Host) expectResponses(r *replica) {
+	r.leader.heartbeatTime = h.scheduleScan(min(r.leader.heartbeatTime, h.now+h.tuning.HeartbeatInterval))
+}
+
+// needsHeartbeat reports whether a read, a handover or a live follower without the entry at index waits for a heartbeat.
+func (l *leaderState) needsHeartbeat(index uint64) bool {
+	return len(l.reads) > 0 || l.transferee != 0 || slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return f.peer.isLive && (!f.isResponsive || f.matchIndex < index)
+	})
+}
+
+// isQuiescent reports whether every live follower knows that the whole log is committed.
+func (r *replica) isQuiescent() bool {
+	return !r.leader.needsHeartbeat(r.log.last.Index) && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
+		return f.peer.isLive && f.commitIndex < r.log.last.Index
+	})
+}
+
+// runHeartbeatTimer sends no heartbeat in a group that is quiescent, or whose appends are being acknowledged.
+func (h *Host) runHeartbeatTimer(r *replica) {
+	l, interval := r.leader, h.tuning.HeartbeatInterval
+	isQuiescent := r.isQuiescent()
+	isFlowing := h.now-r.appendTime < commitDelayFactor*interval && !l.needsHeartbeat(l.expectedIndex)
+	l.expectedIndex = r.log.last.Index
+	isIdleHeartbeatDue := h.now >= l.idleHeartbeatTime
+	if isIdleHeartbeatDue {
+		l.idleHeartbeatTime = h.alignWithPings(h.now + h.tuning.IdleHeartbeatInterval)
+		h.truncateIdleLog(r)
+	}
+	if isIdleHeartbeatDue || (!isQuiescent && !isFlowing) {
+		h.stepLocal(r, raftpb.MsgBeat)
+		h.repeatTransfer(r)
+		l.retryCount++
+	}
+	if isQuiescent {
+		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
+	} else {
+		l.heartbeatTime = h.scheduleScan(h.now + interval<<min(l.retryCount/4, 3))
+	}
+}
+
+// isRedundantAppend reports whether message would only pass on the commit index. Raft
+// sends one to each follower after every commit, which with their responses doubles
+// the messages per entry. The next append or a heartbeat carries the index instead.
+func (l *leaderState) isRedundantAppend(message *raftpb.Message) bool {
+	f := l.findFollower(replicaID(message.GetTo()).nodeID())
+	if f == nil {
+		return false
+	}
+	isRedundant := len(message.Entries) == 0 && !f.needsAppend
+	f.needsAppend = false
+	return isRedundant
+}
