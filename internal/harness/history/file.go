@@ -41,8 +41,8 @@ func (r *Recorder) WriteFile(path string) (err error) {
 	}
 	encoder := json.NewEncoder(compressor)
 	err = encoder.Encode(header{formatName, formatVersion, r.Attachment})
-	for store := range r.Stores() {
-		if err == nil {
+	for store, snapshotErr := range r.Stores() {
+		if err = errors.Join(err, snapshotErr); err == nil {
 			err = encoder.Encode(store)
 		}
 	}

@@ -72,7 +72,7 @@ func buildCharts(report *Report, group *Group) []chart {
 func buildChart(title string, report *Report, group *Group, isLogarithmic bool, metrics ...metric) chart {
 	result := chart{Title: title}
 	durationS := max(report.Run.DurationS, float64(len(group.Windows))*WindowDuration.Seconds())
-	scaleX := func(seconds float64) float64 { return math.Round(min(seconds/durationS, 1) * plotWidth) }
+	scaleX := func(seconds float64) float64 { return math.Round(min(max(seconds/durationS, 0), 1) * plotWidth) }
 	for seconds, step := 0.0, findTickStep(durationS/8); seconds <= durationS; seconds += step {
 		result.XTicks = append(result.XTicks, tick{scaleX(seconds), formatNumber(seconds) + " s"})
 	}

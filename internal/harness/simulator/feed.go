@@ -20,7 +20,6 @@ type feed struct {
 	input       delivery.Input
 	flushTimer  timer
 	connections []*connection
-	startTime   time.Duration
 }
 
 func (n *nodeProcess) acquireFeed(store *store) *feed {
