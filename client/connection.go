@@ -29,7 +29,7 @@ const (
 	// The margin of the silence timeout is a multiple of the time that the
 	// handshake took, within these bounds, because slow links also stall longest.
 	minSilenceMargin    = 2 * time.Second
-	maxSilenceMargin    = 15 * time.Second
+	maxSilenceMargin    = 6 * time.Second
 	silenceMarginFactor = 16
 	// minUploadRate, in bytes a second, allows for a push that is still on its way.
 	minUploadRate = 8 << 10
