@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxInFlightSize is the number of unresolved bytes at which pushing pauses. It
-	// bounds the time that an answer to an offer waits behind an upload.
+	// Pushing pauses at a number of unresolved bytes that starts at minInFlightSize
+	// on each connection and grows with the resolved bytes. An answer to an offer
+	// waits behind an upload, and 256 KiB take 4 s at 0.5 Mbit/s.
+	minInFlightSize = 16 << 10
 	maxInFlightSize = 256 << 10
 	// A chain restarts after pushTimeout without an outcome or an offer, plus the
 	// time that its bytes take at minUploadRate, in bytes per second.
@@ -33,6 +35,7 @@ type chain struct {
 	// eventCount and size describe the sent events that are unresolved.
 	eventCount, size int
 	offer            *wire.Offer // the latest, until it is answered
+	resolvedSize     int         // on this connection
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 
@@ -46,10 +49,13 @@ func (c *chain) recordResolution(resolved *pendingEvent) {
 	if resolved.sent != nil {
 		c.eventCount--
 		c.size -= len(resolved.sent.record.Bytes)
+		c.resolvedSize += len(resolved.sent.record.Bytes)
 		resolved.sent = nil
 	}
 	c.progressTime, c.failureCount = time.Time{}, 0
 }
+
+func (c *chain) getInFlightLimit() int { return min(minInFlightSize+c.resolvedSize, maxInFlightSize) }
 
 func (m *Machine) endChain() {
 	for _, pending := range m.pending.events[:m.findUnsentIndex()] {
@@ -163,7 +169,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 }
 
 // selectUnsentEvents returns the events that may be pushed now. During catch-up,
-// those are only the leading ones that depend on nothing.
+// those are only the leading ones with keys, which the backlog rarely touches.
 func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	c := &m.connection.chain
 	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq {
@@ -174,8 +180,8 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		if pending.outcome != nil {
 			continue
 		}
-		if size >= maxInFlightSize || c.eventCount+len(selected) >= wire.MaxChainEventCount ||
-			(!m.connection.isInStep() && !pending.original.ConflictKeys.IsEmpty()) {
+		if size >= c.getInFlightLimit() || c.eventCount+len(selected) >= wire.MaxChainEventCount ||
+			(!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore()) {
 			break
 		}
 		selected = append(selected, pending)
@@ -206,7 +212,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	}
 	push := &wire.Push{Chain: c.number, BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative}
 	for _, pending := range selected {
-		if len(push.Versions) > 0 && c.size >= maxInFlightSize {
+		if len(push.Versions) > 0 && c.size >= c.getInFlightLimit() {
 			break // replacements are larger than their originals
 		}
 		pending.sent, pending.chainIndex = m.replayStep(pending), c.nextIndex
