@@ -5,7 +5,7 @@ import "time"
 const (
 	// roundTripDivisor sets the share of the writers' round trip that pacing may add.
 	roundTripDivisor    = 4
-	maxProposalInterval = 12 * time.Millisecond
+	maxProposalInterval = 6 * time.Millisecond
 	// minProposalInterval is about one round of Raft, which batches by itself.
 	minProposalInterval = time.Millisecond
 	// maxPacedRoundTrip keeps a few stalled links from dominating the average.

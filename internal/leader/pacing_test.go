@@ -25,7 +25,7 @@ func TestPacerDelaysOnlyBusyStoresWithDistantWriters(t *testing.T) {
 		return proposalCount, maxDelay
 	}
 	proposalCount, maxDelay := measure(500*time.Microsecond, time.Second)
-	require.Less(t, proposalCount, 100)
+	require.Less(t, proposalCount, 200)
 	require.LessOrEqual(t, maxDelay, maxProposalInterval)
 	_, maxDelay = measure(500*time.Microsecond, time.Millisecond)
 	require.Zero(t, maxDelay, "near writers")
