@@ -16,11 +16,12 @@ const drainPollInterval = time.Second
 type adminCommand struct {
 	Client clientFlags `embed:"" set:"retry_timeout=3s"`
 
-	Add               addCommand        `cmd:"" help:"Register a node before it starts. lineal serve --join does this by itself."`
-	Drain             drainCommand      `cmd:"" help:"Move all replicas off a node."`
-	Activate          activateCommand   `cmd:"" help:"Let a draining or drained node hold replicas again."`
-	Remove            removeCommand     `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
-	AssertDiskCurrent assertDiskCommand `cmd:"" help:"Let a restarted node resume without peers that are gone for good."`
+	Add               addCommand         `cmd:"" help:"Register a node before it starts. lineal serve --join does this by itself."`
+	Drain             drainCommand       `cmd:"" help:"Move all replicas off a node."`
+	Activate          activateCommand    `cmd:"" help:"Let a draining or drained node hold replicas again."`
+	Remove            removeCommand      `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
+	DeleteStore       deleteStoreCommand `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
+	AssertDiskCurrent assertDiskCommand  `cmd:"" help:"Let a restarted node resume without peers that are gone for good."`
 }
 
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.

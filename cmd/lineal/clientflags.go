@@ -24,6 +24,7 @@ type clientFlags struct {
 
 func (f *clientFlags) newClient() (*apiclient.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	if f.CAFile != "" {
 		certificates, err := os.ReadFile(f.CAFile)
 		if err != nil {

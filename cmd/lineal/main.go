@@ -13,15 +13,17 @@ import (
 // commandLine has one field, and one file, for each subcommand. A subcommand has
 // the method Run(ctx context.Context) error; ctx ends on SIGINT or SIGTERM.
 type commandLine struct {
-	Serve  serveCommand  `cmd:"" help:"Run one node."`
-	Dev    devCommand    `cmd:"" help:"Run a cluster of node processes on loopback, without authentication."`
-	Push   pushCommand   `cmd:"" help:"Append events to a store."`
-	Tail   tailCommand   `cmd:"" help:"Print the latest events of a store and follow it."`
-	Export exportCommand `cmd:"" help:"Write the events of a store as JSON Lines."`
-	Import importCommand `cmd:"" help:"Load JSON Lines into a store in bulk. Running it again resumes it."`
-	Token  tokenCommand  `cmd:"" help:"Mint a token for development."`
-	Status statusCommand `cmd:"" help:"Show the state of the cluster or of one store."`
-	Admin  adminCommand  `cmd:"" help:"Change the cluster."`
+	Serve   serveCommand   `cmd:"" help:"Run one node."`
+	Dev     devCommand     `cmd:"" help:"Run a cluster of node processes on loopback, without authentication."`
+	Push    pushCommand    `cmd:"" help:"Append events to a store."`
+	Tail    tailCommand    `cmd:"" help:"Print the latest events of a store and follow it."`
+	Export  exportCommand  `cmd:"" help:"Write the events of a store as JSON Lines."`
+	Import  importCommand  `cmd:"" help:"Load JSON Lines into a store in bulk. Running it again resumes it."`
+	Backup  backupCommand  `cmd:"" help:"Copy all stores of a running cluster into a directory."`
+	Restore restoreCommand `cmd:"" help:"Load a backup into a new cluster. Running it again resumes it."`
+	Token   tokenCommand   `cmd:"" help:"Mint a token for development."`
+	Status  statusCommand  `cmd:"" help:"Show the state of the cluster or of one store."`
+	Admin   adminCommand   `cmd:"" help:"Change the cluster."`
 }
 
 func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/backup/backupwire"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiclient"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
@@ -91,6 +92,10 @@ func TestAccessMatrix(t *testing.T) {
 	f := startAuthenticatedFixture(t)
 	require.NoError(t, f.importEvents(0, generateEvents(1)))
 	blocks := buildBlocks(generateEvents(1), 1)
+	status, err := f.Node(0).DescribeNode(f.ctx)
+	require.NoError(t, err)
+	pageRequest, err := proto.Marshal(&backupwire.PageRequest{ClusterId: status.ClusterID})
+	require.NoError(t, err)
 
 	mintRule := func(rule auth.Rule, clientID string) string {
 		return mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{rule}, ClientIDs: []string{clientID}})
@@ -147,6 +152,10 @@ func TestAccessMatrix(t *testing.T) {
 			{http.MethodGet, "/v1/admin/node", "", clusterAdminAccess},
 			{http.MethodGet, "/v1/admin/cluster", "", clusterAdminAccess},
 			{http.MethodGet, "/v1/admin/stores/crew", "", clusterAdminAccess},
+			{http.MethodPost, "/v1/admin/delete-store", `{"store_id":"obsolete"}`, clusterAdminAccess},
+			{http.MethodGet, backupwire.SourcePath, "", clusterAdminAccess},
+			{http.MethodPost, backupwire.PagePath, string(pageRequest), clusterAdminAccess},
+			{http.MethodPost, backupwire.RestorePath, "", clusterAdminAccess},
 			{http.MethodGet, "/debug/pprof/", "", clusterAdminAccess},
 			{http.MethodGet, "/debug/pprof/goroutine", "", clusterAdminAccess},
 			{http.MethodGet, "/metrics", "", clusterAdminAccess},
@@ -167,7 +176,7 @@ func TestAccessMatrix(t *testing.T) {
 		}
 		assert.Len(t, f.readPages(apiwire.Query{Cursor: &start}), expectedCount, "events pushed with token %q", name)
 	}
-	for _, path := range []string{"/healthz", "/readyz"} {
+	for _, path := range []string{"/healthz", "/readyz", "/ui/", "/ui/main.js"} {
 		assert.Equal(t, http.StatusOK, f.send(http.MethodGet, path, "").status)
 	}
 }

@@ -37,7 +37,8 @@ type importedBlock struct {
 // store holds a prefix of the request.
 type blockImport struct {
 	*Server
-	storeID string
+	storeID      string
+	maxBlockSize int
 	// head is the latest confirmed position that the import knows.
 	head                   eventlog.Cursor
 	validating, submitting []*importedBlock
@@ -51,7 +52,7 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head}
+	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize}
 	if err := pipeline.importBlocks(ctx, bufio.NewReader(current.request.Body)); err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) error {
 	var previousEnd *eventlog.Cursor
 	for {
-		block, err := apiwire.ReadBlock(body, apiwire.MaxImportBlockSize)
+		block, err := apiwire.ReadBlock(body, i.maxBlockSize)
 		if errors.Is(err, io.EOF) {
 			return i.drainWindows(ctx, 0)
 		}

@@ -138,6 +138,12 @@ func New(config Config) *Server {
 // Close ends the running requests, streams included. It does not wait for them.
 func (s *Server) Close() { s.endLifetime() }
 
+// EvictStore removes the blocks of a deleted store from the caches.
+func (s *Server) EvictStore(storeID string) {
+	s.clusterLog.Evict(storeID)
+	s.localLog.Evict(storeID)
+}
+
 // ServeHTTP splits the path itself, because a wildcard of http.ServeMux does not
 // match every store ID.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -7,12 +7,12 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wistera/lineal/internal/atomicfile"
 	"github.com/wistera/lineal/internal/eventlog"
 )
 
@@ -185,30 +185,9 @@ func (f *ExportFile) saveCheckpoint(next checkpoint) (err error) {
 		return err
 	}
 	content, _ := json.Marshal(next) // Its fields cannot fail.
-	if err := replaceFile(f.file.Name()+CheckpointSuffix, append(content, '\n')); err != nil {
+	if err := atomicfile.Replace(f.file.Name()+CheckpointSuffix, append(content, '\n')); err != nil {
 		return err
 	}
 	f.saved = next
 	return nil
-}
-
-// replaceFile gives path its new content atomically and durably. The temporary
-// name is fixed, so that crashes leave at most one such file.
-func replaceFile(path string, content []byte) error {
-	temporary, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = temporary.Write(content)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporary.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

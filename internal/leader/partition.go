@@ -30,6 +30,8 @@ type partition struct {
 	endTime time.Time
 	// isFailed is true from an error until the term ends.
 	isFailed, isDirty bool
+	// appliedIndex is the last applied entry of this term that had a result, or 0.
+	appliedIndex uint64
 
 	stores      map[string]*store
 	attachments []*attachment
@@ -209,6 +211,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 {
 		return
 	}
+	owner.appliedIndex = result.Entry.Index
 	oldest := owner.entries[0]
 	if oldest.resultCount--; oldest.resultCount == 0 {
 		owner.entries = slices.Delete(owner.entries, 0, 1)

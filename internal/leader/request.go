@@ -119,7 +119,7 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 				continue
 			}
 			if head, isUsable := l.readHead(owner, read.storeID); isUsable {
-				l.answerRequest(read, &peerwire.Response{HeadSeq: head.Seq, HeadHash: head.Hash})
+				l.answerRequest(read, &peerwire.Response{HeadSeq: head.Seq, HeadHash: head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
 			}
 		}
 	}

@@ -81,6 +81,14 @@ func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
 	}
 }
 
+func (c *cache) removeStore(storeID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for entries := c.stores[storeID]; len(entries) > 0; entries = c.stores[storeID] {
+		c.remove(entries[len(entries)-1])
+	}
+}
+
 func (c *cache) remove(entry *cacheEntry) {
 	if entry.isUnused {
 		c.pausedReadCount = readAheadPauseCount

@@ -111,6 +111,10 @@ func (r *Reader) Verify(ctx context.Context, storeID string, cursor, head eventl
 	return err
 }
 
+// Evict removes the blocks of a deleted store from the cache, so that running
+// downloads reach the source and fail.
+func (r *Reader) Evict(storeID string) { r.cache.removeStore(storeID) }
+
 func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
 	if r.lane == nil {
 		return r.read(ctx, storeID, seq, maxSize)

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"strconv"
 
+	"github.com/wistera/lineal/internal/backup/backupwire"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
@@ -30,7 +31,7 @@ type AssertionResult struct {
 	ResumedReplicaCount int `json:"resumed_replica_count"`
 }
 
-func (n *Node) newAdminHandler() http.Handler {
+func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, handle func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+AdminPrefix+path, func(response http.ResponseWriter, request *http.Request) {
@@ -61,6 +62,10 @@ func (n *Node) newAdminHandler() http.Handler {
 		})
 	}
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
+	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
+	route(http.MethodGet, "backup", n.serveBackupSource)
+	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))
+	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(n.DeleteStore))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
 	})

@@ -33,7 +33,7 @@ func (n *Node) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, 
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 			return blocks, err
 		}
-		for _, nodeID := range n.listRemoteReplicas(storeID) {
+		for _, nodeID := range n.listRemoteReplicas(n.placement.Load().FindPartition(storeID)) {
 			blocks, err = n.readRemoteBlocks(ctx, nodeID, storeID, afterSeq, maxSize)
 			if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 				return blocks, err
@@ -48,12 +48,11 @@ func (n *Node) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, 
 	}
 }
 
-// listRemoteReplicas returns the other replicas of a store in random order, but
+// listRemoteReplicas returns the other replicas of a partition in random order, but
 // those that have failed a call recently last.
-func (n *Node) listRemoteReplicas(storeID string) []uint64 {
-	current := n.placement.Load()
+func (n *Node) listRemoteReplicas(partition uint64) []uint64 {
 	var healthy, suspect []uint64
-	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
+	for _, nodeID := range n.placement.Load().Replicas(partition) {
 		switch {
 		case nodeID == n.config.NodeID:
 		case n.calls.isSuspect(nodeID):

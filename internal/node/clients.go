@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/gateway"
 	"github.com/wistera/lineal/internal/httpapi"
+	"github.com/wistera/lineal/internal/statuspage"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -59,12 +60,13 @@ func newClientServer(n *Node) (*clientServer, error) {
 	if !config.HasPublicMetrics {
 		metricsHandler = httpapi.RequireAdmin(authenticator, metricsHandler)
 	}
-	adminHandler := httpapi.RequireAdmin(authenticator, n.newAdminHandler())
+	adminHandler := httpapi.RequireAdmin(authenticator, n.newAdminHandler(s.stores))
 	mux := http.NewServeMux()
 	mux.Handle(wire.Path, s.gateway)
 	mux.Handle("/", s.stores)
 	mux.Handle(AdminPrefix, adminHandler)
 	mux.Handle(profilePrefix, adminHandler)
+	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {
 		writeProbeResult(response, request, n.checkHealth)

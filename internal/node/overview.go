@@ -63,10 +63,13 @@ type operations struct {
 	describeNode    procedure[struct{}, Status]
 	describeReplica procedure[string, StoreReplica]
 	assertDisk      procedure[struct{}, int]
+	evictStore      procedure[string, struct{}]
 }
 
 func registerOperations(n *Node) operations {
+	n.procedures[backupPageProcedure] = n.serveBackupPageCall
 	return operations{
+		evictStore:      registerProcedure(n, "evict_store", n.evictStore),
 		describeNode:    registerProcedure(n, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return n.DescribeNode(ctx) }),
 		describeReplica: registerProcedure(n, "describe_replica", n.DescribeReplica),
 		assertDisk:      registerProcedure(n, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return n.AssertDiskIsCurrent(ctx) }),

@@ -22,6 +22,11 @@ func NewReadHeadRequest(storeID string) *Request {
 	return &Request{StoreId: storeID, Body: &Request_ReadHead{&Empty{}}}
 }
 
+// NewReadBarrierRequest asks for an applied entry that covers every acknowledged event of a partition.
+func NewReadBarrierRequest(partition uint64) *Request {
+	return &Request{Partition: &partition, Body: &Request_ReadHead{&Empty{}}}
+}
+
 // NewDeleteStoreRequest asks for the permanent deletion of a store.
 func NewDeleteStoreRequest(storeID string) *Request {
 	return &Request{StoreId: storeID, Body: &Request_DeleteStore{&Empty{}}}

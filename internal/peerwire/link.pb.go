@@ -899,7 +899,9 @@ type Request struct {
 	//	*Request_Append
 	//	*Request_ReadHead
 	//	*Request_DeleteStore
-	Body          isRequest_Body `protobuf_oneof:"body"`
+	Body isRequest_Body `protobuf_oneof:"body"`
+	// Routes a read_head that has no store_id. The relay does not send it.
+	Partition     *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +984,13 @@ func (x *Request) GetDeleteStore() *Empty {
 	return nil
 }
 
+func (x *Request) GetPartition() uint64 {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return 0
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1009,8 +1018,12 @@ type Response struct {
 	IsStoreDeleted bool                   `protobuf:"varint,1,opt,name=is_store_deleted,json=isStoreDeleted,proto3" json:"is_store_deleted,omitempty"`
 	AppendResult   *AppendResult          `protobuf:"bytes,2,opt,name=append_result,json=appendResult,proto3" json:"append_result,omitempty"`
 	// The answer to read_head.
-	HeadSeq       uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
-	HeadHash      uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	HeadSeq  uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
+	HeadHash uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	// Also for read_head: a replica whose applied entry has at least this term and this
+	// index holds everything that the partition acknowledged before the request.
+	AppliedTerm   uint64 `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1082,20 @@ func (x *Response) GetHeadSeq() uint64 {
 func (x *Response) GetHeadHash() uint64 {
 	if x != nil {
 		return x.HeadHash
+	}
+	return 0
+}
+
+func (x *Response) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Response) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1346,19 +1373,26 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\v2\x18.lineal.v1.ClientMessageR\amessage\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
-	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xf5\x01\n" +
+	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xa6\x02\n" +
 	"\aRequest\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x16.lineal.peer.v1.AppendH\x00R\x06append\x124\n" +
 	"\tread_head\x18\x04 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\breadHead\x12:\n" +
-	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStoreB\x06\n" +
-	"\x04body\"\xaf\x01\n" +
+	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStore\x12!\n" +
+	"\tpartition\x18\n" +
+	" \x01(\x04H\x01R\tpartition\x88\x01\x01B\x06\n" +
+	"\x04bodyB\f\n" +
+	"\n" +
+	"_partition\"\xf7\x01\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +
 	"\bhead_seq\x18\x03 \x01(\x04R\aheadSeq\x12\x1b\n" +
-	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\"\x9f\x01\n" +
+	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12!\n" +
+	"\fapplied_term\x18\n" +
+	" \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\x9f\x01\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +

@@ -125,7 +125,7 @@ func (s *subscription) isDeleted() bool { return s.status == backend.ErrStoreDel
 // Subscribe follows a store until Unsubscribe. It replaces an earlier listener.
 func (r *Relay) Subscribe(now time.Time, storeID string, listener backend.Listener) {
 	r.Unsubscribe(storeID)
-	added := &subscription{storeID: storeID, listener: listener, route: r.useRoute(now, storeID)}
+	added := &subscription{storeID: storeID, listener: listener, route: r.useRoute(now, r.cluster.FindPartition(storeID))}
 	r.subscriptions[storeID], added.route.subscriptions[storeID] = added, added
 	if added.route.isAttached {
 		r.openSubscription(added)
@@ -211,7 +211,11 @@ func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callba
 		callback(nil, fmt.Errorf("%d requests wait for their leaders: %w", len(r.requests), backend.ErrUnavailable))
 		return 0
 	}
-	added := &request{id: r.newID(), message: message, callback: callback, route: r.useRoute(now, message.GetStoreId())}
+	partition := message.GetPartition()
+	if message.Partition == nil {
+		partition = r.cluster.FindPartition(message.GetStoreId())
+	}
+	added := &request{id: r.newID(), message: message, callback: callback, route: r.useRoute(now, partition)}
 	r.requests[added.id], added.route.requests[added.id] = added, added
 	if added.route.isAttached {
 		r.sendRequest(added)

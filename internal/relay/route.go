@@ -60,8 +60,8 @@ func (r *Relay) getRoute(partition uint64) *route {
 }
 
 // useRoute returns the route of a store, which is attached or searching.
-func (r *Relay) useRoute(now time.Time, storeID string) *route {
-	used := r.getRoute(r.cluster.FindPartition(storeID))
+func (r *Relay) useRoute(now time.Time, partition uint64) *route {
+	used := r.getRoute(partition)
 	if !used.isAttached && !used.isSearching {
 		used.lossTime, used.isReportedUnavailable = now, false
 		r.startSearch(now, used)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -116,17 +117,35 @@ func (s *Snapshot) ReadBlocks(storeID string, afterSeq uint64, maxSize int) ([]e
 // ScanTombstones passes each dropped event of a store to visit, in ascending order,
 // and stops at the first error. visit must not use the DB or the snapshot.
 func (s *Snapshot) ScanTombstones(storeID string, visit func(eventlog.EventKey) error) error {
-	prefix := s.reader.space.buildKey(tableOutcome, storeID)
-	return s.wrapError(scanValues(s.view, prefix, prefixEnd(prefix), func(key, value []byte) (bool, error) {
-		if !bytes.Equal(value, []byte{0}) {
+	_, err := s.ScanTombstonesAfter(storeID, eventlog.EventKey{}, math.MaxInt, visit)
+	return err
+}
+
+// ScanTombstonesAfter is ScanTombstones for at most maxKeyCount index keys, tombstones
+// or not, that follow after. It returns the next call's after, or nil at the end.
+func (s *Snapshot) ScanTombstonesAfter(storeID string, after eventlog.EventKey, maxKeyCount int, visit func(eventlog.EventKey) error) (last *eventlog.EventKey, err error) {
+	space := s.reader.space
+	start, end := prefixEnd(space.buildKey(tableOutcome, storeID, after.ClientID, after.ID)), prefixEnd(space.buildKey(tableOutcome, storeID))
+	err = scanValues(s.view, start, end, func(key, value []byte) (bool, error) {
+		maxKeyCount--
+		isTombstone, isLast := bytes.Equal(value, []byte{0}), maxKeyCount <= 0
+		if !isTombstone && !isLast {
 			return true, nil
 		}
 		names, err := parseNames(key, 3)
 		if err != nil {
 			return false, err
 		}
-		return true, visit(eventlog.EventKey{ClientID: names[1], ID: names[2]})
-	}))
+		current := eventlog.EventKey{ClientID: names[1], ID: names[2]}
+		if isLast {
+			last = &current
+		}
+		if isTombstone {
+			err = visit(current)
+		}
+		return !isLast, err
+	})
+	return last, s.wrapError(err)
 }
 
 // Installer writes the chunks of a snapshot beside a group's current state, which

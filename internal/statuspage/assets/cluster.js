@@ -1,0 +1,111 @@
+// Renders the response of /v1/admin/cluster.
+
+import {
+  createBadge,
+  createElement,
+  formatDuration,
+  formatNumber,
+  formatSize,
+  getElement,
+  renderTable,
+  updateChildren,
+} from "./dom.js";
+
+const MAX_CELL_COUNT = 1024;
+const MAX_LISTED_PARTITION_COUNT = 24;
+
+function createStateBadge(node) {
+  if (node.error) return createBadge("unreachable", "bad");
+  if (node.is_stopping) return createBadge("stopping", "warning");
+  if (!node.is_ready) return createBadge("not ready", "warning");
+  return createBadge(node.state, node.state === "active" ? "good" : "warning");
+}
+
+const NODE_COLUMNS = [
+  { title: "Node", getCell: (node) => node.node_id },
+  { title: "State", getCell: createStateBadge },
+  { title: "Address", getCell: (node) => node.url ?? node.peer_address },
+  { title: "Failure domain", getCell: (node) => node.failure_domain },
+  {
+    title: "Leads",
+    isNumeric: true,
+    getCell: (node) => (node.error ? null : formatNumber(node.led_partitions?.length ?? 0)),
+  },
+  { title: "Replicas", isNumeric: true, getCell: (node) => formatNumber(node.assigned_replica_count) },
+  { title: "Devices", isNumeric: true, getCell: (node) => formatNumber(node.connection_count) },
+  { title: "Disk used", isNumeric: true, getCell: (node) => node.disk && formatSize(node.disk.used_bytes) },
+  { title: "Disk free", isNumeric: true, getCell: (node) => node.disk && formatSize(node.disk.free_bytes) },
+  { title: "Uptime", isNumeric: true, getCell: (node) => node.uptime_s && formatDuration(node.uptime_s) },
+];
+
+const STORE_COLUMNS = [
+  {
+    title: "Store",
+    getCell: (store) =>
+      createElement("a", { href: `#${new URLSearchParams({ store: store.store_id })}` }, store.store_id),
+  },
+  { title: "Events/s", isNumeric: true, getCell: (store) => formatNumber(store.events_per_s) },
+  { title: "Queued", isNumeric: true, getCell: (store) => formatNumber(store.queue_depth) },
+  { title: "Head", isNumeric: true, getCell: (store) => formatNumber(store.head_seq) },
+];
+
+export function renderHealth(text, tone) {
+  Object.assign(getElement("health"), { textContent: text, className: `badge ${tone}` });
+}
+
+export function renderCluster(cluster) {
+  if (cluster.unavailable_partitions.length > 0) renderHealth("Stores unavailable", "bad");
+  else if (cluster.partitions_at_risk.length > 0 || cluster.problems.length > 0)
+    renderHealth("Needs attention", "warning");
+  else renderHealth("Healthy", "good");
+  getElement("cluster-id").textContent = `cluster ${cluster.cluster_id}`;
+  getElement("problems").hidden = cluster.problems.length === 0;
+  updateChildren(
+    getElement("problems"),
+    cluster.problems.map((problem) => createElement("li", {}, problem)),
+  );
+  renderFigures(cluster);
+  renderPartitions(cluster);
+  renderTable("nodes", NODE_COLUMNS, cluster.nodes, "");
+  renderTable("busiest", STORE_COLUMNS, cluster.busiest_stores, "No store has had a push in the last seconds.");
+}
+
+function renderFigures({ nodes, partitions_at_risk: atRisk, unavailable_partitions: unavailable }) {
+  const reachable = nodes.filter((node) => !node.error);
+  const sumNodes = (getValue) => reachable.reduce((sum, node) => sum + getValue(node), 0);
+  const figures = [
+    ["Nodes reachable", `${reachable.length} / ${nodes.length}`, reachable.length < nodes.length ? "warning" : ""],
+    ["Partitions at risk", formatNumber(atRisk.length), atRisk.length > 0 ? "warning" : ""],
+    ["Partitions unavailable", formatNumber(unavailable.length), unavailable.length > 0 ? "bad" : ""],
+    ["Connected devices", formatNumber(sumNodes((node) => node.connection_count)), ""],
+    ["Disk used", formatSize(sumNodes((node) => node.disk.used_bytes)), ""],
+  ];
+  const createFigure = ([title, value, tone]) =>
+    createElement("div", { className: `card ${tone}` }, createElement("dt", {}, title), createElement("dd", {}, value));
+  updateChildren(getElement("figures"), figures.map(createFigure));
+}
+
+function renderPartitions({ partition_count: count, partitions_at_risk: atRisk, unavailable_partitions: unavailable }) {
+  // A cell shows the worst of its partitions.
+  const cellSize = Math.ceil(count / MAX_CELL_COUNT);
+  const tones = new Array(Math.ceil(count / cellSize)).fill("good");
+  for (const partition of atRisk) tones[Math.floor(partition / cellSize)] = "warning";
+  for (const partition of unavailable) tones[Math.floor(partition / cellSize)] = "bad";
+  const createCell = (tone, index) =>
+    createElement("div", {
+      className: tone,
+      title: cellSize === 1 ? `Partition ${index}` : `Partitions from ${index * cellSize}`,
+    });
+  updateChildren(getElement("partition-map"), tones.map(createCell));
+  const summary = formatPartitions("Without a leader", unavailable) + formatPartitions("Missing a replica", atRisk);
+  getElement("partition-summary").textContent =
+    summary || `All ${formatNumber(count)} partitions have a leader and all their replicas.`;
+}
+
+function formatPartitions(title, partitions) {
+  const omittedCount = partitions.length - MAX_LISTED_PARTITION_COUNT;
+  const suffix = omittedCount > 0 ? ` and ${formatNumber(omittedCount)} more` : "";
+  return partitions.length > 0
+    ? `${title}: ${partitions.slice(0, MAX_LISTED_PARTITION_COUNT).join(", ")}${suffix}. `
+    : "";
+}
