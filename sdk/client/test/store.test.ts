@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { describe, expect, expectTypeOf, test } from "vitest";
 import { createReader, type LogEvent, type NewEvent, type Outcome, ReducerError } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
@@ -37,11 +36,10 @@ describe("commits", () => {
     const devices = await Promise.all(Array.from({ length: 8 }, () => openDevice(storeId, getNode().url)));
     await Promise.all(
       devices.map(async (device) => {
-        for (let index = 0; index < 150; index++) {
-          await device.commit({ type: "ticket", data: { number: 0 } });
-          await sleep(1);
+        for (let index = 0; index < 15; index++) {
+          await device.commitAll(Array(10).fill({ type: "ticket", data: { number: 0 } }));
+          await device.waitUntilSynced();
         }
-        await device.waitUntilSynced();
       }),
     );
     const log = await readServerLog(storeId, getNode().url);

@@ -2,6 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { getMessage, LinealError, ServerError } from "../errors.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { areValuesEqual } from "../eventlog/json.js";
+import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
 import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
 import type { ClientMessageSchema, Offer, Restart, VersionSchema } from "../generated/lineal/v1/sync_pb.js";
@@ -136,10 +137,12 @@ export class Chain {
     const offer = this.#offer;
     if (!offer || offer.term !== queue.term || queue.revision < offer.minRevision || cursorSeq < offer.minSeq)
       return false;
-    this.#offer = undefined;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
     const versions = this.#replayChain(queue.entries, Number(offer.firstIndex), hasUnsent);
-    if (!versions || this.#size > MAX_PUSH_SIZE) {
+    // The offer stays open, and the chain keeps its position, until the queue changes.
+    if (!versions) return false;
+    this.#offer = undefined;
+    if (this.#size > MAX_PUSH_SIZE) {
       this.#fail(now, 0);
       return false;
     }
@@ -174,10 +177,7 @@ export class Chain {
     // Replaying on the queue before the first push makes it likely that the version
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
-    if (!hasQueueInScratch && !this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true)) {
-      this.#fail(now, MIN_RETRY_DELAY_MS);
-      return;
-    }
+    if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
     if (this.#eventCount === 0) {
       // With nothing in flight, a new chain lets the server forget idle devices.
       this.#number++;
@@ -189,10 +189,9 @@ export class Chain {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= MAX_IN_FLIGHT_SIZE) break;
       const sent = this.#replayStep(pending);
-      pending.sent = sent;
+      this.#setSentVersion(pending, sent);
       pending.chainIndex = this.#nextIndex++;
       this.#eventCount++;
-      this.#size += sent.record.bytes.length;
       const message = encodeVersion(pending, sent);
       if (message.originalScope && hasQueueInScratch) isSpeculative ||= this.#dependsOnQueue(sent.record.conflictKeys);
       versions.push(message);
@@ -206,16 +205,21 @@ export class Chain {
   /**
    * Applies the sent events to scratch, each at its position in entries or else at the end, and returns
    * the versions that changed. Those before firstIndex keep their version. If isComplete, scratch ends up
-   * with all entries, as new events need it. The result is undefined if the reducer fails on an entry.
+   * with all entries, as new events need it.
+   *
+   * An entry that the reducer fails on is passed over: usually its author has yet to replay it. If a
+   * replayed event behind it in entries depends on it, no version changes and the result is undefined.
    */
   #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
     const { app, scratch, pending: list } = this.#context;
     const remaining = this.#listSentEvents().reverse();
-    const changed: VersionMessage[] = [];
+    const previousVersions = new Map<PendingEvent, Version>();
+    const failures: { record: LogRecord; cause: unknown }[] = [];
+    let blockingFailure: (typeof failures)[number] | undefined;
     const applyThrough = (position: number) => {
       for (let next = remaining.at(-1); next && next.position <= position; next = remaining.at(-1)) {
-        remaining.pop();
-        if (next.sent) this.#applySentEvent(next, next.sent, next.chainIndex >= firstIndex, changed);
+        const { sent } = remaining.pop() as PendingEvent;
+        if (sent && this.#applySentEvent(next, sent, next.chainIndex >= firstIndex)) previousVersions.set(next, sent);
       }
     };
     scratch.rewind();
@@ -223,33 +227,41 @@ export class Chain {
       if (remaining.length === 0 && !isComplete) break;
       if (scratch.skipStep(record, false)) continue;
       const own = list.findUnresolved(record.id, record.clientId);
-      if (own) {
-        // An attempt from another chain is superseded or makes this chain restart.
-        if (own.sent) applyThrough(own.position);
-        continue;
+      if (!own) {
+        try {
+          reduceForeign(app, scratch.beginStep(), record);
+          scratch.endStep(record, false);
+        } catch (cause) {
+          failures.push({ record, cause });
+        }
+      } else if (own.sent) {
+        // Otherwise the entry is from another chain, and is superseded or makes this chain restart.
+        applyThrough(own.position);
+        if (own.chainIndex < firstIndex) continue;
+        const scopes = [own.original.conflictKeys, own.sent.record.conflictKeys];
+        blockingFailure ??= failures.find((failure) =>
+          scopes.some((scope) => dependsOnScope(scope, failure.record.conflictKeys)),
+        );
       }
-      try {
-        reduceForeign(app, scratch.beginStep(), record);
-      } catch (cause) {
-        const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
-        this.#context.reportError(new LinealError("reducer", message, { cause }));
-        return undefined;
-      }
-      scratch.endStep(record, false);
     }
     applyThrough(Infinity);
-    return changed;
+    if (!blockingFailure)
+      return [...previousVersions.keys()].map((pending) => encodeVersion(pending, pending.sent as Version));
+    for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
+    const { record, cause } = blockingFailure;
+    const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
+    this.#context.reportError(new LinealError("reducer", message, { cause }));
+    return undefined;
   }
 
-  #applySentEvent(pending: PendingEvent, sent: Version, needsReplay: boolean, changed: VersionMessage[]): void {
+  /** Reports whether the version of pending changed. */
+  #applySentEvent(pending: PendingEvent, sent: Version, needsReplay: boolean): boolean {
     const { app, scratch } = this.#context;
-    if (scratch.skipStep(sent.record, needsReplay)) return;
+    if (scratch.skipStep(sent.record, needsReplay)) return false;
     if (needsReplay) {
-      pending.sent = this.#replayStep(pending);
-      this.#size += pending.sent.record.bytes.length - sent.record.bytes.length;
-      if (!areBytesEqual(pending.sent.record.bytes, sent.record.bytes))
-        changed.push(encodeVersion(pending, pending.sent));
-      return;
+      const version = this.#replayStep(pending);
+      this.#setSentVersion(pending, version);
+      return !areBytesEqual(version.record.bytes, sent.record.bytes);
     }
     try {
       scratch.beginStep().reduce(app.reduce, sent.record);
@@ -257,6 +269,12 @@ export class Chain {
       // The version is outdated and will be offered again.
     }
     scratch.endStep(sent.record, false);
+    return false;
+  }
+
+  #setSentVersion(pending: PendingEvent, version: Version): void {
+    this.#size += version.record.bytes.length - (pending.sent?.record.bytes.length ?? 0);
+    pending.sent = version;
   }
 
   #replayStep(pending: PendingEvent): Version {

@@ -1,0 +1,214 @@
+import { rmSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import type { BrowserContext, Page } from "playwright-core";
+import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import type { NewEvent } from "../src/index.js";
+import { launchChromium, servePage, shouldSkipBrowserTests } from "./support/browser.js";
+import { openDevice, readServerLog, shareNode, startProxy } from "./support/fixture.js";
+import { createNotes, type Events } from "./support/jobs.js";
+import { createStoreId, createTemporaryDirectory } from "./support/server.js";
+
+describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
+  const getNode = shareNode("--allowed-origins=*");
+  let directory: string;
+  let browser: BrowserContext;
+  let site: Awaited<ReturnType<typeof servePage>>;
+  beforeAll(async () => {
+    directory = createTemporaryDirectory();
+    site = await servePage(fileURLToPath(new URL("support/page.tsx", import.meta.url)));
+    browser = await launchChromium(directory);
+  });
+  afterAll(async () => {
+    await browser?.close();
+    site?.close();
+    rmSync(directory, { recursive: true, force: true });
+  });
+
+  async function loadPage(): Promise<Page> {
+    const page = await browser.newPage();
+    const errors: Error[] = [];
+    page.on("pageerror", (error) => errors.push(error));
+    onTestFinished(async () => {
+      await page.close();
+      expect(errors).toEqual([]);
+    });
+    await page.goto(site.url);
+    return page;
+  }
+
+  async function openTab(storeId: string, url: string, startOffline = false, loaded?: Page): Promise<Page> {
+    const page = loaded ?? (await loadPage());
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, url, startOffline] as const);
+    return page;
+  }
+
+  const commitEach = (page: Page, events: readonly NewEvent<Events>[]) =>
+    page.evaluate((list) => tab.commitEach(list), events);
+  const getStatus = (page: Page) => page.evaluate(() => tab.store.getStatus());
+  const scanView = (page: Page) => page.evaluate(() => tab.store.query((view) => view.scan("")));
+  const waitUntilSynced = (page: Page) => page.evaluate(() => tab.store.waitUntilSynced());
+  const listServerIds = async (storeId: string) =>
+    (await readServerLog(storeId, getNode().url)).map((event) => event.id);
+
+  async function crashPage(page: Page): Promise<void> {
+    const session = await browser.newCDPSession(page);
+    const crashed = page.waitForEvent("crash");
+    // The command has no answer.
+    session.send("Page.crash").catch(() => {});
+    await crashed;
+  }
+
+  async function replayFromStart(storeId: string) {
+    const device = await openDevice(storeId, getNode().url);
+    await device.waitUntilSynced();
+    return device.query((view) => view.scan(""));
+  }
+
+  test("offline commits survive a reload, and onOutcome reports them", async () => {
+    const storeId = createStoreId();
+    await getNode().seed(storeId, 3);
+    const page = await openTab(storeId, getNode().url);
+    await waitUntilSynced(page);
+    await page.evaluate(() => tab.store.goOffline());
+    const [id] = await commitEach(page, [{ type: "claim", data: { job: "1", by: "me" } }]);
+    await page.reload();
+    await openTab(storeId, getNode().url, true, page);
+    expect(await scanView(page)).toContainEqual(["job/1", "me"]);
+    await page.evaluate(() => tab.store.goOnline());
+    await waitUntilSynced(page);
+    expect(await page.evaluate(() => tab.outcomes)).toMatchObject([{ kind: "confirmed", event: { id, seq: 4 } }]);
+    for (const types of [[], ["claim" as const]]) {
+      const events = await page.evaluate((parameters) => tab.readServerLog(...parameters), [getNode().url, types] as [
+        string,
+        "claim"[],
+      ]);
+      expect(events.at(-1)).toMatchObject({ id, seq: 4 });
+    }
+  });
+
+  test("a tab that follows another's pending events gets the rollback, the remote event and the replacement", async () => {
+    const storeId = createStoreId();
+    const owner = await openTab(storeId, getNode().url, true);
+    const follower = await openTab(storeId, getNode().url);
+    await expect.poll(() => getStatus(follower)).toMatchObject({ state: "offline", isOwner: false });
+    await follower.evaluate(() => void tab.followPendingStream());
+    const listMessages = () =>
+      follower.evaluate(() => tab.messages.filter(({ kind }) => kind !== "stale" && kind !== "caught_up"));
+    const [ticketId] = await commitEach(owner, [{ type: "ticket", data: { number: 1 } }]);
+    await expect.poll(listMessages).toHaveLength(1);
+    const [claimId] = await commitEach(follower, [{ type: "claim", data: { job: "1", by: "me" } }]);
+    await expect.poll(listMessages).toHaveLength(2);
+
+    await getNode().seed(storeId, 1, () => '{"number":1}', "ticket");
+    await getNode().seed(storeId, 1, () => '{"job":"1","by":"other"}', "claim");
+    await follower.evaluate(() => tab.store.goOnline());
+    expect(await follower.evaluate(() => tab.receipts[0]?.wait())).toMatchObject({
+      kind: "dropped",
+      reason: "claimed by other",
+    });
+    await expect.poll(async () => (await listMessages()).at(-1)?.kind).toBe("dropped");
+    // Whether the replacement is first shown as pending depends on timing.
+    const messages = (await listMessages()).filter(({ kind }, index) => kind !== "pending" || index < 2);
+    expect(messages).toMatchObject([
+      { kind: "pending", event: { id: ticketId, data: { number: 1 } } },
+      { kind: "pending", event: { id: claimId } },
+      { kind: "rollback", eventIds: [ticketId, claimId] },
+      { kind: "confirmed", event: { clientId: "seed", seq: 1 } },
+      { kind: "confirmed", event: { clientId: "seed", seq: 2 } },
+      { kind: "confirmed", event: { id: ticketId, data: { number: 2 } } },
+      { kind: "dropped", eventIds: [claimId] },
+    ]);
+    expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
+  });
+
+  test.each([
+    ["closes", "discardsUpstream"],
+    ["closes", "discardsDownstream"],
+    ["crashes", "discardsDownstream"],
+  ] as const)("each event of two tabs commits once if the owner %s while the link %s", async (ending, fault) => {
+    const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+    const loaded = [await loadPage(), await loadPage()];
+    const pages = await Promise.all(loaded.map((page) => openTab(storeId, proxy.url, false, page)));
+    await Promise.all(pages.map(waitUntilSynced));
+    const ownership = await Promise.all(pages.map(async (page) => (await getStatus(page)).isOwner));
+    expect([ownership.toSorted(), proxy.connectionCount]).toEqual([[false, true], 1]);
+    const [owner, follower] = (ownership[0] ? pages : pages.toReversed()) as [Page, Page];
+
+    proxy[fault] = true;
+    const ids = (await Promise.all(pages.map((page, index) => commitEach(page, createNotes(10, 10 * index))))).flat();
+    await expect
+      .poll(async () => proxy.discardedUpstreamSize + (await listServerIds(storeId)).length)
+      .toBeGreaterThan(0);
+    const committing = commitEach(follower, createNotes(10, 20));
+    await (ending === "closes" ? owner.close() : crashPage(owner));
+    await expect.poll(() => getStatus(follower)).toMatchObject({ isOwner: true });
+    proxy.heal();
+    ids.push(...(await committing));
+
+    await waitUntilSynced(follower);
+    expect((await listServerIds(storeId)).toSorted()).toEqual(ids.toSorted());
+    const outcomes = await follower.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
+    expect(outcomes.map((outcome) => outcome.kind)).toEqual(Array(20).fill("confirmed"));
+    expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
+  });
+
+  test("a tab follows a long catch-up of the owner and takes over after close", async () => {
+    const storeId = createStoreId();
+    await getNode().seed(storeId, 40_000, (index) => `{"index":${index},"text":"${"x".repeat(100)}"}`);
+    const owner = await openTab(storeId, getNode().url, true);
+    const follower = await openTab(storeId, getNode().url, true);
+    await owner.evaluate(() => tab.store.goOnline());
+    await waitUntilSynced(follower);
+    const countNotes = () =>
+      follower.evaluate(() => tab.store.query((view) => [view.get("count"), view.scan("note/").length]));
+    expect(await countNotes()).toEqual([40_000, 40_000]);
+    await owner.evaluate(() => tab.store.close());
+    await commitEach(follower, createNotes(1, 40_000));
+    await waitUntilSynced(follower);
+    expect([await countNotes(), (await getStatus(follower)).isOwner]).toEqual([[40_001, 40_001], true]);
+  });
+
+  test.each([
+    ["the quota is exceeded", "Storage.overrideQuotaForOrigin"],
+    ["the site's data is cleared", "Storage.clearDataForOrigin"],
+  ] as const)("a commit fails explicitly when %s", async (_, method) => {
+    // Chromium caches the free space of an origin that has written, so this test uses its own.
+    const page = await loadPage();
+    const ownSite = await servePage(fileURLToPath(new URL("support/page.tsx", import.meta.url)));
+    onTestFinished(ownSite.close);
+    await page.goto(ownSite.url);
+    const session = await browser.newCDPSession(page);
+    if (method === "Storage.overrideQuotaForOrigin")
+      await session.send(method, { origin: ownSite.url, quotaSize: 200_000 });
+    await openTab(createStoreId(), getNode().url, true, page);
+    if (method === "Storage.clearDataForOrigin")
+      await session.send(method, { origin: ownSite.url, storageTypes: "indexeddb" });
+    const result = await page.evaluate(async () => {
+      const text = Array.from({ length: 20_000 }, () => crypto.randomUUID()).join();
+      const code = await tab.store
+        .commit({ type: "note", dataJson: `{"index":1,"text":"${text}"}` })
+        .catch((error) => error.code);
+      const { state, pendingCount, lastError } = tab.store.getStatus();
+      return { code, state, pendingCount, lastCode: lastError?.code };
+    });
+    expect(result).toEqual({ code: "storage", state: "stopped", pendingCount: 0, lastCode: "storage" });
+  });
+
+  test("the React hooks follow the view and the status, and skip unrelated changes", async () => {
+    const storeId = createStoreId();
+    const page = await openTab(storeId, getNode().url, true);
+    await page.evaluate(() => tab.render());
+    const getText = () => page.locator("p").allTextContents();
+    await expect.poll(getText).toEqual(["nobody", "offline seq=0 notes=0 pending="]);
+    await commitEach(page, [{ type: "claim", data: { job: "1", by: "me" } }]);
+    await expect.poll(getText).toEqual(["me", "offline seq=0 notes=0 pending=claim"]);
+    await getNode().seed(storeId, 1, () => '{"job":"1","by":"other"}', "claim");
+    await page.evaluate(() => tab.store.goOnline());
+    await expect.poll(getText).toEqual(["other", "live seq=1 notes=0 pending="]);
+
+    const renderCount = await page.evaluate(() => tab.jobRenderCount);
+    await getNode().seed(storeId, 5);
+    await expect.poll(getText).toEqual(["other", "live seq=6 notes=5 pending="]);
+    expect(await page.evaluate(() => tab.jobRenderCount)).toBe(renderCount);
+  });
+});

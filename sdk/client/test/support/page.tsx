@@ -1,0 +1,79 @@
+// The page of the browser tests. They reach it through the global `tab`.
+import { StrictMode } from "react";
+import { createRoot } from "react-dom/client";
+import {
+  createReader,
+  indexedDbStorage,
+  type Message,
+  type NewEvent,
+  type Outcome,
+  openStore,
+  type Receipt,
+  type Store,
+} from "../../src/index.js";
+import { usePendingEvents, useSyncStatus, useView } from "../../src/react.js";
+import { collect, type Events, jobsApp, listEvents, type Values } from "./jobs.js";
+
+class Tab {
+  store!: Store<Events, Values>;
+  readonly outcomes: Outcome<Events>[] = [];
+  readonly receipts: Receipt<Events>[] = [];
+  readonly messages: Message<Events>[] = [];
+  jobRenderCount = 0;
+
+  async open(storeId: string, url: string, startOffline = false): Promise<void> {
+    const onOutcome = (outcome: Outcome<Events>) => this.outcomes.push(outcome);
+    this.store = await openStore({
+      storeId,
+      storage: indexedDbStorage(storeId),
+      server: { urls: [url] },
+      ...jobsApp,
+      onOutcome,
+      startOffline,
+    });
+  }
+
+  /** Returns the IDs. Each event has its own transaction. */
+  async commitEach(events: readonly NewEvent<Events>[]): Promise<string[]> {
+    for (const event of events) this.receipts.push(await this.store.commit(event));
+    return this.receipts.slice(-events.length).map((receipt) => receipt.id);
+  }
+
+  async followPendingStream(): Promise<void> {
+    for await (const message of this.store.stream({ isLive: true, includePending: true })) this.messages.push(message);
+  }
+
+  async readServerLog(url: string, types: (keyof Events)[]) {
+    return listEvents(
+      await collect(createReader<Events>(this.store.storeId, { urls: [url] }).stream({ filter: { types } })),
+    );
+  }
+
+  render(): void {
+    createRoot(document.getElementById("root") as HTMLElement).render(
+      <StrictMode>
+        <Job store={this.store} job="1" />
+        <SyncSummary store={this.store} />
+      </StrictMode>,
+    );
+  }
+}
+
+function Job({ store, job }: { store: Store<Events, Values>; job: string }) {
+  const { owner } = useView(store, (view) => ({ owner: view.get(`job/${job}`) }));
+  tab.jobRenderCount++;
+  return <p id="owner">{owner ?? "nobody"}</p>;
+}
+
+function SyncSummary({ store }: { store: Store<Events, Values> }) {
+  const { state, seq } = useSyncStatus(store);
+  const types = usePendingEvents(store).map((event) => event.type);
+  // A Map is never equal to the previous result, which must not make React loop.
+  const notes = useView(store, (view) => new Map(view.scan("note/")));
+  return <p id="summary">{`${state} seq=${seq} notes=${notes.size} pending=${types.join()}`}</p>;
+}
+
+declare global {
+  var tab: Tab;
+}
+globalThis.tab = new Tab();
