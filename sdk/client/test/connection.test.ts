@@ -1,8 +1,7 @@
 import { createServer } from "node:http";
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { WebSocketServer } from "ws";
-import { ClientEnvelopeSchema, ServerEnvelopeSchema } from "../src/generated/lineal/v1/sync_pb.js";
+import { ClientEnvelope, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { createReader, ServerError } from "../src/index.js";
 import { Redialer } from "../src/transport/redial.js";
 import { openDevice, shareNode, startProxy } from "./support/fixture.js";
@@ -90,10 +89,13 @@ describe("addresses", () => {
     const acceptsRedirect: boolean[] = [];
     new WebSocketServer({ server }).on("connection", (socket) =>
       socket.once("message", (data: Buffer) => {
-        const hello = fromBinary(ClientEnvelopeSchema, data).messages[0]?.body;
-        acceptsRedirect.push(hello?.case === "hello" && hello.value.acceptsRedirect);
-        const body = { case: "error", value: { code: "redirect", redirectUrl: getNode().url } } as const;
-        socket.send(toBinary(ServerEnvelopeSchema, create(ServerEnvelopeSchema, { messages: [{ body }] })));
+        const hello = ClientEnvelope.decode(data).messages[0]?.body;
+        acceptsRedirect.push(hello?.$case === "hello" && hello.value.acceptsRedirect);
+        const body = {
+          $case: "error",
+          value: { code: "redirect", message: "", retryAfterMs: 0, redirectUrl: getNode().url },
+        } as const;
+        socket.send(ServerEnvelope.encode({ messages: [{ body }] }).finish());
         socket.close();
       }),
     );

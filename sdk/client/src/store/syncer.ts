@@ -209,19 +209,20 @@ export class Syncer {
 
   /** Maintains the timers that the machine leaves to its caller. */
   #observeMessage(connection: Connection, { body }: ServerMessage, signal: AbortSignal): void {
-    if (body.case === "welcome") this.#welcomeTime = performance.now();
-    if (body.case === "welcome" || body.case === "heartbeat")
+    if (!body) return;
+    if (body.$case === "welcome") this.#welcomeTime = performance.now();
+    if (body.$case === "welcome" || body.$case === "heartbeat")
       connection.setHeartbeatInterval(body.value.heartbeatIntervalMs);
-    if (body.case === "welcome" || body.case === "tokenAccepted") {
+    if (body.$case === "welcome" || body.$case === "tokenAccepted") {
       this.#error = undefined;
       const lifetimeMs = Number(body.value.tokenLifetimeMs);
       const delayMs = Math.max(lifetimeMs * (0.6 + 0.2 * Math.random()), MIN_REFRESH_DELAY_MS);
       if (lifetimeMs > 0 && this.endpoint.server.getToken) this.#scheduleRefresh(connection, signal, delayMs, 0);
     }
-    if (body.case === "heartbeat" && body.value.isCurrent) {
+    if (body.$case === "heartbeat" && body.value.isCurrent) {
       clearTimeout(this.#staleTimer);
       this.#staleTimer = undefined;
-    } else if (body.case === "heartbeat") {
+    } else if (body.$case === "heartbeat") {
       const leaveNode = () =>
         connection.fail(new LinealError("network", "the node has no contact with a majority of the replicas"));
       this.#staleTimer ??= setTimeout(leaveNode, STALE_TIMEOUT_MS * (1 + Math.random()));
@@ -231,7 +232,7 @@ export class Syncer {
   #scheduleRefresh(connection: Connection, signal: AbortSignal, delayMs: number, failureCount: number): void {
     const refreshToken = async () => {
       try {
-        connection.send([{ case: "refreshToken", value: { token: await this.endpoint.fetchToken(signal) } }]);
+        connection.send([{ $case: "refreshToken", value: { token: await this.endpoint.fetchToken(signal) } }]);
       } catch (error) {
         if (signal.aborted) return;
         this.#error = wrapError("unauthenticated", "refresh the token", error);

@@ -1,11 +1,10 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
 import { getMessage, LinealError, ServerError } from "../errors.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
 import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
-import type { ClientMessageSchema, Offer, Restart, VersionSchema } from "../generated/lineal/v1/sync_pb.js";
+import type { ClientMessage, Offer, Restart, Version as VersionMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
@@ -20,8 +19,7 @@ const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
 const MIN_RETRY_DELAY_MS = 25;
 const MAX_RETRY_DELAY_MS = 5000;
 
-export type OutgoingMessage = NonNullable<MessageInitShape<typeof ClientMessageSchema>["body"]>;
-type VersionMessage = MessageInitShape<typeof VersionSchema>;
+export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
 
 /** Returns the time that size bytes take on the slowest supported link. */
 export function getUploadTimeMs(size: number): number {
@@ -148,7 +146,7 @@ export class Chain {
     }
     const { term, revision } = queue;
     this.#context.send({
-      case: "replay",
+      $case: "replay",
       value: { chain: this.#number, term, offerNumber: offer.number, baseSeq: BigInt(cursorSeq), revision, versions },
     });
     return hasUnsent;
@@ -197,7 +195,7 @@ export class Chain {
       versions.push(message);
     }
     this.#context.send({
-      case: "push",
+      $case: "push",
       value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative },
     });
   }

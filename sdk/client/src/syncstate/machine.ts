@@ -146,7 +146,7 @@ export class Machine {
     this.disconnect();
     const { storeId, clientId } = this.#config;
     const position = { cursorSeq: BigInt(this.cursor.seq), cursorHash: getHash(this.cursor) };
-    this.#send({ case: "hello", value: { storeId, clientId, ...position, token, acceptsRedirect } });
+    this.#send({ $case: "hello", value: { storeId, clientId, ...position, token, acceptsRedirect } });
   }
 
   /** Forgets the connection. Pending events stay pending. */
@@ -165,7 +165,7 @@ export class Machine {
   /** Handles one message. If it throws, the caller must close the connection; the state so far stays valid. */
   receive(now: number, { body }: ServerMessage): void {
     const connection = this.#connection;
-    switch (body.case) {
+    switch (body?.$case) {
       case "welcome":
         connection.isWelcomed = connection.isCurrent = true;
         this.headSeq = Math.max(this.cursor.seq, Number(body.value.headSeq));
@@ -190,7 +190,7 @@ export class Machine {
       case "heartbeat":
         this.#raiseHead(body.value.headSeq);
         connection.isCurrent = body.value.isCurrent;
-        if (body.value.pingId !== 0n) this.#send({ case: "pong", value: { pingId: body.value.pingId } });
+        if (body.value.pingId !== 0n) this.#send({ $case: "pong", value: { pingId: body.value.pingId } });
         break;
       case "error":
         throw new ServerError(body.value);
@@ -205,7 +205,7 @@ export class Machine {
     this.#connection.queue.invalidate();
     this.#connection.waitStartTime = undefined;
     if (block.endSeq > this.cursor.seq) this.#applyConfirmed(decodeBlock(block, this.cursor));
-    this.#send({ case: "progress", value: { seq: block.endSeq } });
+    this.#send({ $case: "progress", value: { seq: block.endSeq } });
   }
 
   /** Applies a verified batch that starts at the cursor. */

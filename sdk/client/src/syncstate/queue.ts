@@ -1,10 +1,9 @@
-import { fromBinary } from "@bufbuild/protobuf";
 import { LinealError } from "../errors.js";
 import { advanceOverRecords, type RecordBatch } from "../eventlog/batch.js";
 import { type Cursor, checkCursor, createCursor } from "../eventlog/cursor.js";
 import { decodeRecord, decodeRecords, type LogRecord } from "../eventlog/record.js";
 import { decompressFrame, ZstdStream } from "../eventlog/zstd.js";
-import { type Change, ChangeKind, Encoding, type Frame, UpdateSchema } from "../generated/lineal/v1/sync_pb.js";
+import { type Change, ChangeKind, Encoding, type Frame, Update } from "../generated/lineal/v1/sync_pb.js";
 
 export interface QueueEntry {
   readonly ref: number;
@@ -32,7 +31,7 @@ export class TentativeQueue {
   /** Applies the update in frame and returns the verified events that it confirms after cursor. */
   applyFrame(frame: Frame, cursor: Cursor): RecordBatch {
     try {
-      const update = fromBinary(UpdateSchema, this.#decompress(frame));
+      const update = Update.decode(this.#decompress(frame));
       const head = createCursor(update.headSeq, update.headHash);
       if (update.resetTerm !== 0n) {
         checkCursor("a reset", head, cursor, "corrupt");

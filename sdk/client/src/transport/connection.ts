@@ -1,10 +1,9 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { createSocket } from "#socket";
 import type { Server, Socket } from "../api.js";
 import { awaitWithTimeout, Notifier, type Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
-import { ClientEnvelopeSchema, ServerEnvelopeSchema, type ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { ClientEnvelope, ServerEnvelope, type ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { getUploadTimeMs, type OutgoingMessage } from "../syncstate/chain.js";
 import type { DialTarget } from "./redial.js";
 
@@ -121,7 +120,7 @@ export class Connection {
       if (!envelope) return undefined;
       this.#inboxSize -= envelope.length;
       try {
-        this.#messages = fromBinary(ServerEnvelopeSchema, envelope).messages.reverse();
+        this.#messages = ServerEnvelope.decode(envelope).messages.reverse();
       } catch (error) {
         throw wrapError("corrupt", `decode an envelope of ${envelope.length} bytes`, error);
       }
@@ -132,12 +131,9 @@ export class Connection {
   /** Sends one envelope. The machine's limit on bytes in flight keeps it below the node's limit. */
   send(messages: readonly OutgoingMessage[]): void {
     if (messages.length === 0 || this.#closeError || this.#controller.signal.aborted) return;
-    const envelope = toBinary(
-      ClientEnvelopeSchema,
-      create(ClientEnvelopeSchema, { messages: messages.map((body) => ({ body })) }),
-    );
+    const envelope = ClientEnvelope.encode({ messages: messages.map((body) => ({ body })) }).finish();
     this.#socket.send(envelope);
-    if (this.#heartbeatIntervalMs > REPLY_INTERVAL_MS && messages.some((message) => message.case === "push")) {
+    if (this.#heartbeatIntervalMs > REPLY_INTERVAL_MS && messages.some((message) => message.$case === "push")) {
       // This detects a dead connection sooner than an idle store's heartbeat would.
       const timeoutMs = 2 * REPLY_INTERVAL_MS + this.#silenceMarginMs + getUploadTimeMs(envelope.length);
       this.#replyDeadline = Math.min(this.#replyDeadline, performance.now() + timeoutMs);

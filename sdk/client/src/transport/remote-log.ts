@@ -1,6 +1,5 @@
 // The reads of the HTTP API (docs/http.md). Payloads are cut from the source text
 // of a response, because JSON.parse would not preserve them.
-import { fromBinary } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { throwIfAborted, yieldToEventLoop } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
@@ -10,7 +9,7 @@ import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import { createRecord } from "../eventlog/record.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
-import { BlockSchema } from "../generated/lineal/v1/sync_pb.js";
+import { Block } from "../generated/lineal/v1/sync_pb.js";
 import type { Filter, LogEvent, Page } from "../types.js";
 import { HttpClient, type Parameters } from "./http.js";
 
@@ -72,7 +71,7 @@ export class RemoteLog extends HttpClient {
           // Buffered chunks would otherwise be decoded in one task.
           await yieldToEventLoop();
           const batch = sliceBatch(
-            decodeResponse(() => decodeBlock(fromBinary(BlockSchema, message), cursor)),
+            decodeResponse(() => decodeBlock(Block.decode(message), cursor)),
             cursor,
             untilSeq,
           );

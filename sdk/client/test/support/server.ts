@@ -55,6 +55,8 @@ export class TestNode {
       "--data-dir",
       this.directory,
       "--partition-count=4",
+      "--client-event-rate=1000000",
+      "--store-event-rate=1000000",
       "--log-level=error",
     ];
     const child = spawn(LINEAL_PATH, ["serve", ...flags, ...this.flags], { stdio: ["ignore", "ignore", "inherit"] });
