@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 
 	"github.com/wistera/lineal/internal/harness/runner"
@@ -17,6 +19,12 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	for _, path := range []string{c.ReportPath, c.HTMLPath, c.HistoryPath} {
+		// A long run must not be lost to a misspelled directory.
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("check the directory of %s: %w", path, err)
+		}
+	}
 	if c.CPUProfilePath != "" {
 		file, err := os.Create(c.CPUProfilePath)
 		if err != nil {

@@ -65,6 +65,9 @@ func requireSmokeResults(t *testing.T, result *report.Report) {
 	require.Positive(t, depot.DroppedCount)
 	require.Positive(t, depot.RewrittenCount)
 	require.EqualValues(t, 4, depot.CatchUpS.Count())
+	require.Equal(t, 4, depot.Readers.ReaderCount)
+	require.Positive(t, depot.Readers.RollbackCount)
+	require.Positive(t, depot.Readers.ConfirmedCount)
 	for _, rule := range []string{"P1", "P2", "P3", "P4", "P6", "P7", "conflict_rule"} {
 		require.Positive(t, result.Verdicts[rule].CheckCount, rule)
 	}
@@ -134,6 +137,7 @@ func TestRunNamesCauseOfBadInput(t *testing.T) {
 	t.Parallel()
 	for expected, arguments := range map[string][]string{
 		"no such file":                      {"run", "missing.json"},
+		"directory of missing/report.json":  {"run", smokePath, "--report", "missing/report.json"},
 		"scale is -1":                       {"run", smokePath, "--scale=-1"},
 		`names "wifi"`:                      {"run", smokePath, "--report-networks", "lte,wifi"},
 		`missing key "at_s"`:                {"run", smokePath, "--fault", "{}"},

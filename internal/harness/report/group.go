@@ -48,6 +48,28 @@ type AckGap struct {
 	DurationMs float64 `json:"duration_ms"`
 }
 
+// Readers holds what the readers of a group consumed during the whole run.
+type Readers struct {
+	ReaderCount    int   `json:"reader_count"`
+	ConfirmedCount int64 `json:"confirmed_count"`
+	PendingCount   int64 `json:"pending_count"`
+	RollbackCount  int64 `json:"rollback_count"`
+	// ErrorCount counts the failed reads, after each of which a reader resumed.
+	ErrorCount int64 `json:"error_count"`
+	// BacklogS holds the times at which readers with a backlog had consumed it.
+	BacklogS Distribution `json:"backlog_s"`
+}
+
+// Merge adds other to r.
+func (r *Readers) Merge(other *Readers) {
+	r.ReaderCount += other.ReaderCount
+	r.ConfirmedCount += other.ConfirmedCount
+	r.PendingCount += other.PendingCount
+	r.RollbackCount += other.RollbackCount
+	r.ErrorCount += other.ErrorCount
+	r.BacklogS.Merge(&other.BacklogS)
+}
+
 // Group holds the statistics of one group of stores. Except for Windows, they
 // exclude the warm-up. Report.Finish computes the first four fields.
 type Group struct {
@@ -68,6 +90,7 @@ type Group struct {
 	// Latencies and those of Windows cover only pairs on Run.ReportNetworks.
 	Latencies
 	CatchUpS Distribution `json:"catch_up_s"`
+	Readers  Readers      `json:"readers"`
 	// Networks covers all pairs, by "<writer network>><receiver network>".
 	Networks map[string]*Latencies `json:"networks,omitempty"`
 	Windows  []*Window             `json:"windows,omitempty"`
@@ -96,6 +119,7 @@ func (g *Group) Merge(other *Group) {
 	g.DeliveryCount += other.DeliveryCount
 	g.Latencies.Merge(&other.Latencies)
 	g.CatchUpS.Merge(&other.CatchUpS)
+	g.Readers.Merge(&other.Readers)
 	for pair, latencies := range other.Networks {
 		getOrCreate(&g.Networks, pair).Merge(latencies)
 	}

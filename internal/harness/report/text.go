@@ -64,6 +64,11 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 		fmt.Fprintf(text, "  catch-up of %d devices: p50 %.2f s, p99 %.2f s, maximum %.2f s\n",
 			catchUp.Count(), catchUp.Quantile(0.5), catchUp.Quantile(0.99), catchUp.Max())
 	}
+	if readers := &g.Readers; readers.ReaderCount > 0 {
+		fmt.Fprintf(text, "  %d readers: %d confirmed events, %d pending, %d rollbacks, %d failed reads; %d consumed a backlog, within %.1f s\n",
+			readers.ReaderCount, readers.ConfirmedCount, readers.PendingCount, readers.RollbackCount, readers.ErrorCount,
+			readers.BacklogS.Count(), readers.BacklogS.Max())
+	}
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
 	writeRow := func(label string, latencies *Latencies) {

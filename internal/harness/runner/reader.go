@@ -16,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
 
@@ -47,11 +48,13 @@ type reader struct {
 	// creditCount is the number of events that the limiter has already allowed.
 	creditCount int
 	cursor      string
+	// statistics and lastError may be read once run has returned.
+	statistics report.Readers
+	lastError  error
 
 	deliveredSeq atomic.Uint64
 	// shownCount is the number of pending events that the consumer holds.
 	shownCount atomic.Int64
-	lastError  atomic.Pointer[error]
 }
 
 // newReader requires the store's devices to be open.
@@ -59,6 +62,7 @@ func newReader(store *storeRun, index int, description workload.Reader) (_ *read
 	rule, startSeq := description.Rule, app.GetReaderStartSeq(&description)
 	r := &reader{Reader: description, name: "reader " + strconv.Itoa(index), store: store, cursor: store.cursors[startSeq].String()}
 	r.deliveredSeq.Store(uint64(startSeq))
+	r.statistics.ReaderCount = 1
 	if rule.EventRate > 0 {
 		r.limiter = rate.NewLimiter(rate.Limit(rule.EventRate), 2*r.getCreditSize())
 	}
@@ -101,7 +105,8 @@ func (r *reader) run(ctx context.Context) {
 			return
 		}
 		if err != nil && ctx.Err() == nil {
-			r.lastError.Store(&err)
+			r.lastError = err
+			r.statistics.ErrorCount++
 		}
 	}
 }
@@ -155,12 +160,18 @@ func (r *reader) consume(ctx context.Context, message *client.Message) error {
 		r.actor.RecordDelivery(now, &message.Event)
 		r.shownCount.Store(max(0, r.shownCount.Load()-1))
 		r.deliveredSeq.Store(message.Event.Seq)
+		r.statistics.ConfirmedCount++
+		if message.Event.Seq == uint64(r.Device.StartSeq) {
+			r.statistics.BacklogS.Add(now.Seconds())
+		}
 	case client.MessagePending:
 		r.actor.RecordPending(now, &message.Event)
 		r.shownCount.Add(1)
+		r.statistics.PendingCount++
 	case client.MessageRollback:
 		r.actor.RecordRollback(now, message.EventIDs)
 		r.shownCount.Add(-int64(len(message.EventIDs)))
+		r.statistics.RollbackCount++
 	}
 	return nil
 }
@@ -171,9 +182,7 @@ func (r *reader) isDrained(headSeq uint64) bool {
 }
 
 func (r *reader) describeStatus() string {
-	var err error
-	override(&err, r.lastError.Load())
-	return fmt.Sprintf("seq %d, %d pending, last error: %v", r.deliveredSeq.Load(), r.shownCount.Load(), err)
+	return fmt.Sprintf("seq %d, %d pending, last error: %v", r.deliveredSeq.Load(), r.shownCount.Load(), r.lastError)
 }
 
 func (r *reader) close() {

@@ -171,6 +171,13 @@ func (s *storeRun) addResults(group *report.Group) {
 			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)
 		}
 	}
+	for _, r := range s.readers {
+		group.Readers.Merge(&r.statistics)
+		// A paged reader need not reach the head, so nothing else would reveal this.
+		if r.statistics.ConfirmedCount == 0 && r.lastError != nil {
+			s.report.Notes = append(s.report.Notes, fmt.Sprintf("In store %q, %s read no event: %v.", s.ID, r.name, r.lastError))
+		}
+	}
 	gaps := s.timeline.listAckGaps(s.Workload.Warmup, s.Workload.Duration)
 	for _, gap := range gaps {
 		group.LongestAckGapMs = max(group.LongestAckGapMs, gap.DurationMs)

@@ -1,0 +1,53 @@
+# The load generator
+
+Figures are from a shared 32-vCPU AMD EPYC virtual machine with other work running (load average 20 to 50), and from single runs unless stated. They rank the options; they are not benchmarks.
+
+## The problem
+
+A depot is 600,000 deliveries a second to 300 copies of the real SDK. In store scope each device also replays the rebase queue. If the generator is short of CPU it answers offers late, the server evicts its devices, the evictions cause more replays, and the run measures the generator.
+
+## A process owns whole stores
+
+| Option | Verdict |
+|---|---|
+| Split a store's devices over processes and compare wall clocks | Rejected. An excess of 30 ms cannot be measured across unsynchronised clocks, and estimating offsets would add an error and a protocol. |
+| Keep each store in one process (chosen) | Every latency is a difference on one monotonic clock, and each process can check its own stores. The cost: one store cannot use more than one machine's cores. |
+
+Every process computes the same greedy assignment, by deliveries per second, with a cap on devices. Without the cap, the processes that have no depot would get the crews of those that have one, and exceed their descriptor limit.
+
+## Statistics
+
+- Only the first device that receives an event identifies it, by the `id` in its payload. The others index a slice by sequence number. `time_ms` in the payload would have needed no table, but it is rounded down to 1 ms, and the LAN target is 10 ms.
+- The writer's half of the network floor is computed once per event. The receiver's half is one addition, from a cache of four seconds of its link.
+- Histograms are sharded and locked once per batch. Recording a delivery, with the history's digest, takes about 0.4 µs of the 7 µs that a delivery costs in key scope. Most of the rest is the SDK; its zstd stream alone is a quarter, because 300 windows of 1 MiB do not fit into the cache.
+- The acknowledgement gap is taken from the first device that sees each event. Gaps between the writers' own outcomes would be too short, because slow links keep delivering old acknowledgements for a second after the leader has died. A first version also counted the drain, where only poor links have events left, and reported their round trips (3.9 s) as a gap of the cluster.
+
+## The app's view
+
+A device does not copy the jobs' revisions at its start. The store has one index of the preloaded conditional events (4 bytes each), and a revision is regenerated from its event's random stream.
+
+That was not enough. In the first depot run (key scope, 60 s) the generator used 5.7 cores with a p99 lag of 354 ms. The profile showed 17% in the collector's mark phase and about as much in map access: during the run each device's view grew by two keys per job. Now the devices of a store share one multi-version copy of the confirmed view, and their own views hold only unconfirmed effects. The checker still compares each device's deliveries with the log, and the reducer refuses an event out of sequence. The simulator keeps the plain form, so the SDK's own confirmed view stays under test there.
+
+| Change (key scope, 10 cores shared with the nodes) | Generator cores | p99 lag |
+|---|---|---|
+| First version, 60 s | 5.7 | 354 ms |
+| Shared view, xxh3, GOGC=300; 20 s | 4.4 | 5.2 ms |
+| The same with huge pages, in the same minute | 4.1 | 3.9 ms |
+
+The first row is a longer run, so it overstates the gain. xxh3 in place of xxhash made no difference that could be told from the noise.
+
+## A wrong guess: more heap
+
+GOGC=300 made collections rare, but store scope still collapsed: p50 was 15 to 17 s in 20 s runs that used only 5 of 10 cores. `growslice` of small slices had 20% of the profile. The cause was the first access to new pages: `MADV_POPULATE_WRITE` of 1 GiB took 2.6 s on this machine. A heap that grows during the run stalls every device at once. The generator now touches a heap in proportion to its delivery rate before time 0, and keeps half that size as ballast instead of raising GOGC. The next run had a p50 of 0.96 s and a p99 of 2.2 s, and `growslice` fell from 30 to 7 CPU seconds. The sequencer's overload rules changed between the two runs, so the latency gain is not this change's alone.
+
+A generator can be the bottleneck far below its core count, because all devices of a store get the same frame at the same moment. So the report judges by scheduling lag as well as by CPU.
+
+## Links
+
+The model is pure and draws each link's timeline in advance, so the floor, the simulator and the sockets share one definition. The socket wrapper runs inside the generator: a proxy process would double the system calls and the descriptors. A goroutine reads each socket eagerly and stamps the bytes with their arrival time. Stamping them when the SDK reads would add the SDK's processing time to the link's delay. It borrows a buffer only when the socket is readable, so an idle connection holds none. Links without delay skip all this.
+
+The floor is that of an empty message on an idle link. It leaves out reconnecting, and the wait behind earlier bytes when the round trip falls, so the excess errs on the high side.
+
+## Preload
+
+Payloads are a pure function of the event's index, so chunks are formatted in parallel. Two passes are sequential: indexing revisions and numbering each writer's events. A binary search in the weighted choices was 43% of the payload benchmark's profile, most of it in those passes; a table of start indexes replaced it.
