@@ -210,7 +210,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		// With nothing in flight, a new chain lets the server forget idle devices.
 		c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
 	}
-	push := &wire.Push{Chain: c.number, BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative}
+	push := &wire.Push{Chain: c.number, BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	for _, pending := range selected {
 		if len(push.Versions) > 0 && c.size >= c.getInFlightLimit() {
 			break // replacements are larger than their originals

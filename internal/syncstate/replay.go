@@ -83,7 +83,7 @@ type chainReplay struct {
 	// The sent events from firstIndex on are replayed; earlier ones keep their version.
 	firstIndex uint64
 	changes    []versionChange
-	// failures lists the queued events so far that the reducer failed on.
+	// failures lists the queued events and sent versions so far that the reducer failed on.
 	failures []queueFailure
 	// err is set once an event was replayed without a queued event that it depends on.
 	err error
@@ -132,6 +132,7 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		m.scratch.endStep(entry.Record, false)
 	}
 	r.applyThrough(m.pending.nextPosition)
+	m.scratch.hasFailure = len(r.failures) > 0
 	for _, change := range r.changes {
 		if r.err != nil {
 			m.setSentVersion(change.pending, change.previous)
@@ -164,9 +165,12 @@ func (r *chainReplay) applyThrough(position int) {
 		switch {
 		case pending.outcome != nil || m.scratch.skipStep(&pending.sent.record, needsReplay):
 		case !needsReplay:
-			// A failure here means that the version is outdated and will be offered again.
-			_ = m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event)
-			m.scratch.endStep(&pending.sent.record, false)
+			// The version is outdated, or was replayed on queued events that this view lacks.
+			if err := m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event); err != nil {
+				r.failures = append(r.failures, queueFailure{&pending.sent.record.Event, err})
+			} else {
+				m.scratch.endStep(&pending.sent.record, false)
+			}
 		default:
 			result := m.replayStep(pending)
 			if !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes) {

@@ -14,6 +14,8 @@ type scratchView struct {
 	steps []step
 	// nextIndex is the number of steps that the current replay has passed.
 	nextIndex int
+	// hasFailure reports that the current replay passed over an event that the reducer failed on.
+	hasFailure bool
 }
 
 // step is one applied version.
