@@ -136,6 +136,21 @@ func TestPersistentlySlowDiskLosesLeadership(t *testing.T) {
 	require.Less(t, c.TakeLongestGap(0), 30*time.Millisecond)
 }
 
+func TestGroupRecoversFromFailedHandover(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	leader := c.FindLeader(0)
+	// The followers still answer heartbeats, but cannot sync a vote before the handover's deadline.
+	first, second := findFollowers(c, leader)
+	first.SyncDelay, second.SyncDelay = 3*time.Second, 3*time.Second
+	leader.Host.SetAvoidLeadership(true)
+	c.Run(2 * time.Second)
+	first.SyncDelay, second.SyncDelay = time.Millisecond, time.Millisecond
+	waitForConvergence(t, c, 0)
+	c.Run(30 * time.Second)
+	require.NotEqual(t, leader.ID, c.FindLeader(0).ID)
+	require.LessOrEqual(t, leader.Host.Counters().TransferCount, uint64(2))
+}
+
 func TestIsolatedLeaderStopsAnswering(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	leader := c.FindLeader(0)

@@ -38,8 +38,6 @@ type Output struct {
 	// Leaderships lists the groups whose Leadership changed.
 	Leaderships []Leadership
 	Reads       []ReadResult
-	// Replaced lists the groups whose local data was replaced by a snapshot, removed or found damaged.
-	Replaced []uint64
 	// Controls and MetadataChanges are for the placement layer.
 	Controls        []Control
 	MetadataChanges []MetadataChange

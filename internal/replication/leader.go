@@ -228,6 +228,7 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	}
 	if l.transferee != 0 && h.isDue(l.transferDeadline) {
 		// The caller has dropped its proposals' state, so the term cannot resume.
+		r.transferTime = h.now + transferBackoffFactor*h.tuning.PeerTimeout
 		h.restartTerm(r)
 		return
 	}

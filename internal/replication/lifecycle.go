@@ -114,7 +114,6 @@ func (h *Host) closeReplica(r *replica) {
 	h.replicas.remove(r.group)
 	r.isClosed, r.leaderID, r.pendingApplies = true, 0, nil
 	h.reportLeadership(r)
-	h.output.Replaced = append(h.output.Replaced, r.group)
 }
 
 // removeReplica deletes a replica whose removal is committed, and leaves a tombstone.

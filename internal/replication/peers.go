@@ -13,7 +13,7 @@ const (
 	// closeHoldTime is how long envelopes do not revive a peer after its connection
 	// closed: those that were already on their way prove nothing.
 	closeHoldTime = 50 * time.Millisecond
-	// watchDuration is how long a question about a peer keeps the pings to it going.
+	// watchDuration is how long a probe keeps the pings going to a node that shares no group.
 	watchDuration = 10 * time.Second
 	// messageOverhead approximates the encoded size of a message without its data.
 	messageOverhead = 64
@@ -66,13 +66,6 @@ func (h *Host) watchPeer(nodeID uint64) *peer {
 	}
 	p.watchTime = h.now + watchDuration
 	return p
-}
-
-// IsPeerLive reports whether envelopes have recently passed in both directions
-// between this node and nodeID. The first call for a node that shares no group
-// with this one starts the pings and returns false.
-func (h *Host) IsPeerLive(nodeID uint64) bool {
-	return nodeID == h.nodeID || (nodeID != 0 && h.watchPeer(nodeID).isLive)
 }
 
 // ReportPeerClosed tells the Host that a connection with nodeID was closed or

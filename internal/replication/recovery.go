@@ -84,7 +84,7 @@ func (h *Host) sendProbes(r *replica) {
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: r.recovery.nonce, IsComparing: r.recovery.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
-		if nodeID != h.nodeID && h.IsPeerLive(nodeID) {
+		if nodeID != h.nodeID && h.watchPeer(nodeID).isLive {
 			outbox := h.reserveOutbox(h.getPeer(nodeID), 0)
 			outbox.Probes = append(outbox.Probes, probe)
 		}

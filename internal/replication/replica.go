@@ -41,6 +41,9 @@ type replica struct {
 	probeTime     time.Duration
 	probeCount    int
 
+	// transferTime is the earliest time for another handover after one that failed.
+	transferTime time.Duration
+
 	recovery recovery
 	// target lists the nodes that should hold the group, or is nil.
 	target          []uint64

@@ -149,7 +149,6 @@ func (h *Host) completeSnapshotWrite(r *replica, write *writeItem) {
 	if known := h.remnants[r.group]; known != nil {
 		known.damage = nil
 	}
-	h.output.Replaced = append(h.output.Replaced, r.group)
 	if r.group == MetadataGroup {
 		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{IsReset: true, Values: write.values})
 	}

@@ -12,6 +12,8 @@ var ErrNoTransferee = errors.New("no replica can take over the leadership")
 const (
 	// maxCloseLag is the number of entries by which a replica that is promoted or made leader may lag.
 	maxCloseLag = 64
+	// A failed handover stops the group for Tuning.PeerTimeout. The next waits this many times as long.
+	transferBackoffFactor = 10
 	// A disk is slow after slowWriteLimit consecutive writes that each took a fifth of Tuning.DiskStallTimeout.
 	slowWriteLimit = 8
 	// diskSampleLifetime is how long the duration of a write says something about the disk.
@@ -94,7 +96,7 @@ func (h *Host) startTransfer(r *replica, nodeID uint64) bool {
 			best = f
 		}
 	}
-	if best == nil {
+	if best == nil || h.now < r.transferTime {
 		return false
 	}
 	h.counters.TransferCount++
