@@ -34,8 +34,6 @@ Idle traffic follows the number of peers, at most twice a node's replicas and at
 
 The controller alone with modelled nodes and 40 depots with ±30% noise (`-run FleetPlacement`): after growing fourfold with a controller failover and lost nodes, no node holds two depot replicas at 300 or 1,000 nodes. At 32 nodes, a node leads at most 2 and holds at most 6 (mean 4). In each case nothing moves in the following five minutes.
 
-GROW_PLACEHOLDER
-
 ## Not done
 
 Load is write load only; readers, connections and stored bytes do not count. Partitions do not split. Removed nodes stay in the map, at about 100 bytes each.

@@ -41,7 +41,7 @@ func (c *Cluster) getHistory(group uint64) *history {
 // CountCommits returns the number of events that have been applied in group.
 func (c *Cluster) CountCommits(group uint64) uint64 { return uint64(len(c.getHistory(group).hashes)) }
 
-// TakeLongestGap returns the longest time without a commit in group since the previous call.
+// TakeLongestGap returns the longest time without an acknowledged commit in group since the previous call.
 func (c *Cluster) TakeLongestGap(group uint64) time.Duration {
 	h := c.getHistory(group)
 	gap := max(h.longestGap, c.now-h.commitTime)
@@ -62,6 +62,9 @@ func (n *Node) checkOutput(output *replication.Output) {
 		h := c.getHistory(result.Group)
 		if result.Status == storage.StatusCommitted && result.Head.Seq == uint64(len(h.hashes))+1 {
 			h.hashes = append(h.hashes, result.Head.Hash)
+		}
+		// Followers may apply first, but only the proposer can acknowledge.
+		if l := n.leaderships[result.Group]; l != nil && l.term == result.Entry.Term {
 			h.longestGap, h.commitTime = max(h.longestGap, c.now-h.commitTime), c.now
 		}
 		if result.Status != storage.StatusCommitted || h.hashes[result.Head.Seq-1] != result.Head.Hash {

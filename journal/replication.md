@@ -1,0 +1,45 @@
+# Replication
+
+## Problem
+
+A node holds up to 1,025 Raft groups. They must share fsyncs and sockets, cost nearly nothing when idle, fail over within 0.45 s of a kill and 1.5 s of a pause, and run in a seeded simulator.
+
+## Decisions
+
+**Liveness per node, not per group.** With a heartbeat every 250 ms, 1,000 groups were measured at 16,000 messages/s and 4 to 9% of a core. Here `Tick` is never called. Nodes ping each other, and a follower trusts its leader while that node is live. A leader sends heartbeats only while a follower lacks something, and one every 20 s as a backstop. Each envelope says whether its sender hears the receiver, so a one-way partition looks the same from both sides.
+
+| Idle, 1,024 groups on three simulated nodes | Envelopes per node and second | Bytes |
+|---|---|---|
+| Backstop heartbeats at random times | 74 | 3,147 |
+| Aligned with the pings | 28 | 2,224 |
+
+A real idle node used 2% of a core on a busy machine (4% in the first 20 s after its start); about a quarter of that was in replication and placement.
+
+**Elections in a fixed order.** Each group ranks its replicas by a hash, 50 ms apart, instead of drawing random timeouts. The first round rarely splits, and the hash spreads the leaders. Idle groups wait 25 to 75 ms more. A closed connection starts the election at once; if the leader is alive, the pre-vote fails and nothing is lost.
+
+**One task per disk lane.** The Host issues the next log write only when the last has completed, so whatever arrives during an fsync shares the next one. That is the group commit, and it needs no queue or timer in the node. A change of the commit index alone is never written.
+
+**No I/O in `raft.Storage`.** That interface reads synchronously, which would stall every group on a cold read. Keeping the whole log in memory would instead turn each long lag into a snapshot. The log keeps terms and a suffix in memory. A miss is reported as a compaction with no snapshot available, the entries are fetched on their own lane, and Raft is prompted again.
+
+**Handover ends the term for the caller.** The sequencer's state is tied to a term, so a leadership that has stopped being ready never resumes. A failed handover starts a new term and is not tried again for 10 s.
+
+**A slow disk is judged against the peers'.** A leader hands over only to a replica whose disk is fast. If all disks are slow, the cause is load, and an election would add to it.
+
+## Failover
+
+Longest gap between acknowledgements. Simulated: the worst of 4 seeds, 16 groups, 2 ms per fsync. Real: one run of `chaos.json` in store scope, five processes on ten cores of a shared machine.
+
+| Leader's fault | Simulated | Real | Target |
+|---|---|---|---|
+| Kill | 118 ms | 129 ms | 450 ms |
+| Kill and restart on an old disk | | 158 ms | |
+| Pause | 1,085 ms | 1,134 ms | 1,500 ms |
+| Partition | 1,085 ms | 1,090 ms | 1,500 ms |
+| Outbound partition | 1,086 ms | 1,098 ms | 1,500 ms |
+| Inbound partition | 1,238 ms | | 1,500 ms |
+| Stalled disk | 1,105 ms | | |
+| Handover | 23 ms | | |
+
+The first version of the simulated test showed 20 ms for a stalled disk. It counted commits on any replica, and the followers kept applying while the leader could acknowledge nothing.
+
+The 1 s peer timeout could be shorter. It was left there because a false suspicion costs more than the time gained.
