@@ -116,9 +116,9 @@ func TestBadInputAffectsOnlyItsConnection(t *testing.T) {
 	expectError(wire.CodeTooLarge, sendMessage(newPush(make([][]byte, 100_000)...)))
 	expectError(wire.CodeTooLarge, sendData(websocket.MessageBinary, make([]byte, wire.MaxClientEnvelopeSize+1<<20)))
 
-	for _, first := range []*wire.ClientMessage{newPush(), {Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{}}}} {
+	for _, first := range [][]*wire.ClientMessage{nil, {newPush()}, {{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{}}}}} {
 		device := f.dial()
-		device.send(first)
+		device.send(first...)
 		device.expectError(wire.CodeInvalidRequest)
 	}
 	response, err := http.Get(f.server.URL)

@@ -20,19 +20,21 @@ const (
 	verifyTimeout = 8 * time.Second
 )
 
-var errTokenExpired = fmt.Errorf("token has expired: %w", auth.ErrUnauthenticated)
+var (
+	errNoHello      = fmt.Errorf("the first envelope does not start with a hello: %w", eventlog.ErrInvalid)
+	errTokenExpired = fmt.Errorf("token has expired: %w", auth.ErrUnauthenticated)
+)
 
 // runHandshake hands over to a new goroutine, whose stack has not grown.
 func (c *connection) runHandshake() {
-	var err error
-	for isFirst := true; err == nil && isFirst; {
-		err = c.readEnvelope(maxHelloSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
-			if !isFirst {
-				return c.handleMessage(message, size)
-			}
-			isFirst = false
-			return c.handleHello(message.GetHello())
-		})
+	err := c.readEnvelope(maxHelloSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
+		if c.feed != nil {
+			return c.handleMessage(message, size)
+		}
+		return c.handleHello(message.GetHello())
+	})
+	if err == nil && c.feed == nil {
+		err = errNoHello
 	}
 	if err != nil {
 		c.finish(err)
@@ -44,7 +46,7 @@ func (c *connection) runHandshake() {
 // handleHello does its checks in the order of their cost.
 func (c *connection) handleHello(hello *wire.Hello) error {
 	if hello == nil {
-		return fmt.Errorf("the first message is not a hello: %w", eventlog.ErrInvalid)
+		return errNoHello
 	}
 	g, storeID := c.gateway, hello.GetStoreId()
 	if err := errors.Join(eventlog.ValidateName("store_id", storeID), eventlog.ValidateName("client_id", hello.GetClientId())); err != nil {
