@@ -10,7 +10,9 @@ import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
 import type { ScratchView } from "./scratch.js";
 
-/** The unresolved bytes at which pushing pauses. It bounds how long a replay waits behind an upload. */
+// Pushing pauses at a number of unresolved bytes that starts at the minimum on each connection
+// and grows with the resolved bytes, because an answer to an offer waits behind an upload.
+const MIN_IN_FLIGHT_SIZE = 16 << 10;
 const MAX_IN_FLIGHT_SIZE = 256 << 10;
 /** A chain restarts after this time without an outcome or an offer, plus the time for its upload. */
 const PUSH_TIMEOUT_MS = 15_000;
@@ -44,6 +46,7 @@ export class Chain {
   // The count and size of the sent events that are unresolved.
   #eventCount = 0;
   #size = 0;
+  #inFlightLimit = MIN_IN_FLIGHT_SIZE;
   /** The latest offer, until it is answered. */
   #offer: Offer | undefined;
   /** When the chain was last known to be alive; undefined means now. */
@@ -65,6 +68,7 @@ export class Chain {
     if (pending.sent) {
       this.#eventCount--;
       this.#size -= pending.sent.record.bytes.length;
+      this.#inFlightLimit = Math.min(this.#inFlightLimit + pending.sent.record.bytes.length, MAX_IN_FLIGHT_SIZE);
       pending.sent = undefined;
     }
     this.#progressTime = undefined;
@@ -152,7 +156,7 @@ export class Chain {
     return hasUnsent;
   }
 
-  /** Returns the events that may be pushed now. During catch-up, only the leading ones that depend on nothing. */
+  /** Returns the events that may be pushed now. During catch-up, only the leading ones with a list of keys. */
   #selectUnsentEvents(now: number, cursorSeq: number): PendingEvent[] {
     const { queue, pending: list } = this.#context;
     const selected: PendingEvent[] = [];
@@ -161,8 +165,8 @@ export class Chain {
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       const pending = list.events[index] as PendingEvent;
       if (pending.resolution) continue;
-      const isFull = size >= MAX_IN_FLIGHT_SIZE || this.#eventCount + selected.length >= MAX_PUSH_EVENT_COUNT;
-      if (isFull || (!queue.isInStep && !isScopeEmpty(pending.original.conflictKeys))) break;
+      const isFull = size >= this.#inFlightLimit || this.#eventCount + selected.length >= MAX_PUSH_EVENT_COUNT;
+      if (isFull || (!queue.isInStep && pending.original.conflictKeys === null)) break;
       selected.push(pending);
       size += pending.original.bytes.length;
     }
@@ -185,7 +189,7 @@ export class Chain {
     const versions: VersionMessage[] = [];
     for (const pending of selected) {
       // Replacements can be larger than their originals.
-      if (versions.length > 0 && this.#size >= MAX_IN_FLIGHT_SIZE) break;
+      if (versions.length > 0 && this.#size >= this.#inFlightLimit) break;
       const sent = this.#replayStep(pending);
       this.#setSentVersion(pending, sent);
       pending.chainIndex = this.#nextIndex++;

@@ -14,7 +14,7 @@ const REPLY_INTERVAL_MS = 2000;
 // The margin of the silence timeout is a multiple of the time that the handshake
 // took, within these bounds, because slow links also stall longest.
 const MIN_SILENCE_MARGIN_MS = 2000;
-const MAX_SILENCE_MARGIN_MS = 15_000;
+const MAX_SILENCE_MARGIN_MS = 6000;
 const SILENCE_MARGIN_FACTOR = 16;
 /** After a blocked or suspended event loop, a timer can run before the messages that arrived in time. */
 const SILENCE_RECHECK_MS = 200;

@@ -1,0 +1,237 @@
+// Runs the files that Go's internal/syncstate runs too.
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, test } from "vitest";
+import { decodeRecord, type LogRecord } from "../../src/eventlog/record.js";
+import { advancePosition, type Drop } from "../../src/eventstream/advance.js";
+import { IdList } from "../../src/eventstream/id-list.js";
+import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
+import type { Version } from "../../src/generated/lineal/v1/sync_pb.js";
+import { type Json, LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
+import { listDrops } from "../../src/storage/saved-state.js";
+import type { OutgoingMessage } from "../../src/syncstate/chain.js";
+import { applyViewChanges } from "../../src/syncstate/layer.js";
+import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
+import type { Resolution } from "../../src/syncstate/pending.js";
+import { REPOSITORY_DIRECTORY } from "../support/server.js";
+import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
+import { Command, ScriptedServer, STORE_ID } from "./server.js";
+
+const SCENARIO_DIRECTORY = join(REPOSITORY_DIRECTORY, "spec/scenarios");
+
+test.each(readdirSync(SCENARIO_DIRECTORY).filter((name) => name.endsWith(".txt")))("%s", (name) => {
+  const text = readFileSync(join(SCENARIO_DIRECTORY, name), "utf8").replaceAll("\r\n", "\n");
+  const steps = [...text.matchAll(/^run\n((?:.+\n)*?)----\n((?:.+\n)+)/gm)];
+  expect(steps).toHaveLength(text.split(/^----$/m).length - 1);
+  const scenario = new Scenario();
+  for (const { 1: input = "", 2: expected = "", index } of steps) {
+    const location = `${name}:${text.slice(0, index).split("\n").length}`;
+    expect(scenario.runStep(input.split("\n").filter(Boolean)), location).toEqual(expected.trimEnd().split("\n"));
+  }
+});
+
+class Scenario {
+  #now = 1_000_000;
+  readonly #server = new ScriptedServer();
+  readonly #saved = {
+    cursor: this.#server.getCursor(0),
+    view: new Map<string, Json>(),
+    pending: [] as { record: LogRecord; resolution?: Resolution }[],
+  };
+  #unsaved: Checkpoint[] = [];
+  readonly #drops: Drop[] = [];
+  readonly #consumers = new Map<string | undefined, Position>();
+  #output: string[] = [];
+  #machine = this.#openDevice(new Command("open"));
+
+  runStep(lines: string[]): string[] {
+    this.#output = [];
+    for (const line of lines) this.#runCommand(new Command(line));
+    this.#flushDevice();
+    const { cursor, headSeq, pendingCount, isLive, isWelcomed, deadline, pushError } = this.#machine;
+    const status = [
+      `status seq=${cursor.seq} head=${headSeq} pending=${pendingCount}`,
+      isLive ? "live" : isWelcomed && "welcomed",
+      deadline !== Infinity && `deadline=${deadline - this.#now}`,
+      pushError && `push_error=${classifyError(pushError)}`,
+    ];
+    return [...this.#output, status.filter(Boolean).join(" ")];
+  }
+
+  #printList(title: string, elements: readonly string[] = []): void {
+    this.#output.push([title, ...abbreviateList(elements)].join(" "));
+  }
+
+  #runCommand(command: Command): void {
+    const machine = this.#machine;
+    if (["save", "show", "stream"].includes(command.name)) this.#flushDevice();
+    switch (command.name) {
+      case "open":
+        this.#machine = this.#openDevice(command);
+        break;
+      case "commit":
+        for (const record of parseEvents(command.words)) {
+          this.#saved.pending.push({ record });
+          machine.commit(record);
+        }
+        break;
+      case "connect":
+        machine.connect("");
+        break;
+      case "disconnect":
+        machine.disconnect();
+        break;
+      case "wait":
+        this.#now += command.getNumber("ms");
+        break;
+      case "save":
+        this.#saveCheckpoints();
+        break;
+      case "show":
+        this.#printList("confirmed_view", formatView(machine.getConfirmedView()));
+        this.#printList("view", formatView(machine.getView()));
+        this.#printList("pending", machine.getPendingRecords().map(formatRecord));
+        break;
+      case "stream":
+        this.#advanceStream(command);
+        break;
+      default:
+        try {
+          machine.receive(this.#now, { body: this.#server.runCommand(command) });
+        } catch (error) {
+          this.#printList(`error ${classifyError(error)}`);
+        }
+    }
+  }
+
+  #openDevice(command: Command): Machine {
+    if (command.getNumber("at") > 0) {
+      this.#saved.cursor = this.#server.getCursor(command.getNumber("at"));
+      this.#saved.view.clear();
+    }
+    this.#unsaved = [];
+    const config = {
+      storeId: STORE_ID,
+      clientId: "me",
+      reduce,
+      rebase,
+      skipEvent: () => command.getNumber("skip") === 1,
+    };
+    return new Machine(config, { ...this.#saved, view: new Map(this.#saved.view) });
+  }
+
+  #saveCheckpoints(): void {
+    for (const { cursor, viewChanges, outcomes, deferredOutcomes } of this.#unsaved.splice(0)) {
+      this.#saved.cursor = cursor;
+      applyViewChanges(this.#saved.view, viewChanges);
+      for (const pending of this.#saved.pending) {
+        pending.resolution ??= deferredOutcomes.find(({ record }) => record.id === pending.record.id);
+      }
+      this.#saved.pending.splice(0, outcomes.length);
+      this.#drops.push(...listDrops(outcomes));
+    }
+  }
+
+  #flushDevice(): void {
+    const { messages, confirmed, checkpoint, error } = this.#machine.flush(this.#now);
+    for (const message of messages) this.#printList(...formatOutgoingMessage(message));
+    if (confirmed.length > 0) this.#printList("deliver", confirmed.flatMap((batch) => batch.records).map(formatRecord));
+    if (checkpoint) {
+      this.#unsaved.push(checkpoint);
+      this.#output.push(
+        ...formatOutcomes("outcome", checkpoint.outcomes),
+        ...formatOutcomes("deferred", checkpoint.deferredOutcomes),
+      );
+    }
+    if (error) this.#printList(`error ${classifyError(error)}`);
+  }
+
+  #advanceStream(command: Command): void {
+    let position = this.#consumers.get(command.words[0]) ?? createPosition(this.#server.getCursor(0));
+    if (command.getNumber("resume")) position = parsePosition(formatPosition(position));
+    this.#consumers.set(command.words[0], position);
+    const { cursor } = this.#machine;
+    const device = {
+      clientId: "me",
+      cursor,
+      pending: this.#machine.getPendingRecords(),
+      unresolved: new IdList(),
+      drops: this.#drops,
+    };
+    for (const { record } of this.#saved.pending) device.unresolved.append(record.id);
+    const confirmed = this.#server.log
+      .map((record, index) => record.withSeq(index + 1))
+      .slice(position.confirmed.seq, cursor.seq);
+    const filter = { types: command.options.get("type")?.split(",") };
+    const lines: string[] = [];
+    for (const message of advancePosition(
+      position,
+      confirmed,
+      command.getNumber("confirmed") ? undefined : device,
+      filter,
+    )) {
+      expect(message.cursor).toBe(formatPosition(position));
+      if (lines.push(formatStreamMessage(message)) === command.getNumber("limit")) break;
+    }
+    this.#output.push(...abbreviateList(lines), `cursor ${formatPosition(position)}`);
+  }
+}
+
+/** The reason of a refusal is omitted, because its text is each SDK's own. */
+function formatOutcomes(title: string, outcomes: Resolution[]): readonly string[] {
+  return abbreviateList(
+    outcomes.map(({ kind, record, reason, isReplaced }) => {
+      return `${title} ${kind} ${formatRecord(record)}${kind === "dropped" ? ` (${reason})` : ""}${isReplaced ? " replaced" : ""}`;
+    }),
+  );
+}
+
+function formatStreamMessage(message: Message): string {
+  const subjects =
+    "event" in message ? [formatEvent(message.event)] : abbreviateList("eventIds" in message ? message.eventIds : []);
+  return ["message", message.kind, ...subjects, ...(message.kind === "dropped" ? [`(${message.reason})`] : [])].join(
+    " ",
+  );
+}
+
+function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: string, versions?: string[]] {
+  switch ($case) {
+    case "hello":
+      return [`send hello seq=${value.cursorSeq} hash=${value.cursorHash.toString(16).padStart(16, "0")}`];
+    case "progress":
+      return [`send progress seq=${value.seq}`];
+    case "pong":
+      return [`send pong ping=${value.pingId}`];
+    case "push":
+      return [
+        `send push chain=${value.chain} base=${value.baseSeq} speculative=${value.isSpeculative}`,
+        value.versions.map(formatVersion),
+      ];
+    case "replay": {
+      const { chain, term, offerNumber, baseSeq, revision, versions } = value;
+      return [
+        `send replay chain=${chain} term=${term} number=${offerNumber} base=${baseSeq} revision=${revision}`,
+        versions.map(formatVersion),
+      ];
+    }
+    default:
+      return [`send ${$case}`];
+  }
+}
+
+function formatVersion({ index, record, originalScope }: Version): string {
+  const scope = originalScope ? `(was${formatScope(originalScope.isKeyed ? originalScope.keys : null)})` : "";
+  return `[${index}]${formatRecord(decodeRecord(record))}${scope}`;
+}
+
+function formatView(view: View): string[] {
+  return view.scan("").map(([key, value]) => `${key}=${value}`);
+}
+
+/** Returns the name of error that both SDKs can derive. */
+function classifyError(error: unknown): string {
+  if (error instanceof ServerError) return `server:${error.code}`;
+  if (error instanceof ReducerError) return `reducer:${error.seq}`;
+  if (error instanceof LinealError) return error.code;
+  throw error;
+}
