@@ -32,6 +32,7 @@ import (
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/gateway/admission"
 	"github.com/wistera/lineal/internal/gateway/delivery"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/logread"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -158,7 +159,7 @@ func (g *Gateway) refuseUpgrade(response http.ResponseWriter, status int, code, 
 	response.Header().Set("Connection", "close")
 	response.Header().Set("Content-Type", "application/json")
 	response.WriteHeader(status)
-	_ = json.NewEncoder(response).Encode(map[string]any{"error": map[string]string{"code": code, "message": reason}})
+	_ = json.NewEncoder(response).Encode(apiwire.ErrorResponse{Error: &apiwire.Error{Code: code, Message: reason}})
 }
 
 // addConnection returns an error code and its reason if there is no room for added.
