@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -68,6 +69,19 @@ type securityFlags struct {
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
+	err := c.runNode(ctx)
+	if !errors.Is(err, node.ErrRestartNeeded) || ctx.Err() != nil {
+		return err
+	}
+	c.newLogger().Error("restarting to repair the data directory", "error", err)
+	executable, execErr := os.Executable()
+	if execErr == nil {
+		execErr = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return fmt.Errorf("%w, but the restart failed: %w", err, execErr)
+}
+
+func (c *serveCommand) runNode(ctx context.Context) error {
 	config, err := c.buildConfig()
 	if err != nil {
 		return err

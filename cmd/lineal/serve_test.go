@@ -232,3 +232,30 @@ func TestNodeJoinsAndIsRetiredThroughTheCommands(t *testing.T) {
 	requireOutput("Node 4 is removed", "remove", "4")
 	require.NoError(t, joined.Wait())
 }
+
+func TestNodeWithDamagedTablesRestartsItselfAndIsRebuilt(t *testing.T) {
+	f, port := startClientFixture(t, nil), findDevPort()
+	// The second start moves the write-ahead log into a table.
+	for range 2 {
+		nodes, stop := startDev(f, port)
+		f.mustRun(testEventLine, "push", "depot", "--client-id", "device", "--url", nodes[1].URL)
+		stop()
+	}
+	directory := filepath.Join(f.directory, "dev", "node1")
+	tablePaths, err := filepath.Glob(filepath.Join(directory, "db", "*.sst"))
+	require.NoError(t, err)
+	require.NotEmpty(t, tablePaths)
+	for _, path := range tablePaths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		data[1] ^= 0x10
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+
+	nodes, _ := startDev(f, port)
+	waitUntil(t, func(t *assert.CollectT) {
+		require.DirExists(t, filepath.Join(directory, "db.damaged"))
+		require.EqualValues(t, 1, readFirstCopyHead(t, f, nodes[0].URL))
+	})
+	require.NoError(t, syscall.Kill(nodes[0].PID, 0), "the node keeps its process ID")
+}

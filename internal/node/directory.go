@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,10 @@ const (
 	quarantineName = "db.damaged"
 )
 
+// ErrRestartNeeded means that the node found damage that a new process can repair. This one
+// cannot, because a failed storage engine may still touch its files.
+var ErrRestartNeeded = errors.New("the repair needs a new process")
+
 func (n *Node) getPath(name string) string {
 	return n.config.FileSystem.PathJoin(n.config.DataDirectory, name)
 }
@@ -47,8 +52,11 @@ func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembers
 		if !errors.Is(err, eventlog.ErrCorrupt) {
 			return stored, err
 		}
-		_ = n.closeStorage() // It can only repeat the damage.
+		closeErr := n.closeStorage()
 		n.pebble, n.db, damage = nil, nil, err
+		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
+			return storedMembership{}, n.writeDamageMarker(damage)
+		}
 	}
 	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
 	if _, err := n.askCluster(ctx, startRequest{Kind: requestRebuild, ClusterID: clusterID, Node: n.config.describeSelf()}); err != nil {
@@ -75,14 +83,15 @@ func (n *Node) quarantineDatabase() error {
 	return files.RemoveAll(n.getPath(damageMarkerName))
 }
 
-// writeDamageMarker needs no sync: without the marker, the damage is found again.
+// writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will
+// find the marker. It needs no sync: without the marker, the damage is found again.
 func (n *Node) writeDamageMarker(damage error) error {
 	marker, err := n.config.FileSystem.Create(n.getPath(damageMarkerName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = fmt.Fprintln(marker, damage)
+		err = errors.Join(err, marker.Close())
 	}
-	_, err = fmt.Fprintln(marker, damage)
-	return errors.Join(err, marker.Close())
+	return fmt.Errorf("%w: %w", damage, cmp.Or(err, ErrRestartNeeded))
 }
 
 func (n *Node) readDamageMarker() error {

@@ -20,9 +20,12 @@ import (
 	"github.com/wistera/lineal/internal/testcluster"
 )
 
-func flipMiddleBit(data []byte) []byte {
-	data[len(data)/2] ^= 0x10
-	return data
+// newBitFlip returns a function that flips a bit at a share of a file's length.
+func newBitFlip(share float64) func([]byte) []byte {
+	return func(data []byte) []byte {
+		data[int(share*float64(len(data)))] ^= 0x10
+		return data
+	}
 }
 
 func truncateHalf(data []byte) []byte { return data[:len(data)/2] }
@@ -70,7 +73,9 @@ func startWrittenCluster(t *testing.T, options testcluster.Options) (*testcluste
 func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{"*.log", "*.sst", "MANIFEST-*", "OPTIONS-*"} {
-		for name, damage := range map[string]func([]byte) []byte{"flip": flipMiddleBit, "truncate": truncateHalf, "delete": nil} {
+		for name, damage := range map[string]func([]byte) []byte{
+			"flip early": newBitFlip(0.1), "flip": newBitFlip(0.5), "flip late": newBitFlip(0.8), "truncate": truncateHalf, "delete": nil,
+		} {
 			t.Run(name+" "+pattern, func(t *testing.T) {
 				t.Parallel()
 				c, writes := startWrittenCluster(t, testcluster.Options{})
@@ -81,11 +86,16 @@ func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 				c.WaitUntil(func(ctx context.Context) error {
 					select {
 					case <-c.Node(1).Done():
-						require.ErrorIs(t, c.TryStop(1), eventlog.ErrCorrupt)
+						require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
 						c.Restart(1)
 					default:
 					}
-					return errors.Join(c.Node(1).VerifyReplicas(ctx), c.Node(1).CheckReadiness(ctx))
+					verifyErr := c.Node(1).VerifyReplicas(ctx)
+					status, err := c.Node(1).DescribeNode(ctx)
+					if status.Disk.Damage != "" {
+						return errors.New(status.Disk.Damage)
+					}
+					return errors.Join(verifyErr, err, status.Replicas.CheckSettled())
 				})
 				moveLeadership(c, "store-0", 1)
 				writes.verify(t, c, 1, 0, 2)
@@ -105,7 +115,7 @@ func TestDamageWithoutIntactPeersIsRefused(t *testing.T) {
 				c.Stop(index)
 			}
 			for index := range damagedCount {
-				fileName := damageLargestFile(t, c.DataDirectory(index), "*.log", flipMiddleBit)
+				fileName := damageLargestFile(t, c.DataDirectory(index), "*.log", newBitFlip(0.5))
 				err := c.TryRestart(index)
 				require.ErrorIs(t, err, eventlog.ErrCorrupt)
 				require.ErrorContains(t, err, fileName)

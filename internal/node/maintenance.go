@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
@@ -59,8 +60,17 @@ func (n *Node) reportDamage(group uint64, err error) {
 	}
 }
 
-// monitorDisk stops the node when its disk fails, and moves leaderships away
-// before the disk is full, so that the stop causes no election.
+// canRebuild reports whether this running node should replace its database now. Until
+// then it serves what is intact. Of several damaged nodes, the lowest ID goes first.
+func (n *Node) canRebuild() bool {
+	others := n.describeClusterWithout(n.ctx, n.config.NodeID)
+	return n.checkRebuild(others, n.config.NodeID) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
+		return other.NodeID < n.config.NodeID && other.Status != nil && other.Disk.Damage != ""
+	})
+}
+
+// monitorDisk stops the node when its disk fails or a damaged file can be replaced. It
+// moves leaderships away before the disk is full, so that the stop causes no election.
 func (n *Node) monitorDisk() {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
@@ -72,6 +82,9 @@ func (n *Node) monitorDisk() {
 			n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, n.pebble.Err()))
 			return
 		case <-ticker.C:
+		}
+		if damage := n.pebble.Damage(); damage != nil && n.canRebuild() {
+			n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, damage))
 		}
 		usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory)
 		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; n.isDiskFull.Swap(isFull) != isFull {

@@ -52,6 +52,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	counters, disk := &c.node.transport.Counters, c.node.measureDisk()
 	for _, metric := range append(collected,
 		newCounter("peer_sent_bytes", "Bytes sent to other nodes.", counters.SentBytes.Load()),
+		newCounter("peer_writes", "Writes to the sockets of other nodes.", counters.Writes.Load()),
 		newCounter("peer_received_bytes", "Bytes received from other nodes.", counters.ReceivedBytes.Load()),
 		newCounter("peer_dropped_messages", "Messages for other nodes that found their queue full.", counters.DroppedMessages.Load()),
 		newCounter("peer_refused_connections", "Connections to the peer port that failed the handshake.", counters.RefusedConnections.Load()),

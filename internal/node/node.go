@@ -176,7 +176,7 @@ func (n *Node) close() error {
 		err = cause
 	}
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		return errors.Join(err, n.writeDamageMarker(err))
+		return n.writeDamageMarker(err)
 	}
 	return err
 }

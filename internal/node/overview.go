@@ -205,6 +205,9 @@ func (m *MemberStatus) listProblems() (problems []string) {
 	if m.Disk.IsFull {
 		report("has only %d MiB of free disk space. It hands over its leaderships and stops when the disk is full.", m.Disk.FreeBytes>>20)
 	}
+	if m.Disk.Damage != "" {
+		report("has a damaged file, and replaces its database once the other nodes hold all its data (%.300q).", m.Disk.Damage)
+	}
 	if m.Disk.IsSlow {
 		report("has a slow disk and hands over its leaderships.")
 	}
@@ -229,7 +232,7 @@ func (m *MemberStatus) listProblems() (problems []string) {
 			assertableCount, m.NodeID)
 	}
 	if count := counts[replication.StateDamaged]; count > 0 {
-		report("has %d damaged replicas, which it rebuilds from its peers (%s).", count, damage)
+		report("has %d damaged replicas, which it rebuilds from its peers (%.300q).", count, damage)
 	}
 	if count := counts[replication.StateCatchingUp]; count > 0 {
 		report("has %d replicas that are catching up and may not vote yet.", count)

@@ -92,7 +92,7 @@ func (h peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error)
 	case requestRebuild:
 		for _, member := range h.placement.Load().Nodes() {
 			if member.ID == request.Node.ID || (request.Node.ID == 0 && member.PeerAddress == request.Node.PeerAddress) {
-				return nil, h.checkRebuild(ctx, member.ID)
+				return nil, h.checkRebuild(h.describeClusterWithout(ctx, member.ID), member.ID)
 			}
 		}
 		return nil, fmt.Errorf("the cluster has no node with the ID %d or the address %s", request.Node.ID, request.Node.PeerAddress)
@@ -104,9 +104,9 @@ func (h peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error)
 // checkRebuild returns nil if the other nodes hold every event that damagedID holds.
 // That is so for a group that commits without it, or whose other replicas are all intact.
 // Otherwise an empty disk would turn damage that may be repairable into a silent loss.
-func (n *Node) checkRebuild(ctx context.Context, damagedID uint64) error {
-	current, status := n.placement.Load(), n.describeClusterWithout(ctx, damagedID)
-	for _, partition := range status.UnavailablePartitions {
+func (n *Node) checkRebuild(others ClusterStatus, damagedID uint64) error {
+	current := n.placement.Load()
+	for _, partition := range others.UnavailablePartitions {
 		replicas := current.Replicas(partition)
 		if !slices.Contains(replicas, damagedID) {
 			continue
@@ -114,7 +114,7 @@ func (n *Node) checkRebuild(ctx context.Context, damagedID uint64) error {
 		if len(replicas) == 1 {
 			return fmt.Errorf("partition %d has no other replica", partition)
 		}
-		for _, member := range status.Nodes {
+		for _, member := range others.Nodes {
 			if slices.Contains(replicas, member.NodeID) && !member.hasIntactReplica(partition) {
 				return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, member.NodeID)
 			}

@@ -53,6 +53,8 @@ type DiskStatus struct {
 	FreeBytes uint64 `json:"free_bytes"`
 	IsFull    bool   `json:"is_full"`
 	IsSlow    bool   `json:"is_slow"`
+	// Damage names a damaged file, if a read has found one.
+	Damage string `json:"damage,omitempty"`
 }
 
 // StoreReplica describes one node's copy of a store.
@@ -133,7 +135,11 @@ func (n *Node) classifyReplicas(groups []replication.GroupStatus) (counts Replic
 func (n *Node) measureDisk() DiskStatus {
 	usedSize, _ := n.pebble.DiskUsage()
 	usage, _ := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory)
-	return DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: n.isDiskFull.Load()}
+	status := DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: n.isDiskFull.Load()}
+	if damage := n.pebble.Damage(); damage != nil {
+		status.Damage = damage.Error()
+	}
+	return status
 }
 
 // DescribeReplica returns the state of this node's copy of a store.

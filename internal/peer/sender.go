@@ -188,6 +188,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			cancel(err)
 			return context.Cause(ctx)
 		}
+		counters.Writes.Add(1)
 		counters.SentBytes.Add(uint64(len(frames)))
 	}
 }

@@ -58,6 +58,8 @@ type Config struct {
 
 // Counters are the totals of a Transport.
 type Counters struct {
+	// Writes counts the writes to sockets, each of which carries one or more messages.
+	Writes                                                        atomic.Uint64
 	SentBytes, ReceivedBytes, DroppedMessages, RefusedConnections atomic.Uint64
 	// OpenConnections counts both directions.
 	OpenConnections atomic.Int64

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -121,7 +122,17 @@ func (c *Cluster) TryStop(index int) error {
 		return nil
 	}
 	c.members[index].running = nil
-	return stopped.Close()
+	return c.abandonFailedEngine(index, stopped.Close())
+}
+
+// abandonFailedEngine stands in for the end of a process: it moves the node's files out
+// of the reach of a storage engine that failed with err, which it returns.
+func (c *Cluster) abandonFailedEngine(index int, err error) error {
+	if failed := c.members[index]; errors.Is(err, node.ErrRestartNeeded) && failed.memory == nil {
+		require.NoError(c.t, os.Rename(failed.directory, failed.directory+"+"))
+		failed.directory += "+"
+	}
+	return err
 }
 
 // ShutDown ends a node gracefully, as SIGTERM does.
@@ -182,6 +193,9 @@ func (c *Cluster) TryRestart(index int) (err error) {
 		c.options.Configure(&config)
 	}
 	started.running, err = node.Start(c.t.Context(), config)
+	if errors.Is(c.abandonFailedEngine(index, err), node.ErrRestartNeeded) {
+		return c.TryRestart(index)
+	}
 	return err
 }
 

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wistera/lineal/internal/eventlog"
 )
 
 // errorLogInterval limits the log output of a compaction that Pebble retries.
@@ -20,6 +23,7 @@ type failureMonitor struct {
 	once   sync.Once
 	failed chan struct{}
 	err    error
+	damage atomic.Pointer[error]
 
 	logMutex    sync.Mutex
 	lastLogTime time.Time
@@ -41,6 +45,15 @@ func (m *failureMonitor) Err() error {
 	default:
 		return nil
 	}
+}
+
+// Damage returns the first damage that a read found in a file, or nil. The engine keeps
+// working, but the keys near the damage stay unreadable, even if they are written again.
+func (m *failureMonitor) Damage() error {
+	if damage := m.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
 }
 
 // fail records the first non-nil cause.
@@ -90,6 +103,7 @@ func (m *failureMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		// The default handler is fatal. The operation that found the damage returns an error.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			m.damage.CompareAndSwap(nil, new(fmt.Errorf("file %s (%w): %w", info.Path, info.Details, eventlog.ErrCorrupt)))
 			m.logError("storage file "+info.Path+" is damaged", info.Details)
 		},
 		// Pebble retries a flush or compaction without delay, and stalls writes in the end.
