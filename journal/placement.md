@@ -34,6 +34,8 @@ Idle traffic follows the number of peers, at most twice a node's replicas and at
 
 The controller alone with modelled nodes and 40 depots with ±30% noise (`-run FleetPlacement`): after growing fourfold with a controller failover and lost nodes, no node holds two depot replicas at 300 or 1,000 nodes. At 32 nodes, a node leads at most 2 and holds at most 6 (mean 4). In each case nothing moves in the following five minutes.
 
+Real processes on one machine, with 1,100 devices writing through the first four nodes (the load of `chaos.json` at half its rate, one run): 4 nodes grew to 12, one was killed, and seven were drained and removed. After 25 s every node held 243 to 270 replicas. With a rebuild delay of 10 s, no partition was at risk 25 s after the kill. The drain took 23 s. The depot's longest gap between acknowledgements was 115 ms, and the checker found no violation. The partitions were small, so these times say nothing about copying large ones.
+
 ## Not done
 
 Load is write load only; readers, connections and stored bytes do not count. Partitions do not split. Removed nodes stay in the map, at about 100 bytes each.

@@ -25,6 +25,21 @@ A real idle node used 2% of a core on a busy machine (4% in the first 20 s after
 
 **A slow disk is judged against the peers'.** A leader hands over only to a replica whose disk is fast. If all disks are slow, the cause is load, and an election would add to it.
 
+## Messages per entry
+
+Raft sends an empty append to each follower after every commit, so an entry in a quiet group costs eight messages. Now the next append carries the commit index, or a heartbeat after 300 to 400 ms, and a group whose appends are being acknowledged sends no heartbeats.
+
+| | Before | After |
+|---|---|---|
+| Bytes sent per small entry (`BenchmarkCommit`, 1,024 groups) | 376 | 274 |
+| Host CPU on one node in 8 s, three alternating runs of `small_stores.json` at 5,000 events/s | 2.18, 2.14, 2.27 s | 1.80, 1.83, 1.91 s |
+| Cores of all three nodes, same runs | 4.76, 5.00, 4.83 | 5.05, 4.72, 5.09 |
+| Time per entry in `BenchmarkCommit`, 1,024 groups | 229, 232, 236 µs | 267, 277, 238 µs |
+
+The Host got 16% cheaper, which is 3% of a node and disappears in the noise of the total. The benchmark's time got no better, and in two runs worse; it is mostly the in-memory engine and the simulated network, on a machine that was heavily loaded. The cost of the change is that a follower of a quiet group applies up to 400 ms later, so a read of the very last events is forwarded to another replica.
+
+What remains is mostly allocation, in etcd raft's pointer-based messages and in the envelope's decoding. A hand-written codec was not tried.
+
 ## Failover
 
 Longest gap between acknowledgements. Simulated: the worst of 4 seeds, 16 groups, 2 ms per fsync. Real: one run of `chaos.json` in store scope, five processes on ten cores of a shared machine.

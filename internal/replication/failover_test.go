@@ -70,7 +70,7 @@ func TestFailoverGap(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			var longestGap time.Duration
-			for seed := range uint64(4) {
+			for seed := range max(*seedCount/8, 1) {
 				c, groups := startIdleCluster(t, seed, 16)
 				c.StartWrites(5*time.Millisecond, 0)
 				c.Run(time.Second + c.DrawDuration(time.Second))

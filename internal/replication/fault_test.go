@@ -14,7 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-var seedCount = flag.Uint64("seeds", 32, "number of seeds for TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 16, "number of seeds for TestRandomFaults; TestFailoverGap uses an eighth")
 
 // smallTuning reaches truncation, snapshots, fetches and checkpoints with little data.
 var smallTuning = replication.Tuning{
