@@ -307,3 +307,24 @@ func TestPebbleLocksDirectory(t *testing.T) {
 	_, err = OpenPebble(directory, PebbleOptions{})
 	require.ErrorContains(t, err, directory)
 }
+
+func TestMemTablesLeaveRoomInTheBlockCache(t *testing.T) {
+	const memTableSize = 4 << 20
+	engine, err := OpenPebble("db", PebbleOptions{FS: vfs.NewMem(), CacheSize: 2 * memTableSize, MemTableSize: memTableSize})
+	require.NoError(t, err)
+	defer engine.Close()
+	for index := range 4 * memTableSize >> 10 {
+		var batch Batch
+		batch.Set(fmt.Appendf(nil, "%08d", index), make([]byte, 1<<10))
+		require.NoError(t, engine.Write(&batch, false))
+	}
+	require.NoError(t, engine.db.Flush())
+	const readCount = 1000
+	hitCount := engine.db.Metrics().BlockCache.Hits
+	for range readCount {
+		_, closer, err := engine.db.Get([]byte("00000000"))
+		require.NoError(t, err)
+		require.NoError(t, closer.Close())
+	}
+	require.Greater(t, engine.db.Metrics().BlockCache.Hits-hitCount, int64(readCount))
+}

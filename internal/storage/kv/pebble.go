@@ -96,14 +96,18 @@ func explainOpenError(files vfs.FS, directory string, err error) error {
 }
 
 func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor) *pebble.Options {
+	// Pebble deducts its memtables from the cache. Without this addition, the two that
+	// it holds under load would leave nothing, not even for index and filter blocks.
+	memTableSize := cmp.Or(options.MemTableSize, defaultMemTableSize)
+	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize) + 2*int64(memTableSize)
 	result := &pebble.Options{
 		FS: haltingFS{cmp.Or(options.FS, vfs.Default), monitor},
 		// This format tells a damaged write-ahead log from one that a crash cut short.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{monitor},
 		EventListener:               monitor.newEventListener(),
-		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize),
-		MemTableSize:                cmp.Or(options.MemTableSize, defaultMemTableSize),
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		// A higher value saves CPU but keeps truncated Raft entries longer: journal/storage.md.
 		L0CompactionThreshold: 8,
