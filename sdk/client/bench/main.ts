@@ -1,0 +1,104 @@
+// Measures one device against a running cluster. docs/typescript-sdk.md has the commands.
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { parseArgs } from "node:util";
+import { createReader, HEAD } from "@lineal/client";
+import { sqliteFileStorage } from "@lineal/client/node";
+import type { Page } from "playwright-core";
+import { launchChromium, servePage } from "../test/support/browser.js";
+import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/server.js";
+import { type DeviceOptions, measureCatchUp } from "./device.js";
+
+const { values: flags, positionals } = parseArgs({
+  allowPositionals: true,
+  options: {
+    urls: { type: "string", default: "http://127.0.0.1:7400" },
+    store: { type: "string", default: "depot-0" },
+    reducer: { type: "string", default: "jobs" },
+    sqlite: { type: "boolean", default: false },
+    seconds: { type: "string", default: "20" },
+    "commit-rate": { type: "string", default: "0" },
+    "conflict-scope": { type: "string", default: "store" },
+  },
+});
+const device = { urls: flags.urls.split(","), storeId: flags.store, reducer: flags.reducer } as DeviceOptions;
+const reader = createReader(device.storeId, device);
+const directory = createTemporaryDirectory();
+
+async function runInChromium<Result>(measure: (page: Page) => Promise<Result>): Promise<Result> {
+  const site = await servePage(join(REPOSITORY_DIRECTORY, "sdk/client/bench/page.ts"));
+  const browser = await launchChromium(directory);
+  try {
+    const page = await browser.newPage();
+    await page.goto(site.url);
+    return await measure(page);
+  } finally {
+    await browser.close();
+    site.close();
+  }
+}
+
+async function runCatchUp() {
+  const { cursor, ...result } = await (flags.sqlite
+    ? measureCatchUp(device, sqliteFileStorage(join(directory, "store.db")))
+    : runInChromium((page) => page.evaluate((options) => bench.measureCatchUp(options), device)));
+  const { messages } = await reader.readPage({ before: HEAD, limit: 1 });
+  if (cursor !== messages[0]?.cursor) throw new Error(`the stored cursor ${cursor} is not the server's head`);
+  return result;
+}
+
+function summarize(samples: number[]) {
+  const sorted = samples.toSorted((first, second) => first - second);
+  const getQuantile = (share: number) => sorted[Math.floor(share * (sorted.length - 1))]?.toFixed(1);
+  return `p50=${getQuantile(0.5)} p99=${getQuantile(0.99)} max=${getQuantile(1)} count=${sorted.length}`;
+}
+
+/** The lag is relative to an event stream of this process, which has no reducer and no storage. */
+async function runLive(page: Page) {
+  const referenceTimes = new Map<number, number>();
+  const controller = new AbortController();
+  const followReference = async () => {
+    for await (const message of reader.stream({ after: HEAD, isLive: true, signal: controller.signal })) {
+      if (message.kind === "confirmed")
+        referenceTimes.set(message.event.seq, performance.timeOrigin + performance.now());
+    }
+  };
+  followReference().catch((error) => controller.signal.aborted || Promise.reject(error));
+  const session = await page.context().newCDPSession(page);
+  await session.send("Performance.enable", { timeDomain: "threadTicks" });
+  const readMetrics = async () =>
+    Object.fromEntries((await session.send("Performance.getMetrics")).metrics.map(({ name, value }) => [name, value]));
+  let startMetrics: Record<string, number> = {};
+  await page.exposeFunction("reportLive", async () => {
+    startMetrics = await readMetrics();
+  });
+  const options = {
+    ...device,
+    durationMs: 1000 * Number(flags.seconds),
+    commitsPerSecond: Number(flags["commit-rate"]),
+    isKeyed: flags["conflict-scope"] === "keys",
+  };
+  const { deliveries, commitMs, ...result } = await page.evaluate(
+    (liveOptions) => bench.measureLive(liveOptions),
+    options,
+  );
+  const endMetrics = await readMetrics();
+  controller.abort();
+  const getIncrease = (name: string) => (endMetrics[name] ?? 0) - (startMetrics[name] ?? 0);
+  return {
+    ...result,
+    eventsPerSecond: Math.round(((deliveries.at(-1)?.[0] ?? 0) - (deliveries[0]?.[0] ?? 0)) / Number(flags.seconds)),
+    lagMs: summarize(deliveries.map(([seq, time]) => time - (referenceTimes.get(seq) ?? time))),
+    commitToConfirmedMs: summarize(commitMs),
+    mainThreadCores: (getIncrease("ThreadTime") / getIncrease("Timestamp")).toFixed(2),
+    rendererCores: (getIncrease("ProcessTime") / getIncrease("Timestamp")).toFixed(2),
+  };
+}
+
+try {
+  if (positionals[0] !== "catch-up" && positionals[0] !== "live")
+    throw new Error("the first argument must be catch-up or live");
+  console.log(JSON.stringify(await (positionals[0] === "live" ? runInChromium(runLive) : runCatchUp())));
+} finally {
+  rmSync(directory, { recursive: true, force: true });
+}
