@@ -6,7 +6,7 @@ NODE_MODULES := node_modules/.package-lock.json
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build build-typescript demo test test-go test-typescript simulate lint lint-go lint-typescript generate clean
+.PHONY: build build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -29,6 +29,10 @@ test-typescript: build build-typescript
 simulate: build
 	bin/lineal-harness simulate --seeds 2000
 	go test -tags planted -run TestPlantedBugsAreCaught ./internal/harness/simulator
+
+# Checks the last commit, not the working tree.
+test-install:
+	scripts/check-install.sh
 
 lint: lint-go lint-typescript
 

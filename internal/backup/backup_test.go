@@ -125,6 +125,27 @@ func TestLaggingReplicaDoesNotShortenABackup(t *testing.T) {
 	assert.EqualValues(t, 3001, manifest.EventCount)
 }
 
+func TestHighlyCompressibleEventsAreRestoredInBoundedRequests(t *testing.T) {
+	t.Parallel()
+	source, target := startFixture(t, 1, 1), startFixture(t, 1, 1)
+	importer, err := source.client.NewImporter(t.Context(), "padded", 0)
+	require.NoError(t, err)
+	for counter := range 40 {
+		require.NoError(t, importer.Add(&eventlog.Event{ClientID: "device", ID: fmt.Sprint(counter), Type: "noted", Data: bytes.Repeat([]byte("1"), eventlog.MaxDataSize)}))
+	}
+	expectedHead, err := importer.Close()
+	require.NoError(t, err)
+	var firstHeadSeq uint64
+	target.interceptRequest(2, func() {
+		head, err := target.Node(0).ReadHead(t.Context(), "padded")
+		assert.NoError(t, err)
+		firstHeadSeq = head.Seq
+	})
+	target.restoreBackup(source.createBackup())
+	assert.EqualValues(t, 16, firstHeadSeq, "events of 1 MiB in the first request")
+	assert.Equal(t, expectedHead, target.readHead("padded"))
+}
+
 func TestStoreDeletedDuringABackupLeavesOnlyItsMarker(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, 1, 1)

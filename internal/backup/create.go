@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -93,7 +94,8 @@ func checkEmpty(directory string) error {
 }
 
 func claimDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	// Another backup may have completed since the first check.
+	if err := cmp.Or(checkEmpty(directory), os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
 	marker, err := os.OpenFile(filepath.Join(directory, markerName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

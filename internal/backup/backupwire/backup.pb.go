@@ -94,8 +94,10 @@ type Fragment struct {
 	HasMore bool `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The store had this many tombstones at its head. Later ones may be included.
 	MinTombstoneCount uint64 `protobuf:"varint,8,opt,name=min_tombstone_count,json=minTombstoneCount,proto3" json:"min_tombstone_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The size of the blocks after decompression.
+	PlainSize     uint64 `protobuf:"varint,9,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fragment) Reset() {
@@ -180,6 +182,13 @@ func (x *Fragment) GetHasMore() bool {
 func (x *Fragment) GetMinTombstoneCount() uint64 {
 	if x != nil {
 		return x.MinTombstoneCount
+	}
+	return 0
+}
+
+func (x *Fragment) GetPlainSize() uint64 {
+	if x != nil {
+		return x.PlainSize
 	}
 	return 0
 }
@@ -559,7 +568,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x1dlineal/backup/v1/backup.proto\x12\x10lineal.backup.v1\"p\n" +
 	"\x04Page\x128\n" +
 	"\tfragments\x18\x01 \x03(\v2\x1a.lineal.backup.v1.FragmentR\tfragments\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\x97\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xb6\x02\n" +
 	"\bFragment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x17\n" +
@@ -571,7 +580,9 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12\x19\n" +
 	"\bhas_more\x18\a \x01(\bR\ahasMore\x12.\n" +
-	"\x13min_tombstone_count\x18\b \x01(\x04R\x11minTombstoneCount\"7\n" +
+	"\x13min_tombstone_count\x18\b \x01(\x04R\x11minTombstoneCount\x12\x1d\n" +
+	"\n" +
+	"plain_size\x18\t \x01(\x04R\tplainSize\"7\n" +
 	"\bEventKey\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"b\n" +

@@ -36,6 +36,13 @@ func (f *Fragment) End() eventlog.Cursor {
 	return eventlog.Cursor{Seq: f.GetEndSeq(), Hash: f.GetEndHash()}
 }
 
+// GetBlockCost returns the size that the blocks of f count as in a page or a request.
+// It bounds the work for events that compress very well.
+func (f *Fragment) GetBlockCost() int {
+	const maxCountedCompressionRatio = 8
+	return max(len(f.GetBlocks()), int(f.GetPlainSize()/maxCountedCompressionRatio))
+}
+
 // NewBlockReader returns the input for apiwire.ReadBlock.
 func (f *Fragment) NewBlockReader() *bufio.Reader {
 	// The buffer is minimal, because most fragments are tiny and large reads bypass it.

@@ -105,12 +105,13 @@ func (b *pageBuilder) addBlocks(fragment *backupwire.Fragment, progress *backupw
 			return err
 		}
 		fragment.Blocks = apiwire.AppendBlock(fragment.Blocks, block)
+		fragment.PlainSize += uint64(block.PlainSize)
 		progress.CursorSeq, progress.CursorHash = block.End.Seq, block.End.Hash
-		if fragment.HasMore = block.End.Seq < progress.GetHeadSeq(); !fragment.HasMore {
+		if fragment.HasMore = block.End.Seq < progress.GetHeadSeq(); !fragment.HasMore || fragment.GetBlockCost() >= b.remainingSize {
 			break
 		}
 	}
-	b.remainingSize -= len(fragment.Blocks)
+	b.remainingSize -= fragment.GetBlockCost()
 	return nil
 }
 

@@ -46,7 +46,7 @@ function renderStatus(status) {
   const facts = [
     `Partition ${status.partition} on nodes ${status.replicas.join(", ")}`,
     leader ? `led by node ${status.leader}` : "no leader",
-    `${formatNumber(status.head_seq)} events`,
+    `head ${formatNumber(status.head_seq)}`,
   ];
   if (leader) facts.push(formatSize(leader.size_bytes));
   getElement("store-summary").textContent = facts.join(" · ");

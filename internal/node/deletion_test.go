@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/testcluster"
+)
+
+func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
+	t.Parallel()
+	// The log fits the cache, but not the socket buffers.
+	const eventCount, randomSize = 160, 256 << 10
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 2, PartitionCount: 1, IsInMemory: true, Configure: func(config *node.Config) { config.MemoryBudget = 2 << 30 }})
+	client, err := apiclient.New(apiclient.Config{URLs: c.URLs()[:1]})
+	require.NoError(t, err)
+	importer, err := client.NewImporter(t.Context(), testStoreID, 0)
+	require.NoError(t, err)
+	random, data := rand.NewChaCha8([32]byte{}), make([]byte, randomSize)
+	for counter := range eventCount {
+		_, _ = random.Read(data) // It never fails.
+		require.NoError(t, importer.Add(&eventlog.Event{ClientID: "device", ID: fmt.Sprint(counter), Type: "noted", Data: []byte(`"` + hex.EncodeToString(data) + `"`)}))
+	}
+	_, err = importer.Close()
+	require.NoError(t, err)
+
+	downloadLog := func(afterFirstBlock func()) (endSeq uint64) {
+		response, err := http.Get(c.URL(1) + apiclient.FormatStorePath(testStoreID, "blocks"))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		for source := bufio.NewReader(response.Body); ; {
+			block, err := apiwire.ReadBlock(source, eventlog.MaxPlainSize)
+			if err != nil {
+				return endSeq
+			}
+			if endSeq = block.End.Seq; block.Start.Seq == 0 {
+				afterFirstBlock()
+			}
+		}
+	}
+	require.EqualValues(t, eventCount, downloadLog(func() {}))
+	endSeq := downloadLog(func() {
+		require.NoError(t, client.CallJSON(t.Context(), http.MethodPost, node.AdminPrefix+"delete-store", node.StoreDeletion{StoreID: testStoreID}, nil))
+		c.WaitUntil(func(ctx context.Context) error {
+			if _, err := c.Node(1).ReadLocalHead(ctx, testStoreID); err == nil {
+				return errors.New("node 2 has not applied the deletion")
+			}
+			return nil
+		})
+	})
+	require.Less(t, endSeq, uint64(eventCount))
+}
