@@ -32,6 +32,9 @@ type partition struct {
 	isFailed, isDirty bool
 	// appliedIndex is the last applied entry of this term that had a result, or 0.
 	appliedIndex uint64
+	// finishedIndex is the last entry whose results have all arrived. A replica that is
+	// rebuilt while its term closes applies entries again, which must confirm nothing.
+	finishedIndex uint64
 
 	stores      map[string]*store
 	attachments []*attachment
@@ -208,7 +211,7 @@ func (l *Leader) flushClosingPartition(now time.Time, closing *partition) bool {
 // Apply reports the result of one applied commit or deletion, in log order.
 func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	owner := l.partitions[result.Group]
-	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 {
+	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 || result.Entry.Index <= owner.finishedIndex {
 		return
 	}
 	owner.appliedIndex = result.Entry.Index
@@ -216,6 +219,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	if oldest.resultCount--; oldest.resultCount == 0 {
 		owner.entries = slices.Delete(owner.entries, 0, 1)
 		owner.proposedCount--
+		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))

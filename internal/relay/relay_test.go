@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/leader"
 	"github.com/wistera/lineal/internal/peerwire"
 	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -121,6 +122,22 @@ func TestLeaderChangeFailsOnlyTheAppendsWithAnUnknownOutcome(t *testing.T) {
 		require.Equal(t, expectedSeq, ignored.response.GetAppendResult().GetFirstSeq())
 		require.Equal(t, expectedSeq+1, late.response.GetAppendResult().GetFirstSeq())
 	}
+}
+
+func TestEntryThatIsAppliedAgainConfirmsNothing(t *testing.T) {
+	n := newNetwork(t, 1)
+	applied := n.submitAppend(testStoreID, "applied")
+	n.run(settleDuration)
+	require.NotNil(t, applied.response)
+	n.isLogStalled = true
+	unreplicated := n.submitAppend(testStoreID, "unreplicated")
+	n.run(settleDuration)
+
+	entry := storage.EntryID{Index: n.lastIndex, Term: n.leaders[1].GetTerm(testPartition)}
+	n.leaders[1].CloseTerm(n.now, testPartition)
+	n.leaders[1].Apply(n.now, storage.ApplyResult{Group: testPartition, Entry: entry, StoreID: testStoreID, Status: storage.StatusCommitted, Head: n.readHead()})
+	n.run(settleDuration)
+	require.Nil(t, unreplicated.response)
 }
 
 func TestCommitsOfOneFlushShareAnEntry(t *testing.T) {
