@@ -35,6 +35,10 @@ func (known *remnant) getRemovedID() replicaID {
 	return known.removedID
 }
 
+func (known *remnant) encodeTombstone() []byte {
+	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(known.removedID), Membership: known.members.encode()})
+}
+
 func (h *Host) getRemnant(group uint64) *remnant {
 	if h.remnants[group] == nil {
 		h.remnants[group] = &remnant{}
@@ -122,8 +126,7 @@ func (h *Host) removeReplica(r *replica) {
 	h.closeReplica(r)
 	known := h.getRemnant(r.group)
 	*known = remnant{removedID: r.id, members: selectNewerMembership(known.members, r.getNewestMembership())}
-	tombstone := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), Membership: known.members.encode()}
-	h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: mustMarshal(tombstone)}})
+	h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
 }
 
 // ReportDamage tells the Host that the local data of group failed a check. The replica

@@ -214,6 +214,20 @@ func TestRepeatedDamageBacksOff(t *testing.T) {
 	waitForConvergence(t, c, 0)
 }
 
+func TestDamagedTombstoneIsRepaired(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	commitEvents(t, c)
+	n := c.FindLeader(0)
+	require.NoError(t, n.DB.WriteRaft([]storage.RaftUpdate{{Group: 0, Tombstone: []byte("not a replica record")}}, true))
+	for _, expectedCount := range []uint64{1, 0} {
+		n.Crash(true)
+		n.Start()
+		commitEvents(t, c)
+		waitForConvergence(t, c, 0)
+		require.Equal(t, expectedCount, n.Host.Counters().DamageCount)
+	}
+}
+
 func TestDamageOnEveryReplicaDeletesNothing(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	commitEvents(t, c)

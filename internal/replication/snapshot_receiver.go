@@ -140,6 +140,10 @@ func (h *Host) beginSnapshotWrite(r *replica, snapshot *raftpb.Snapshot, write *
 	h.setMembers(r, makeMembership(entry, metadata.GetConfState()))
 	write.update.Install = h.detachIncomingSnapshot(r).installer
 	write.update.Metadata = encodeReplicaRecord(r.id)
+	if known := h.remnants[r.group]; known != nil && known.damage != nil {
+		// The tombstone survives an installation, and may be what is damaged.
+		write.update.Tombstone = known.encodeTombstone()
+	}
 	write.shouldSync, r.isHardStateDirty = true, true
 }
 
