@@ -3,6 +3,7 @@ package placement_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,6 +131,26 @@ func TestRemovedNodeLeavesGroupsWithoutSuccessor(t *testing.T) {
 	c.joinNodes(1)
 	c.waitUntilSettled()
 	c.requirePlacementHolds()
+}
+
+// For a moment after two failures, the last report of a group on both nodes still shows a leader.
+func TestNodeThatAMajorityNeedsIsNeverRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
+	c.waitUntilSettled()
+	current := getManager(c.Nodes[0]).Map()
+	failedIDs := slices.DeleteFunc(slices.Clone(current.Replicas(0)), func(id uint64) bool {
+		return slices.Contains(current.Replicas(replication.MetadataGroup), id)
+	})
+	require.Len(t, failedIDs, 2)
+	for _, id := range failedIDs {
+		c.GetNode(id).Crash(false)
+		c.Run(1500 * time.Millisecond)
+	}
+	for range 80 {
+		require.ErrorIs(t, c.submit(placement.ActionRemove, failedIDs[0]).Err, placement.ErrInvalid)
+		c.Run(100 * time.Millisecond)
+	}
 }
 
 func TestRefusedRequests(t *testing.T) {

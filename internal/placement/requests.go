@@ -90,15 +90,17 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 	if node, _ := next.FindNode(nodeID); node.State == NodeRemoved {
 		return nil
 	}
-	isDown := now-c.getNodeHealth(now, nodeID).reportTime >= c.getSilenceLimit()
+	downTime := c.getNodeHealth(now, nodeID).reportTime + c.getSilenceLimit()
 	for index, group := range next.groups {
 		if !slices.Contains(next.Replicas(next.getGroupID(index)), nodeID) {
 			continue
 		}
-		if !isDown {
+		if now < downTime {
 			return errors.New("it holds replicas and is not known to be down; drain it first")
 		}
-		if health := c.groups[index]; health.leader == 0 || health.leader == nodeID || now-health.reportTime >= c.getSilenceLimit() {
+		// Only a report from after downTime shows that the group has a majority without the node.
+		health := c.groups[index]
+		if health.leader == 0 || health.leader == nodeID || health.reportTime < max(downTime, now-c.getSilenceLimit()) || len(group.Replicas) <= 2 {
 			return fmt.Errorf("group %d on nodes %v has no leader and may need it; start it again, with an empty disk if its data is lost", next.getGroupID(index), group.Replicas)
 		}
 	}
