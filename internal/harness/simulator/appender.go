@@ -119,20 +119,22 @@ func (a *appender) pull(target *nodeProcess) {
 		a.push(target)
 		return
 	}
-	target.readBlock(a.store, a.cursor.Seq, w.now+readFailureTimeout, func(block eventlog.Block, isFound bool) {
+	target.readBlocks(a.store, a.cursor.Seq, eventlog.TargetBlockSize, w.now+readFailureTimeout, func(blocks []eventlog.Block) {
 		if attempt.isStopped {
 			return
 		}
-		if !isFound {
+		if len(blocks) == 0 {
 			a.retry()
 			return
 		}
-		records, err := block.AppendRecords(nil, a.cursor.Seq)
-		w.require(err)
-		for index := range records {
-			a.applyEvent(&records[index].Event)
+		for _, block := range blocks {
+			records, err := block.AppendRecords(nil, a.cursor.Seq)
+			w.require(err)
+			for index := range records {
+				a.applyEvent(&records[index].Event)
+			}
+			a.cursor = block.End
 		}
-		a.cursor = block.End
 		a.pull(target)
 	})
 }

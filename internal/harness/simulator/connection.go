@@ -193,15 +193,15 @@ func (c *connection) advanceCatchUp() {
 			c.sendBlock(block)
 		case delivery.ActionReadLog:
 			state.isReading = true
-			c.node.readBlock(c.feed.store, state.cursor.Seq, c.world.now+readFailureTimeout, func(block eventlog.Block, isFound bool) {
+			c.node.readBlocks(c.feed.store, state.cursor.Seq, 0, c.world.now+readFailureTimeout, func(blocks []eventlog.Block) {
 				if state.isReading = false; c.isClosed {
 					return
 				}
-				if !isFound {
+				if len(blocks) == 0 {
 					c.closeFromNode("no replica is readable")
 					return
 				}
-				c.sendBlock(block)
+				c.sendBlock(blocks[0])
 				c.advanceCatchUp()
 			})
 		}

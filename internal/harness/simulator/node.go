@@ -236,9 +236,9 @@ func (n *nodeProcess) readHead(store *store, callback func(eventlog.Cursor, erro
 	})
 }
 
-// readBlock reads the block with event afterSeq+1 locally or from any reachable replica, until
+// readBlocks reads the blocks from event afterSeq+1 on, locally or from any reachable replica, until
 // endTime. Like the node, it also reads from replicas that are recovering.
-func (n *nodeProcess) readBlock(store *store, afterSeq uint64, endTime time.Duration, callback func(block eventlog.Block, isFound bool)) {
+func (n *nodeProcess) readBlocks(store *store, afterSeq uint64, maxSize int, endTime time.Duration, callback func([]eventlog.Block)) {
 	w := n.world
 	n.schedule(w.drawDuration(0, 4*w.scenario.maxPeerDelay), func() {
 		sourceIDs := append(slices.Clone(n.state.Placement().Replicas(store.partition)), n.node.id)
@@ -247,19 +247,19 @@ func (n *nodeProcess) readBlock(store *store, afterSeq uint64, endTime time.Dura
 			if source.isStopped || source.isPaused || (source != n.node && w.getRoute(source, n.node).blockCount > 0) {
 				continue
 			}
-			blocks, err := source.db.ReadBlocks(store.partition, store.id, afterSeq, 0)
+			blocks, err := source.db.ReadBlocks(store.partition, store.id, afterSeq, maxSize)
 			if source.checkRead(store.partition, err) && len(blocks) > 0 {
 				if blocks[0].IsCompressed {
 					w.cover("storage: sealed block read")
 				}
-				callback(blocks[0], true)
+				callback(blocks)
 				return
 			}
 		}
 		if w.now >= endTime {
-			callback(eventlog.Block{}, false)
+			callback(nil)
 			return
 		}
-		n.schedule(readRetryInterval, func() { n.readBlock(store, afterSeq, endTime, callback) })
+		n.schedule(readRetryInterval, func() { n.readBlocks(store, afterSeq, maxSize, endTime, callback) })
 	})
 }
