@@ -223,6 +223,8 @@ func (e *Engine) flushHost(now time.Time) bool {
 
 func (e *Engine) updateLeadership(now time.Time, leadership replication.Leadership) {
 	if !leadership.IsReady {
+		// Only a handover ends a term while the leader has contact with a majority.
+		e.Leader.SetServing(leadership.Group, e.Host.HasMajorityContact(leadership.Group))
 		e.Leader.CloseTerm(now, leadership.Group)
 	} else if e.Leader.GetTerm(leadership.Group) != leadership.Term {
 		e.Leader.StartTerm(leadership.Group, leadership.Term)

@@ -17,8 +17,8 @@ const (
 	// commitOverhead estimates the encoding of a commit or a tombstone, without its events.
 	commitOverhead     = 64
 	proposalRetryDelay = 10 * time.Millisecond
-	// closingTimeout bounds the wait for the last entries of a term, which may be lost.
-	closingTimeout = 500 * time.Millisecond
+	// closingTimeout bounds the wait for the last entries of a term, which a fault during the handover can lose.
+	closingTimeout = 2 * time.Second
 )
 
 // partition is one term of this node's leadership.

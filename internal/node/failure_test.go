@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/node"
 	"github.com/wistera/lineal/internal/testcluster"
 )
 
@@ -145,9 +146,13 @@ func TestStopOfEachNodeUnderLoadLosesNothing(t *testing.T) {
 	writes.verify(t, c, 0, 1, 2)
 }
 
+// tolerateStalls keeps a busy machine from causing elections in a test without faults.
+func tolerateStalls(config *node.Config) {
+	config.Replication.PeerTimeout, config.Replication.DiskStallTimeout = 10*time.Second, time.Minute
+}
+
 func TestShutdownHandsOverEveryLeadership(t *testing.T) {
-	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 32}), newLoad()
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 32, Configure: tolerateStalls}), newLoad()
 	for index := range 3 {
 		writes.start(t, listNodes(c, (index+1)%3, (index+2)%3)...)
 		writes.waitForProgress(c)
@@ -184,8 +189,7 @@ func TestIsolatedLeaderServesNoStaleHead(t *testing.T) {
 }
 
 func TestLeadershipTransfersFailNoAppend(t *testing.T) {
-	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 1}), newLoad()
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: tolerateStalls}), newLoad()
 	writes.start(t, listNodes(c, 0, 1, 2)...)
 	for transferIndex := range 12 {
 		writes.waitForProgress(c)

@@ -15,6 +15,7 @@ const (
 	// These count from the first batch after which nothing was received.
 	pingDelay    = 150 * time.Millisecond
 	suspectDelay = 400 * time.Millisecond // the link's routes look for new leaders
+	abandonDelay = 800 * time.Millisecond // they leave for one without waiting for their answers
 	linkTimeout  = 2 * time.Second
 
 	// unusedLinkTimeout closes a link without subscriptions and requests.

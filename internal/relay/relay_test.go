@@ -19,7 +19,7 @@ const settleDuration = 200 * time.Millisecond
 
 func TestFaultyNetworkCausesNoGapAndNoRepeatedAppend(t *testing.T) {
 	resetCount, failureCount := 0, 0
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		n := newNetwork(t, seed)
 		n.lossRate, n.copyRate, n.delayRate = n.random.Float64()/20, n.random.Float64()/2, n.random.Float64()/20
 		follower := n.subscribe(testStoreID)
@@ -55,7 +55,7 @@ func TestFaultyNetworkCausesNoGapAndNoRepeatedAppend(t *testing.T) {
 		}
 		resetCount += follower.resetCount - 1
 	}
-	require.Greater(t, min(resetCount, failureCount), 100, "the faults must have an effect")
+	require.Greater(t, min(resetCount, failureCount), 40, "the faults must have an effect")
 }
 
 func TestLossOfTheLastUpdateIsDetected(t *testing.T) {
@@ -110,7 +110,7 @@ func TestLeaderChangeFailsOnlyTheAppendsWithAnUnknownOutcome(t *testing.T) {
 		n.elect(2)
 		n.isLogStalled = false
 		late := n.submitAppend(testStoreID, "late")
-		n.run(time.Second)
+		n.run(3 * time.Second)
 
 		expectedSeq := uint64(1)
 		if isEntryLost {

@@ -91,7 +91,7 @@ func (r *Relay) UpdateLocation(now time.Time, location *peerwire.Location) {
 	updated.leaderID, updated.term = location.GetNodeId(), location.GetTerm()
 	if previous := updated.link; previous != nil && previous.nodeID != updated.leaderID {
 		r.send(previous, &peerwire.RelayMessage{Id: updated.attachmentID, Body: &peerwire.RelayMessage_Detach{Detach: &peerwire.Empty{}}})
-		if updated.isAttached && len(updated.requests) > 0 && previous.isResponsive(now) {
+		if updated.isAttached && len(updated.requests) > 0 && previous.getWaitDuration(now) < abandonDelay {
 			// The answer says which requests can be repeated.
 			return
 		}
