@@ -94,6 +94,12 @@ The common threshold alone is worse for very slow devices, since it lets rounds 
 
 More conflicts cost little in store scope, because one round absorbs any number of changes.
 
+### Cascades
+
+The workload's conflicts never chain, so the first queue missed a case: events that each depend on the one before, such as "number = last + 1". With 8 devices and about 800 queued events, 15 events/s were confirmed, one entry per round of replays. The window now shrinks to an eighth when events keep being replaced more than twice, and grows by one for each entry that commits without that. In `TestCascadeKeepsUpWithLoad`, 1,600 of 1,600 events commit instead of 259. The depot does not trigger it, even with 3 jobs (382, 1,720).
+
+A device without a recent commit also starts with one aging interval of credit, which gives a device like number 38 its first outcome sooner. With both changes, seeds 2, 11 and 12 give p50 314, 258 and 270, and p99 1,304, 972 and 1,176.
+
 ## Not tried
 
 Keeping an evicted event's payload at the devices. It is sent again on readmission, which is part of the 110 bytes per event.

@@ -74,13 +74,6 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 	return true
 }
 
-func (s *Sequencer) hasWindowRoom() bool {
-	if s.config.Policy == PolicyTurns {
-		return s.entryCount == 0
-	}
-	return s.entryCount < s.config.WindowEntryCount && s.queuedSize < s.config.WindowSize
-}
-
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
 // the queue has maxQueuedSize bytes.
 func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {

@@ -56,6 +56,7 @@ func (s *Sequencer) proposeItem(proposed *item, chainID uint64) {
 func (s *Sequencer) proposeFirstItem(c *chain) {
 	first := c.items[0]
 	if first.ref != 0 {
+		s.window.recordProposal(first, s.config.WindowEntryCount)
 		s.releaseWindow(first)
 	}
 	if c.isAppend && c.firstIndex == 0 {

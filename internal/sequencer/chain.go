@@ -32,8 +32,9 @@ type item struct {
 	supersededCount int
 
 	// ref is the published version, or 0 outside the queue.
-	ref       uint64
-	endsEntry bool
+	ref              uint64
+	endsEntry        bool
+	replacementCount int // since it was queued
 	// isValid reports that the author replayed this version on everything ahead.
 	// A replay validates it if it saw minRevision and minSeq.
 	isValid             bool

@@ -23,6 +23,7 @@ type link struct {
 	sampleTime time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
+	progressTime  time.Time     // about when that commit was
 	admissionTime time.Time     // the client enters the queue no earlier
 	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
@@ -52,7 +53,7 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 	return l.roundTrip
 }
 
-func (l *link) recordProgress() { l.missCount = 0 }
+func (l *link) recordProgress() { l.missCount, l.progressTime = 0, l.activeTime }
 
 // growTimeout doubles timeout for each miss, up to limit.
 func (l *link) growTimeout(timeout, limit time.Duration) time.Duration {

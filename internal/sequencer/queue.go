@@ -71,7 +71,7 @@ func (s *Sequencer) dequeueItems(c *chain, offset int) {
 	s.invalidateDependents(c, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
 	s.compactQueue()
 	for _, queued := range removed {
-		queued.ref, queued.isValid, queued.isRemoved = 0, false, false
+		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved = 0, 0, false, false
 	}
 	s.isQueueDirty = true
 }

@@ -119,6 +119,7 @@ func (s *Sequencer) replaceItem(replaced *item, version replacement) {
 	if replaced.ref == 0 {
 		return
 	}
+	s.window.recordReplacement(replaced)
 	c.queuedSize += growth
 	s.queuedSize += growth
 	ref := s.incrementRevision()

@@ -53,6 +53,7 @@ type Sequencer struct {
 	revision     uint64
 	entryCount   int // of the unproposed items in queue
 	queuedSize   int
+	window       window
 	isQueueDirty bool     // an item may have become ready
 	waiting      []*chain // chains with items beyond the window, oldest first
 	active       []*chain // chains that need or await a replay
@@ -72,6 +73,7 @@ type Sequencer struct {
 func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequencer {
 	return &Sequencer{
 		config: config, term: term, index: index, head: head, proposedHead: head,
+		window:     window{entryLimit: config.WindowEntryCount},
 		history:    newWriteHistory(head.Seq, config.GenerationKeyCount),
 		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
 		chains:     map[Origin]*chain{},
@@ -123,6 +125,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.retryDeferredAppends(now)
 	s.expireTurn(now)
 	s.evictOverdueChains(now)
+	s.shrinkWindow()
 	s.proposeReadyItems()
 	s.admitWaitingChains(now)
 	s.advanceTurns(now)

@@ -60,6 +60,8 @@ func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
 func (s *Sequencer) getDelayLimit(now time.Time, c *chain) time.Duration {
 	// The square keeps the limit low for the many devices that recover by themselves.
 	age := float64(now.Sub(c.items[0].pushTime)) / float64(s.config.AgingInterval)
+	// A device that returns from catch-up has waited too, and may soon be gone again.
+	age = max(age, min(float64(now.Sub(c.link.progressTime))/float64(s.config.AgingInterval), 1))
 	doublingCount := min(age*age, 16)
 	if planted.IsActive(planted.StarveSlowWriter) {
 		doublingCount = 0
