@@ -19,7 +19,8 @@ function runDecoder(plainSize: number, decode: () => Uint8Array): Uint8Array {
 
 /** Decodes one complete zstd frame. */
 export function decompressFrame(data: Uint8Array, plainSize: number): Uint8Array {
-  return runDecoder(plainSize, () => decompress(data, new Uint8Array(plainSize)));
+  // Given an output buffer, fzstd compares it with a number, which converts all of it to a string.
+  return runDecoder(plainSize, () => decompress(data));
 }
 
 /** Decodes a zstd frame that never ends, from chunks of whole blocks. */

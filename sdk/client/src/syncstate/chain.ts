@@ -180,6 +180,7 @@ export class Chain {
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
+    isSpeculative ||= this.#context.scratch.hasFailure;
     if (this.#eventCount === 0) {
       // With nothing in flight, a new chain lets the server forget idle devices.
       this.#number++;
@@ -209,7 +210,7 @@ export class Chain {
    * the versions that changed. Those before firstIndex keep their version. If isComplete, scratch ends up
    * with all entries, as new events need it.
    *
-   * An entry that the reducer fails on is passed over: usually its author has yet to replay it. If a
+   * An entry or kept version that the reducer fails on is passed over: usually it is outdated. If a
    * replayed event behind it in entries depends on it, no version changes and the result is undefined.
    */
   #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
@@ -218,10 +219,26 @@ export class Chain {
     const previousVersions = new Map<PendingEvent, Version>();
     const failures: { record: LogRecord; cause: unknown }[] = [];
     let blockingFailure: (typeof failures)[number] | undefined;
+    const applyRecord = (record: LogRecord, isOwn: boolean) => {
+      try {
+        if (isOwn) scratch.beginStep().reduce(app.reduce, record);
+        else reduceForeign(app, scratch.beginStep(), record);
+        scratch.endStep(record, false);
+      } catch (cause) {
+        failures.push({ record, cause });
+      }
+    };
     const applyThrough = (position: number) => {
       for (let next = remaining.at(-1); next && next.position <= position; next = remaining.at(-1)) {
-        const { sent } = remaining.pop() as PendingEvent;
-        if (sent && this.#applySentEvent(next, sent, next.chainIndex >= firstIndex)) previousVersions.set(next, sent);
+        const { sent, chainIndex } = remaining.pop() as PendingEvent;
+        if (!sent || scratch.skipStep(sent.record, chainIndex >= firstIndex)) continue;
+        if (chainIndex < firstIndex) {
+          applyRecord(sent.record, true);
+          continue;
+        }
+        const version = this.#replayStep(next);
+        this.#setSentVersion(next, version);
+        if (!areBytesEqual(version.record.bytes, sent.record.bytes)) previousVersions.set(next, sent);
       }
     };
     scratch.rewind();
@@ -230,12 +247,7 @@ export class Chain {
       if (scratch.skipStep(record, false)) continue;
       const own = list.findUnresolved(record.id, record.clientId);
       if (!own) {
-        try {
-          reduceForeign(app, scratch.beginStep(), record);
-          scratch.endStep(record, false);
-        } catch (cause) {
-          failures.push({ record, cause });
-        }
+        applyRecord(record, false);
       } else if (own.sent) {
         // Otherwise the entry is from another chain, and is superseded or makes this chain restart.
         applyThrough(own.position);
@@ -247,6 +259,7 @@ export class Chain {
       }
     }
     applyThrough(Infinity);
+    scratch.hasFailure = failures.length > 0;
     if (!blockingFailure)
       return [...previousVersions.keys()].map((pending) => encodeVersion(pending, pending.sent as Version));
     for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
@@ -254,24 +267,6 @@ export class Chain {
     const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
     this.#context.reportError(new LinealError("reducer", message, { cause }));
     return undefined;
-  }
-
-  /** Reports whether the version of pending changed. */
-  #applySentEvent(pending: PendingEvent, sent: Version, needsReplay: boolean): boolean {
-    const { app, scratch } = this.#context;
-    if (scratch.skipStep(sent.record, needsReplay)) return false;
-    if (needsReplay) {
-      const version = this.#replayStep(pending);
-      this.#setSentVersion(pending, version);
-      return !areBytesEqual(version.record.bytes, sent.record.bytes);
-    }
-    try {
-      scratch.beginStep().reduce(app.reduce, sent.record);
-    } catch {
-      // The version is outdated and will be offered again.
-    }
-    scratch.endStep(sent.record, false);
-    return false;
   }
 
   #setSentVersion(pending: PendingEvent, version: Version): void {

@@ -15,6 +15,8 @@ interface Step {
  * next replay starts at the first difference. In a busy store that is near the end of a long queue.
  */
 export class ScratchView {
+  /** Whether the current replay passed over an event that the reducer failed on. */
+  hasFailure = false;
   readonly #layer: Layer;
   readonly #steps: Step[] = [];
   /** The number of steps that the current replay has passed. */
