@@ -106,7 +106,7 @@ export function decodeOutcome({ kind, seq, reason, replacement }: SavedOutcome, 
 }
 
 async function encodeViewRows(
-  entries: (readonly [string, Json | undefined])[],
+  entries: (readonly [string, (Json | undefined)?])[],
   isCopy: boolean,
   header: CheckpointHeader,
 ): Promise<string[]> {
@@ -141,11 +141,18 @@ function weighRow(value: RowValue): number {
   return value.length + ROW_OVERHEAD_SIZE;
 }
 
-/** Tracks the rows of a log. It never deletes the last one, so that a reader learns the next key. */
+/** Tracks the rows of a log that are worth keeping: the last, and before it enough for minWeight. */
 class LogIndex {
   lastKey = 0;
   totalWeight = 0;
   readonly #weights: number[] = [];
+
+  constructor(readonly minWeight = Infinity) {}
+
+  /** The last key that can be deleted. */
+  get obsoleteKey(): number {
+    return this.lastKey - this.#weights.length;
+  }
 
   add(weight: number, key = this.lastKey + 1): void {
     // A gap means that the owner has deleted all rows that this tab knew.
@@ -153,32 +160,34 @@ class LogIndex {
     this.lastKey = key;
     this.totalWeight += weight;
     this.#weights.push(weight);
-  }
-
-  /** Forgets all rows, and returns the last key to delete. */
-  clear(): number {
-    this.totalWeight = this.#weights.length = 0;
-    return this.lastKey;
-  }
-
-  /** Forgets the oldest rows that are not needed to keep minWeight, and returns the last key to delete. */
-  trim(minWeight: number): number {
-    while (this.#weights.length > 1 && this.totalWeight - (this.#weights[0] as number) >= minWeight) {
+    while (this.#weights.length > 1 && this.totalWeight - (this.#weights[0] as number) >= this.minWeight) {
       this.totalWeight -= this.#weights.shift() as number;
     }
-    return this.lastKey - this.#weights.length;
+  }
+
+  clear(): void {
+    this.totalWeight = this.#weights.length = 0;
   }
 }
 
 /** Reads and writes one store's state in a Database. After an error it must not be used again. */
 export class SavedState {
-  readonly #indexes = Object.fromEntries(LOG_NAMES.map((name) => [name, new LogIndex()])) as Record<LogName, LogIndex>;
+  readonly #indexes: Record<LogName, LogIndex>;
   #viewCopyWeight = 0;
 
   constructor(
     readonly database: Database,
-    readonly retainedSize: number,
-  ) {}
+    retainedSize: number,
+  ) {
+    this.#indexes = {
+      device: new LogIndex(),
+      pending: new LogIndex(),
+      view: new LogIndex(),
+      confirmed: new LogIndex(retainedSize),
+      outcomes: new LogIndex(RETAINED_OUTCOME_SIZE),
+      drops: new LogIndex(MAX_DROP_COUNT),
+    };
+  }
 
   /**
    * Stores commits and checkpoint atomically, and returns the new rows, including those of commits.
@@ -205,24 +214,24 @@ export class SavedState {
 
   async #addCheckpoint({ append, deleteThrough }: Batch, checkpoint: SavedCheckpoint): Promise<void> {
     const { resolvedKey, outcomes, confirmed } = checkpoint;
-    const appendRow = (name: LogName, value: RowValue, weight: number, minWeight: number) => {
+    const appendRow = (name: LogName, value: RowValue, weight: number) => {
       append[name] = [value];
       this.#indexes[name].add(weight);
-      deleteThrough[name] = this.#indexes[name].trim(minWeight);
+      deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
     if (outcomes.length > 0) deleteThrough.pending = resolvedKey;
     if (outcomes.length > 0 && this.database.tabs) {
       const value = JSON.stringify(outcomes.map(encodeOutcome));
-      appendRow("outcomes", value, weighRow(value), RETAINED_OUTCOME_SIZE);
+      appendRow("outcomes", value, weighRow(value));
     }
     const drops = listDrops(outcomes);
-    if (drops.length > 0) appendRow("drops", JSON.stringify(drops), drops.length, MAX_DROP_COUNT);
+    if (drops.length > 0) appendRow("drops", JSON.stringify(drops), drops.length);
     if (confirmed) {
       const value = concatenateBytes([
         encodeText(formatCursor(confirmed.start)),
         ...confirmed.records.map((record) => record.bytes),
       ]);
-      appendRow("confirmed", value, value.length - CURSOR_TOKEN_LENGTH, this.retainedSize);
+      appendRow("confirmed", value, value.length - CURSOR_TOKEN_LENGTH);
     }
 
     const index = this.#indexes.view;
@@ -233,7 +242,10 @@ export class SavedState {
       deferred: checkpoint.deferred.map(encodeOutcome),
     };
     append.view = await encodeViewRows([...(isCopy ? checkpoint.view : checkpoint.viewChanges)], isCopy, header);
-    if (isCopy) deleteThrough.view = index.clear();
+    if (isCopy) {
+      deleteThrough.view = index.lastKey;
+      index.clear();
+    }
     for (const value of append.view) index.add(weighRow(value));
     if (isCopy) this.#viewCopyWeight = index.totalWeight;
   }

@@ -1,4 +1,4 @@
-import { areCursorsEqual, getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { areCursorsEqual, type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -10,7 +10,7 @@ import {
   type SavedCheckpoint,
 } from "../storage/saved-state.js";
 import { applyViewChanges } from "../syncstate/layer.js";
-import { type Checkpoint, type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
+import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Json } from "../types.js";
 import { RetainedLog } from "./retained.js";
@@ -35,7 +35,7 @@ export class Replica {
   readonly #deferred = new Map<string, Resolution>();
   #resolvedKey = 0;
   /** The sum of the checkpoints since the one at savedSeq. */
-  #unsaved: Omit<Checkpoint, "deferredOutcomes"> | undefined;
+  #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
   #savedSeq = 0;
 
   constructor(

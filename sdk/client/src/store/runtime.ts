@@ -13,9 +13,6 @@ import { Saver } from "./saver.js";
 import { type LinkState, Syncer } from "./syncer.js";
 import { Tabs } from "./tabs.js";
 
-/** Receives the outcome of one commit of this tab, or the reason why this tab will not learn it. */
-export type OutcomeListener = (result: Outcome | LinealError) => void;
-
 function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
   return { kind, event: record.event, isReplaced, reason };
 }
@@ -30,7 +27,7 @@ function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
 export class DeviceRuntime {
   readonly notifier = new Notifier();
   readonly saver: Saver;
-  readonly outcomeListeners = new Map<string, OutcomeListener>();
+  readonly #outcomeListeners = new Map<string, (result: Outcome | LinealError) => void>();
   readonly #stopController = new AbortController();
   readonly #tabs: Tabs;
   #syncer: Syncer | undefined;
@@ -84,6 +81,12 @@ export class DeviceRuntime {
     return this.#status;
   }
 
+  /** Returns the outcome of a commit of this tab, or the reason why this tab will not learn it. */
+  waitForOutcome(id: string): Promise<Outcome | LinealError> {
+    if (this.stopSignal.aborted) return Promise.resolve(this.stopSignal.reason);
+    return new Promise((resolve) => this.#outcomeListeners.set(id, resolve));
+  }
+
   #becomeOwner(): void {
     if (this.stopSignal.aborted) return;
     const host = {
@@ -106,6 +109,8 @@ export class DeviceRuntime {
 
   #stop(reason: LinealError): void {
     this.#stopController.abort(reason);
+    for (const listener of this.#outcomeListeners.values()) listener(reason);
+    this.#outcomeListeners.clear();
     if (!this.#syncer) this.saver.state.database.tabs?.release();
     this.#publishStatus(false);
   }
@@ -118,23 +123,23 @@ export class DeviceRuntime {
     for (const { records } of onConfirmed ? effects.confirmed : [])
       runCallback(() => onConfirmed?.(records.map((record) => record.event)));
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
-      if (onOutcome) runCallback(() => onOutcome(toOutcome(resolution)));
       this.#resolveReceipt(resolution.record.id, resolution);
+      if (onOutcome) runCallback(() => onOutcome(toOutcome(resolution)));
     }
     // Other tabs see only what is stored, and the timers of a background tab are slow.
     if (effects.checkpoint && this.#tabs.hasPeers) this.saver.saveCheckpoint();
-    else if (effects.checkpoint) this.saver.scheduleCheckpoint();
+    else if (effects.checkpoint) this.saver.scheduleCheckpoint(this.#status.state === "catching_up");
     this.#shareLinkState(false);
     if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
   }
 
   #resolveReceipt(id: string, resolution: Resolution | undefined): void {
-    this.outcomeListeners.get(id)?.(
+    this.#outcomeListeners.get(id)?.(
       resolution
         ? toOutcome(resolution)
         : new LinealError("storage", `event "${id}" is resolved, but its outcome is no longer stored`),
     );
-    this.outcomeListeners.delete(id);
+    this.#outcomeListeners.delete(id);
   }
 
   #handleSaved(rows: LoadedRows, hasWritten: boolean): void {

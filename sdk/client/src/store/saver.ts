@@ -6,6 +6,8 @@ import type { Replica } from "./replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
 const CHECKPOINT_DELAY_MS = 200;
+/** A catch-up changes the same keys again and again, and repeating it after a crash is cheap. */
+const CATCH_UP_CHECKPOINT_DELAY_MS = 1000;
 
 export interface SaverHost {
   isOwner(): boolean;
@@ -47,8 +49,9 @@ export class Saver {
     return this.#requestTransaction().catch(() => {});
   }
 
-  scheduleCheckpoint(): void {
-    this.#checkpointTimer ??= setTimeout(() => this.saveCheckpoint(), CHECKPOINT_DELAY_MS);
+  scheduleCheckpoint(isCatchingUp: boolean): void {
+    const delayMs = isCatchingUp ? CATCH_UP_CHECKPOINT_DELAY_MS : CHECKPOINT_DELAY_MS;
+    this.#checkpointTimer ??= setTimeout(() => this.saveCheckpoint(), delayMs);
   }
 
   /** Is like refresh, and stores the replica's unsaved changes. */

@@ -1,5 +1,5 @@
 import type { Receipt, Store } from "../api.js";
-import { deriveController, raceSignal, throwIfAborted } from "../async.js";
+import { raceSignal, throwIfAborted } from "../async.js";
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
@@ -9,7 +9,6 @@ import type {
   LogEvent,
   Message,
   NewEvent,
-  Outcome,
   Page,
   PageOptions,
   Snapshot,
@@ -75,12 +74,9 @@ export class LocalStore implements Store {
   }
 
   #createReceipt(id: string): Receipt {
-    const { outcomeListeners, stopSignal } = this.#runtime;
-    const resolved = new Promise<Outcome | LinealError>((resolve) => outcomeListeners.set(id, resolve));
+    const resolved = this.#runtime.waitForOutcome(id);
     const wait = async ({ signal }: WaitOptions = {}) => {
-      // A known outcome is returned even after sync has stopped.
-      const controller = outcomeListeners.has(id) ? deriveController(signal, stopSignal) : undefined;
-      const result = await raceSignal(resolved, controller?.signal).finally(() => controller?.abort());
+      const result = await raceSignal(resolved, signal);
       if (result instanceof LinealError) throw result;
       return result;
     };

@@ -154,8 +154,8 @@ export class Syncer {
       if (this.#connection?.hasTimedOut) this.#marginFactor = Math.min(2 * this.#marginFactor, MAX_MARGIN_FACTOR);
       if (!isInterrupted && error.code !== "redirect") this.#error = error;
       this.endpoint.recordError(error);
-      if (hasCode(error, "reducer", "history_mismatch", "store_deleted")) this.host.onFatalError(error);
       this.#disconnect();
+      if (hasCode(error, "reducer", "history_mismatch", "store_deleted")) this.host.onFatalError(error);
       if (!isInterrupted) await this.#waitForRetry(redialer.recordEnd(target, uptimeMs, error), version);
       if (version !== this.#wakeup.version) redialer.failureCount = 0;
     }

@@ -2,13 +2,10 @@ import { freezeJson } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
 
-/** Maps keys to their new values; undefined deletes a key. */
-export type ViewChanges = Map<string, Json | undefined>;
+/** Lists keys with their new values. A key without a value is deleted. */
+export type ViewChanges = Iterable<readonly [key: string, value?: Json | undefined]>;
 
-export function applyViewChanges(
-  view: Map<string, Json>,
-  changes: Iterable<readonly [string, (Json | undefined)?]>,
-): void {
+export function applyViewChanges(view: Map<string, Json>, changes: ViewChanges): void {
   for (const [key, value] of changes) {
     if (value === undefined) view.delete(key);
     else view.set(key, value);
@@ -113,8 +110,7 @@ export class Layer implements Transaction {
 
   /** Moves the writes of the bottom layer to its stored values, and returns them. */
   mergeIntoStored(): ViewChanges {
-    const changes: ViewChanges = new Map();
-    for (const { key, value } of this.#latest.values()) changes.set(key, value);
+    const changes = Array.from(this.#latest.values(), ({ key, value }) => [key, value] as const);
     applyViewChanges(this.#base as Map<string, Json>, changes);
     this.clear();
     return changes;

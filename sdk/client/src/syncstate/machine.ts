@@ -42,7 +42,7 @@ export interface MachineState {
 
 /** A change to MachineState that must be stored atomically. Losing the latest checkpoints is safe. */
 export interface Checkpoint {
-  cursor: Cursor;
+  readonly cursor: Cursor;
   readonly viewChanges: ViewChanges;
   /** Final and in commit order. Their events are no longer pending. */
   readonly outcomes: Resolution[];
