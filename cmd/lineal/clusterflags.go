@@ -14,6 +14,7 @@ import (
 type clusterFlags struct {
 	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers (default: 1 for a single node, the next free one with --join)."`
 	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"Create a cluster of these nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them, for ever (default: this node alone)."`
+	ClusterName    string            `placeholder:"NAME" help:"Part of the cluster's identity, fixed when it is created. Choose a new one whenever you create a cluster at the addresses of an earlier one, so that it refuses that cluster's disks."`
 	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. They are needed only while the data directory is empty or damaged."`
 	PeerAddress    string            `placeholder:"HOST:PORT" help:"Address under which other nodes reach this one (default: from --peers, else --peer-listen)."`
 	PeerListen     string            `placeholder:"HOST:PORT" help:"Address to bind for other nodes (default: --peer-address)."`
@@ -29,6 +30,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
 	config.InitialNodes, config.PartitionCount, config.ReplicaCount = f.Peers, f.PartitionCount, f.ReplicaCount
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay, config.SteersDevices = f.Join, f.PeerDial, f.RebuildDelay, f.SteerDevices
+	config.ClusterName = f.ClusterName
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,9 +47,11 @@ type devNode struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
-	nodes, err := c.planNodes()
-	if err != nil {
-		return err
+	if c.Nodes < 1 || c.Nodes > maxDevNodeCount {
+		return fmt.Errorf("--nodes is %d, expected 1 to %d", c.Nodes, maxDevNodeCount)
+	}
+	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
+		return fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
 	}
 	if err := os.MkdirAll(c.DataDirectory, 0o750); err != nil {
 		return err
@@ -58,6 +61,10 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
+	nodes, err := c.planNodes()
+	if err != nil {
+		return err
+	}
 	// Scripts wait for this file, so one from an earlier run must not be visible.
 	descriptionPath := filepath.Join(c.DataDirectory, "cluster.json")
 	if err := os.Remove(descriptionPath); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -72,7 +79,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err := waitForDevNodes(ctx, nodes); err != nil || ctx.Err() != nil {
 		return err
 	}
-	if err := writeDescription(descriptionPath, nodes); err != nil {
+	if err := writeJSONFile(descriptionPath, map[string]any{"nodes": nodes}); err != nil {
 		return err
 	}
 	for index, started := range nodes {
@@ -88,25 +95,61 @@ func (c *devCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// devIdentity holds the settings that created the cluster in a directory.
+type devIdentity struct {
+	ClusterName string `json:"cluster_name"`
+	NodeCount   int    `json:"node_count"`
+	Port        int    `json:"port"`
+}
+
+func (c *devCommand) loadIdentity() (devIdentity, error) {
+	path := filepath.Join(c.DataDirectory, "identity.json")
+	identity := devIdentity{ClusterName: "dev-" + strings.ToLower(rand.Text()[:8]), NodeCount: c.Nodes, Port: c.Port}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return identity, writeJSONFile(path, identity)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &identity)
+	}
+	if err != nil {
+		return identity, fmt.Errorf("read %s: %w", path, err)
+	}
+	if identity.NodeCount != c.Nodes {
+		return identity, fmt.Errorf("--nodes is %d, but %s holds a cluster of %d; use that number or another --data-dir", c.Nodes, c.DataDirectory, identity.NodeCount)
+	}
+	return identity, nil
+}
+
+func formatDevAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func formatDevPeers(port, nodeCount int) string {
+	var peers []string
+	for index := range nodeCount {
+		peers = append(peers, fmt.Sprintf("%d=%s", index+1, formatDevAddress(port+maxDevNodeCount+index)))
+	}
+	return strings.Join(peers, ",")
+}
+
 func (c *devCommand) planNodes() ([]*devNode, error) {
-	if c.Nodes < 1 || c.Nodes > maxDevNodeCount {
-		return nil, fmt.Errorf("--nodes is %d, expected 1 to %d", c.Nodes, maxDevNodeCount)
-	}
-	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
-		return nil, fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
-	}
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	var peers []string
-	for index := range c.Nodes {
-		peers = append(peers, fmt.Sprintf("%d=127.0.0.1:%d", index+1, c.Port+maxDevNodeCount+index))
+	identity, err := c.loadIdentity()
+	if err != nil {
+		return nil, err
 	}
 	var nodes []*devNode
 	for index := range c.Nodes {
-		address, directory := fmt.Sprintf("127.0.0.1:%d", c.Port+index), filepath.Join(c.DataDirectory, fmt.Sprintf("node%d", index+1))
-		command := []string{executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address, "--peers", strings.Join(peers, ",")}
+		address, directory := formatDevAddress(c.Port+index), filepath.Join(c.DataDirectory, fmt.Sprintf("node%d", index+1))
+		command := []string{
+			executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address,
+			"--cluster-name", identity.ClusterName, "--peers", formatDevPeers(identity.Port, c.Nodes),
+		}
+		if c.Port != identity.Port {
+			command = append(command, "--peer-address", formatDevAddress(c.Port+maxDevNodeCount+index), "--peer-dial", formatDevPeers(c.Port, c.Nodes))
+		}
 		nodes = append(nodes, &devNode{
 			URL: "http://" + address, DataDirectory: directory, Command: append(command, c.ServeArguments...), logPath: directory + ".log",
 		})
@@ -193,9 +236,9 @@ func waitForDevNodes(ctx context.Context, nodes []*devNode) error {
 	return nil
 }
 
-// writeDescription replaces the file atomically, because scripts poll for it.
-func writeDescription(path string, nodes []*devNode) error {
-	data, err := json.MarshalIndent(map[string]any{"nodes": nodes}, "", "  ")
+// writeJSONFile replaces the file atomically, because scripts poll for cluster.json.
+func writeJSONFile(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}

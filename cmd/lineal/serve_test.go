@@ -169,7 +169,8 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 		require.ErrorIs(t, syscall.Kill(stopped.PID, 0), syscall.ESRCH)
 	}
 
-	nodes, stop = startDev(f, port)
+	f.requireFailure("holds a cluster of 3", "", "dev", "--nodes", "2", "--data-dir", "dev", "--port", strconv.Itoa(port))
+	nodes, stop = startDev(f, findDevPort())
 	require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
 	stop()
 }

@@ -27,6 +27,7 @@ const MinMemoryBudget = 128 << 20
 const (
 	storageCacheDivisor = 32
 	raftCacheDivisor    = 32
+	inboxDivisor        = 32
 	memTableDivisor     = 64
 	activeStoresDivisor = 16
 	unappliedDivisor    = 16
@@ -50,6 +51,8 @@ type Config struct {
 	// They are the same on all initial nodes. The default is a cluster of this node alone.
 	InitialNodes                 []placement.Node
 	PartitionCount, ReplicaCount int
+	// ClusterName tells apart the clusters that are created with the same values of those.
+	ClusterName string
 	// SeedAddresses, in the place of InitialNodes, holds peer addresses of a running cluster to join.
 	SeedAddresses []string
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.

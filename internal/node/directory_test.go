@@ -138,6 +138,8 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 	require.ErrorContains(t, c.TryRestart(0), "belongs to node 2, but the node ID is 1")
 	modify = func(config *node.Config) { config.PartitionCount++ }
 	require.ErrorContains(t, c.TryRestart(0), "belongs to cluster")
+	modify = func(config *node.Config) { config.ClusterName = "successor" }
+	require.ErrorContains(t, c.TryRestart(0), "describe cluster successor-")
 }
 
 func TestFailedDiskNeverAcknowledges(t *testing.T) {

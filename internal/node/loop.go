@@ -12,12 +12,8 @@ import (
 	"github.com/wistera/lineal/internal/peer"
 )
 
-const (
-	// maxInboxSize bounds the bytes from peers and devices that wait for the loop.
-	maxInboxSize = 64 << 20
-	// inputOverhead is charged for each such input besides its payload.
-	inputOverhead = 256
-)
+// inputOverhead is charged for each input from a peer or a device, besides its payload.
+const inputOverhead = 256
 
 var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
 
@@ -28,6 +24,8 @@ type input func(now time.Time)
 // grow with the load and no timer delays an input.
 type inbox struct {
 	wake chan struct{}
+	// maxSize bounds the bytes from peers and devices that wait for the loop.
+	maxSize int
 
 	mutex    sync.Mutex
 	hasRoom  sync.Cond
@@ -38,8 +36,8 @@ type inbox struct {
 	lossyStores map[string]struct{}
 }
 
-func newInbox() *inbox {
-	created := &inbox{wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
+func newInbox(maxSize int) *inbox {
+	created := &inbox{maxSize: maxSize, wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
 	created.hasRoom.L = &created.mutex
 	return created
 }
@@ -54,7 +52,7 @@ func (i *inbox) add(added input) {
 // addBlocking waits while the inbox is full.
 func (i *inbox) addBlocking(added input, size int) {
 	i.mutex.Lock()
-	for i.size >= maxInboxSize && !i.isClosed {
+	for i.size >= i.maxSize && !i.isClosed {
 		i.hasRoom.Wait()
 	}
 	i.appendAndUnlock(added, size+inputOverhead)
@@ -64,7 +62,7 @@ func (i *inbox) addBlocking(added input, size int) {
 // full. One marker covers the store's further losses until the loop takes the batch.
 func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
 	i.mutex.Lock()
-	if i.size < maxInboxSize {
+	if i.size < i.maxSize {
 		i.appendAndUnlock(added, size+inputOverhead)
 	} else if _, isMarked := i.lossyStores[storeID]; !isMarked {
 		i.lossyStores[storeID] = struct{}{}

@@ -60,6 +60,9 @@ func (n *Node) openMembership(ctx context.Context) (known *placement.Map, err er
 		if known, err = placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount); err != nil {
 			return nil, err
 		}
+		if config.ClusterName != "" {
+			known.ClusterID = config.ClusterName + "-" + known.ClusterID
+		}
 		expectedClusterID = known.ClusterID
 	}
 	stored, err := n.openStorage(ctx, expectedClusterID)
@@ -89,7 +92,7 @@ func (n *Node) checkStoredMembership(stored storedMembership, expectedClusterID 
 	case identity.NodeID != config.NodeID:
 		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", config.DataDirectory, identity.NodeID, config.NodeID)
 	case identity.ClusterID != expectedClusterID && expectedClusterID != "":
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the initial nodes, partition count and replica count describe cluster %s; these must never change",
+		return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster name, initial nodes, partition count and replica count describe cluster %s; these must never change",
 			config.DataDirectory, identity.ClusterID, expectedClusterID)
 	case stored.placement == nil:
 	case n.isRemovedIn(stored.placement):

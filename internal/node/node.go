@@ -61,6 +61,7 @@ type Node struct {
 	operations  operations
 
 	clients    *clientServer
+	readiness  readinessCache
 	wasReady   atomic.Bool
 	isStopping atomic.Bool
 	isDiskFull atomic.Bool
@@ -69,7 +70,7 @@ type Node struct {
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n := &Node{
-		startTime: time.Now(), inbox: newInbox(), membership: newMembership(), calls: callTable{callees: map[uint64]*callee{}},
+		startTime: time.Now(), membership: newMembership(), calls: callTable{callees: map[uint64]*callee{}},
 		procedures: map[string]func(context.Context, []byte) ([]byte, error){},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -82,7 +83,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if n.config, err = config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	n.logger = n.config.Logger
+	n.logger, n.inbox = n.config.Logger, newInbox(int(n.config.MemoryBudget/inboxDivisor))
 	n.lastID.Store(rand.Uint64() >> 1)
 	n.servedCalls.SetLimit(maxServedCallCount)
 	n.metrics = newMetrics(n)

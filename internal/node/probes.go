@@ -13,8 +13,16 @@ import (
 const (
 	probeTimeout = 5 * time.Second
 	// startupPeriod is how long readiness waits for the last partition.
-	startupPeriod = 30 * time.Second
+	startupPeriod     = 30 * time.Second
+	readinessLifetime = 50 * time.Millisecond
 )
+
+// readinessCache keeps requests without a token from making the loop scan its replicas
+// at any rate. It is used on the loop only.
+type readinessCache struct {
+	counts ReplicaCounts
+	time   time.Time
+}
 
 var errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
 
@@ -37,7 +45,12 @@ func (n *Node) checkHealth(ctx context.Context) error {
 // that is when every replica on it votes and has a leader. Later, half of them suffice,
 // or one lost partition would take all its nodes out of a load balancer.
 func (n *Node) CheckReadiness(ctx context.Context) error {
-	counts, err := runOnLoop(ctx, n, func(time.Time) ReplicaCounts { return n.countReplicas() })
+	counts, err := runOnLoop(ctx, n, func(now time.Time) ReplicaCounts {
+		if now.Sub(n.readiness.time) >= readinessLifetime {
+			n.readiness = readinessCache{n.countReplicas(), now}
+		}
+		return n.readiness.counts
+	})
 	if err != nil {
 		return err
 	}

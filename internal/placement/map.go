@@ -68,7 +68,7 @@ func (n Node) sharesDomain(other Node) bool {
 
 // Map is one version of the cluster's membership and placement.
 type Map struct {
-	// ClusterID is a digest of the initial nodes and counts.
+	// ClusterID is a digest of the initial nodes and counts, after the cluster's name if it has one.
 	ClusterID string
 	// Version is 1 for the initial map and rises by 1 with each change.
 	Version uint64
