@@ -45,7 +45,7 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 			c.congestedRate, c.quietTickCount = c.bytesPerS, 0
 			c.bytesPerS *= rateDecrease
 		}
-	case isExhausted && c.bytesPerS > c.congestedRate/2 && c.bytesPerS < c.congestedRate*3:
+	case isExhausted && c.bytesPerS >= c.congestedRate*rateDecrease && c.bytesPerS < c.congestedRate*3:
 		c.bytesPerS *= networkRateIncrease
 	case isExhausted:
 		c.bytesPerS *= rateIncrease
