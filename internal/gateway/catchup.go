@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway/delivery"
@@ -17,6 +19,14 @@ const (
 	readRetryInterval = 200 * time.Millisecond
 	// readFailureTimeout is how long reads may fail before the device should try another node.
 	readFailureTimeout = 15 * time.Second
+
+	// Events that are confirmed while a device is connected, or shortly before, are
+	// live traffic even if blocks carry them. In the lane, a busy store could outrun
+	// its lagging devices for as long as the node is saturated.
+	maxShortBacklogCount = 8192
+	// The allowance for such blocks, in bytes per second and bytes, keeps an import in the lane.
+	urgentRate      = 1 << 20
+	urgentBurstSize = 2 << 20
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -24,7 +34,8 @@ type catchUp struct {
 	connection *connection
 	cancel     context.CancelFunc
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
-	wakeUp chan struct{}
+	wakeUp    chan struct{}
+	allowance *rate.Limiter
 
 	mutex  sync.Mutex
 	window delivery.Window
@@ -32,7 +43,7 @@ type catchUp struct {
 
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1)}
+	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
 	c.catchUp.Store(started)
 	metrics, start := c.gateway.metrics, time.Now()
 	metrics.catchUps.Inc()
@@ -133,9 +144,16 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 // readBlock retries, so that a connection survives the loss of a replica.
 func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
 	g, storeID := u.connection.gateway, u.connection.feed.storeID
+	read, isUrgent := g.log.ReadAfter, afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
+	if isUrgent {
+		read = g.log.ReadUrgently
+	}
 	var deadline time.Time
 	for {
-		block, err := g.log.ReadAfter(ctx, storeID, afterSeq)
+		block, err := read(ctx, storeID, afterSeq)
+		if isUrgent {
+			u.allowance.ReserveN(time.Now(), min(len(block.Data), urgentBurstSize))
+		}
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):
 			return block, err

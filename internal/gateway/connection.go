@@ -49,6 +49,8 @@ type connection struct {
 	clientID string
 	feed     *feed
 	catchUp  atomic.Pointer[catchUp]
+	// backlogEndSeq is the last event that the connection must read through the lane.
+	backlogEndSeq uint64
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr    error

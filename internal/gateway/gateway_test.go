@@ -61,6 +61,30 @@ func TestStalledDeviceFallsBackToCursor(t *testing.T) {
 	}
 }
 
+func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.backend.commit(false, f.backend.newRecords(maxShortBacklogCount+100, 1)...)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	for range 100 {
+		go func() { _ = f.gateway.lane.Admit(ctx, testStoreID) }() // never finishes
+	}
+	countWaiters := func() int {
+		_, waiterCount := f.gateway.lane.GetState()
+		return waiterCount
+	}
+	const expectedCount = 100 - admission.MaxStoreActiveCount
+	f.waitUntil(func() bool { return countWaiters() == expectedCount })
+
+	device := f.connect(f.backend.cursors[maxShortBacklogCount], "")
+	device.waitUntilLive()
+	f.backend.commit(true, f.backend.newRecords(100, 1)...)
+	device.waitUntilLive()
+
+	f.connect(startCursor, "")
+	f.waitUntil(func() bool { return countWaiters() == expectedCount+1 })
+}
+
 func TestMessageOvertakesBacklog(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.backend.commit(false, f.backend.newRecords(500, 100)...)

@@ -96,6 +96,9 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 		return f.err
 	}
 	f.state.Add(time.Now(), c.id, c, cursor, tokenLifetime)
+	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
+		c.backlogEndSeq = headSeq
+	}
 	if cursor == f.state.Head() {
 		f.state.Resume(c.id, cursor)
 	} else {

@@ -63,6 +63,11 @@ func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64)
 	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize)
 }
 
+// ReadUrgently is like ReadAfter, but bypasses the lane. The caller must limit its rate.
+func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
+	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
+}
+
 // ReadBefore is like ReadAfter for the block that holds event seq, without read-ahead.
 func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
 	return r.readInLane(ctx, storeID, seq, 0)

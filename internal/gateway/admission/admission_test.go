@@ -48,7 +48,7 @@ func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, lane.Admit(ctx, "healthy"))
 		_, waiterCount := lane.GetState()
-		require.Equal(t, 2*maxActiveCount-maxStoreActiveCount, waiterCount)
+		require.Equal(t, 2*maxActiveCount-MaxStoreActiveCount, waiterCount)
 		cancel()
 		time.Sleep(2 * laneIdleTimeout)
 	})

@@ -17,10 +17,10 @@ const (
 	// estimatedReadSize is charged on admission and corrected when the read finishes.
 	estimatedReadSize = 64 << 10
 	// minReadSize is the least charge, for the fixed costs of a read.
-	minReadSize = 4 << 10
-	// The limit per store keeps an unavailable store from occupying the lane.
-	maxActiveCount      = 128
-	maxStoreActiveCount = 8
+	minReadSize    = 4 << 10
+	maxActiveCount = 128
+	// MaxStoreActiveCount keeps the reads of an unavailable store from occupying the lane.
+	MaxStoreActiveCount = 8
 )
 
 type laneStore struct {
@@ -119,7 +119,7 @@ func (l *Lane) releaseStore(storeID string, store *laneStore) {
 }
 
 func (l *Lane) updateTurn(store *laneStore) {
-	isEligible := store.waiters.Len() > 0 && store.activeCount < maxStoreActiveCount
+	isEligible := store.waiters.Len() > 0 && store.activeCount < MaxStoreActiveCount
 	if isEligible && store.turn == nil {
 		store.turn = l.turns.PushBack(store)
 	} else if !isEligible && store.turn != nil {
