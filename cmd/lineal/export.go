@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 
 	"golang.org/x/term"
@@ -16,8 +17,14 @@ import (
 	"github.com/wistera/lineal/internal/parallel"
 )
 
-// exportLookahead bounds the blocks that are encoded ahead of the output.
-const exportLookahead = 4
+const (
+	// exportLookahead bounds the blocks that are encoded ahead of the output.
+	exportLookahead = 4
+	// An export allocates gigabytes over a live heap of a few megabytes, so by default
+	// it would collect garbage every few blocks; see journal/bulk-transfer.md.
+	exportGCPercent   = 800
+	exportMemoryLimit = 64 << 20
+)
 
 type exportCommand struct {
 	Store     string      `arg:"" help:"ID of the store."`
@@ -42,6 +49,8 @@ type export struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) (err error) {
+	debug.SetGCPercent(exportGCPercent)
+	debug.SetMemoryLimit(exportMemoryLimit)
 	client, err := c.Client.newClient()
 	if err != nil {
 		return err
