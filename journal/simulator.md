@@ -1,0 +1,73 @@
+# The simulator
+
+## Problem
+Real processes give one schedule of faults in minutes, and cannot replay it. The rebase queue, replica
+recovery and placement are new designs with rare interleavings, so they need many cheap, repeatable runs.
+
+## Decisions
+**Run the production glue.** The first plan was to copy the node's loop. Instead the loop's logic became
+`internal/engine`, which both use. Two of the bugs below were in that glue or just beside it. The
+gateway's connection handling and the SDK's storage are still stand-ins.
+
+**Vary the mix, not only the order.** Each seed draws its own subset of faults, scopes, delays and limits.
+With every fault in every run, the cluster is rarely healthy long enough for a deep queue or a move.
+
+**Tiny limits in place of long runs.** A seed has about 85 events. Statement coverage of 3,000 seeds showed
+what they never reached: the pause of proposals at 4 MiB, the eviction of old conflict keys, and reducers
+that fail. The first two became settings and found nothing. The third found bugs 5 and 6. Before that
+change, coverage was 85% to 97% for each pure package; the rest is mostly statistics, store deletion and
+checks of malformed input.
+
+**Progress under load.** If the load ends with the faults, a starved writer finishes in the drain. So two
+fast writers continue until all earlier events are resolved. That costs about half of the run time, and
+found bugs 1, 2, 4 and 5.
+
+**One compound fault.** A vote with a lost disk needs three things in order: a lagging replica, a loss on
+the second, and the third cut off. That sequence is a fault of its own.
+
+**Cost.** About 35 ms for a seed on an idle core, with a flat profile: no function of the simulator
+itself is above 3%, and allocation is 20%. Ten busy hardware threads run 25,000 seeds in 150 s.
+
+## Bugs that it found
+| # | Promise | Rate | Cause | Fix |
+|---|---|---|---|---|
+| 1 | P7 | 5 of 300 | Missed offers were counted by client ID, so a fast clone's commits kept a slow clone from ever getting its turn. | The waiting time belongs to the chain. |
+| 2 | P7 | 1 of 4,000 | Slow clones with the same pending event superseded each other for ever: a third clone reset the back-off, and each attempt began to wait anew. | Both follow the event. |
+| 3 | **P5** | 19 of 1,500 | A replica with a damaged membership record loaded an empty membership at its applied index. Healthy peers took that as their removal and **deleted their data**. | An unreadable membership is unknown, not empty. |
+| 4 | P7 | 2 of 4,000 | A leader with a damaged deduplication index refused the device, but did not report the damage. Only the daily scrub would have. | The lookup starts the repair. |
+| 5 | P7 | 2 of 3,000 | If a reducer failed on a queued version that was yet to be replayed, the device silently ended its chain and could not push. Devices waited for each other for ever. | Pass over the event; delay the answer only if it depends on it. |
+| 6 | **P6** | 3 of 100,000 | A device's own earlier version failed in the reducer without the queued events that it was replayed on. The next event was replayed without it, and committed. | Such a push is speculative. |
+| 7 | **P1** | 2 of 100,000 | A former leader still confirms its last proposals. If its replica was rebuilt meanwhile, old entries were applied again and confirmed unreplicated ones. The seeds showed a panic; with one store it is a false acknowledgement. | Ignore entries that were finished. |
+| 8 | Repair | 9 of 100,000 | A damaged tombstone survived the snapshot, so each check rebuilt the replica again. | The repair rewrites it. |
+| 9 | Availability | 2 of 100,000 | The controller removed a failed node on a leader's report from before the failure. A group with two voters then had no majority, and a removed node cannot return. | The report must be newer than the failure. |
+
+Bugs 2 to 9 have regression tests that do not depend on a seed. Bug 1's went into the tests of the
+admission rules that replaced that code.
+
+## False alarms
+These failures were the simulator's mistakes.
+
+- **A fixed time for all outcomes.** The first limit was 120 s for all of a writer's events. With a window of
+  150 bytes, a slow device committed one event in each turn, steadily, and ran out of time. The limit is now
+  60 s for each outcome, which is stricter for a real stall and still catches the planted starvation.
+- **Two losses at once.** Damage to the format record shows only at the next start, and the removal of a
+  node that is merely down loses its replicas. Both now count as the one permitted loss.
+- **Too few nodes.** After a drain and a destroyed node, groups cannot return to three replicas.
+- **Unknown addresses.** A wiped node could not answer peers that had joined later. The real handshake carries
+  the address, and now the simulated one does.
+- **A slow HTTP writer.** It read one tiny block in each round trip and missed every turn.
+
+## Planted bugs
+The simulator catches all ten. The first seed that does so was below 25 for nine of them, and 181 for the vote
+with an old disk. Five were also run against real processes, on `smoke.json` with one kill, and each failed the run:
+
+| Bug | Violations |
+|---|---|
+| `commit_under_stale_offer` | 60 of P6, but only 2 of the conflict rule |
+| `ignore_conflict_key` | 10 of P6 and 10 of the conflict rule |
+| `no_deduplication_after_failover` | 3 of P3 |
+| `skip_event_at_live_switch` | 3 of P2, 6 of P4 |
+| `omit_rollback` | 156 of P4 |
+
+A forged acknowledgement made replicas reject each other's logs in a loop, and one seed took 100 s. A bound on the
+replication traffic now ends such a run.
