@@ -50,7 +50,10 @@ func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun, api *apicli
 	logs, failures := map[uint64]*history.LogRecorder{}, map[uint64]error{}
 	var statusErr error
 	waitUntil(ctx, r.deadline, func() bool {
-		if statusErr = api.CallJSON(ctx, http.MethodGet, formatStoreStatusPath(s.ID), nil, &status); statusErr != nil {
+		// Without this timeout, a cluster that is down would cost retryTimeout per store.
+		statusCtx, cancel := context.WithTimeout(ctx, max(time.Until(r.deadline), 10*probeTimeout))
+		defer cancel()
+		if statusErr = api.CallJSON(statusCtx, http.MethodGet, formatStoreStatusPath(s.ID), nil, &status); statusErr != nil {
 			return false
 		}
 		results := make([]error, len(status.Replicas))
