@@ -104,6 +104,19 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 				n.Pause(time.Minute)
 			}
 		},
+		"disks slow in turns": func(c *cluster, _ *node) {
+			var drawDelays func()
+			drawDelays = func() {
+				for _, n := range c.Nodes {
+					n.SyncDelay = []time.Duration{2, 2, 300, 1200}[c.Random.IntN(4)] * time.Millisecond
+				}
+				c.Schedule(500*time.Millisecond, drawDelays)
+			}
+			for _, n := range c.Nodes {
+				n.SyncDelay = 300 * time.Millisecond
+			}
+			c.Schedule(time.Second, drawDelays)
+		},
 		"all disks slow": func(c *cluster, _ *node) {
 			for _, n := range c.Nodes {
 				n.SyncDelay = 1500 * time.Millisecond

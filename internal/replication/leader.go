@@ -232,9 +232,8 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 		h.restartTerm(r)
 		return
 	}
-	// A slow disk delays only the groups that write.
-	if shouldHandOver && l.transferee == 0 && (h.avoidsLeadership || r.applied != r.log.last) {
-		h.startTransfer(r, 0)
+	if shouldHandOver && l.transferee == 0 {
+		h.handOver(r)
 	}
 	if h.now >= l.checkpointTime {
 		h.proposeCheckpoint(r)

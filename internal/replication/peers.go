@@ -32,7 +32,7 @@ type peer struct {
 	holdTime    time.Duration
 
 	avoidsLeadership bool
-	diskDelay        time.Duration
+	diskDelay        peakDelay
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
@@ -173,7 +173,7 @@ func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	}
 	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, h.now
 	p.avoidsLeadership = envelope.AvoidsLeadership
-	p.diskDelay = time.Duration(envelope.DiskDelayMs) * time.Millisecond
+	p.diskDelay.addSample(h.now, time.Duration(envelope.DiskDelayMs)*time.Millisecond)
 	if envelope.IsWatching {
 		p.watchedTime = h.now + 2*h.tuning.PeerTimeout
 	}

@@ -56,7 +56,7 @@ func (h *Host) reconcileMembers(r *replica) {
 		h.proposeChange(r, raftpb.ConfChangeAddNode, readyLearner.id)
 	case isComplete && !slices.Contains(r.target, h.nodeID):
 		// A leader never removes itself; its successor does.
-		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID) })
+		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID, anyDiskDelay) })
 	}
 }
 

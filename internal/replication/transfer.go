@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	transferBackoffFactor = 10
 	// A disk is slow after slowWriteLimit consecutive writes that each took a fifth of Tuning.DiskStallTimeout.
 	slowWriteLimit = 8
+	// A slow disk hands over only to one that is this many times faster.
+	slowDiskFactor = 16
+	anyDiskDelay   = time.Duration(math.MaxInt64)
 	// diskSampleLifetime is how long the duration of a write says something about the disk.
 	diskSampleLifetime = 10 * time.Second
 )
@@ -25,6 +29,26 @@ type diskHealth struct {
 	lastDuration   time.Duration
 	lastTime       time.Duration
 	slowWriteCount int
+}
+
+// peakDelay is the highest sample of the current and the previous period of half a diskSampleLifetime.
+type peakDelay struct {
+	period            int64
+	current, previous time.Duration
+}
+
+func (p *peakDelay) addSample(now, delay time.Duration) {
+	if period := int64(now / (diskSampleLifetime / 2)); period == p.period+1 {
+		*p = peakDelay{period: period, previous: p.current}
+	} else if period != p.period {
+		*p = peakDelay{period: period}
+	}
+	p.current = max(p.current, delay)
+}
+
+func (p *peakDelay) getPeak(now time.Duration) time.Duration {
+	p.addSample(now, 0)
+	return max(p.current, p.previous)
 }
 
 func (h *Host) recordWriteDuration(duration time.Duration) {
@@ -72,7 +96,7 @@ func (h *Host) SetAvoidLeadership(shouldAvoid bool) {
 // TransferLeadership hands group over to the replica on nodeID or, if that is 0, to the most complete one.
 func (h *Host) TransferLeadership(group, nodeID uint64) error {
 	r, err := h.findReadyLeader("transfer leadership", group)
-	if err == nil && !h.startTransfer(r, nodeID) {
+	if err == nil && !h.startTransfer(r, nodeID, anyDiskDelay) {
 		err = fmt.Errorf("transfer leadership of group %d to node %d: %w", group, nodeID, ErrNoTransferee)
 	}
 	return err
@@ -83,11 +107,22 @@ func (r *replica) isCloseToLeader(f *follower) bool {
 	return f.isResponsive && f.matchIndex >= r.log.truncated.Index && f.matchIndex+maxCloseLag >= r.hardState.GetCommit()
 }
 
-func (h *Host) startTransfer(r *replica, nodeID uint64) bool {
+// handOver moves the leadership of r away from a node that avoids it.
+func (h *Host) handOver(r *replica) {
+	if h.avoidsLeadership {
+		h.startTransfer(r, 0, anyDiskDelay)
+	} else if r.applied != r.log.last {
+		// A slow disk delays only the groups that write. If the other nodes have had delays
+		// of the same order, the cause is load, and elections would add to it.
+		h.startTransfer(r, 0, h.measureDiskDelay()/slowDiskFactor)
+	}
+}
+
+// startTransfer hands r over to the replica on nodeID, or any if that is 0, whose disk has recently been within maxDiskDelay.
+func (h *Host) startTransfer(r *replica, nodeID uint64, maxDiskDelay time.Duration) bool {
 	var best *follower
 	for _, f := range r.leader.followers {
-		// If the other disks are slow too, the cause is load, and an election would add to it.
-		isHealthy := !f.peer.avoidsLeadership && f.peer.diskDelay < h.tuning.DiskStallTimeout/10
+		isHealthy := !f.peer.avoidsLeadership && f.peer.diskDelay.getPeak(h.now) <= maxDiskDelay
 		if !f.isVoter || !isHealthy || !r.isCloseToLeader(f) || (nodeID != 0 && nodeID != f.peer.nodeID) {
 			continue
 		}
