@@ -18,7 +18,7 @@ const (
 	// A disk is slow after slowWriteLimit consecutive writes that each took a fifth of Tuning.DiskStallTimeout.
 	slowWriteLimit = 8
 	// A slow disk hands over only to one that is this many times faster.
-	slowDiskFactor = 16
+	slowDiskFactor = 10
 	anyDiskDelay   = time.Duration(math.MaxInt64)
 	// diskSampleLifetime is how long the duration of a write says something about the disk.
 	diskSampleLifetime = 10 * time.Second
