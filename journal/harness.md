@@ -51,3 +51,15 @@ The floor is that of an empty message on an idle link. It leaves out reconnectin
 ## Preload
 
 Payloads are a pure function of the event's index, so chunks are formatted in parallel. Two passes are sequential: indexing revisions and numbering each writer's events. A binary search in the weighted choices was 43% of the payload benchmark's profile, most of it in those passes; a table of start indexes replaced it.
+
+Five million events still took 31 to 48 s here. No stage dominates. For two million events, the generator used 20 CPU seconds (half for compression) and the three nodes 63: one validates every payload, the leader decompresses each block on its node loop to look up duplicates, and every replica decompresses it again for its index.
+
+## What limits the generator now
+
+On `lan.json` at 10,000 events/s (3 million deliveries a second) the generator saturated, on 10 cores that it shared with the nodes. A delivery cost about 2 µs, of which the harness's recording took 0.2 µs and the SDK's zstd decoding 0.7 µs. So 30,000 events/s to 300 devices needs about 20 such cores in one machine. Decoding each frame once for all devices would remove a third of that, but the devices would no longer be the real SDK. Splitting a store over machines would remove the limit, at the price of clock offsets in the latencies. Neither is built.
+
+## Many stores
+
+`small_stores.json --scale 200 --preload-events 20 --preload-only` created and wrote 200,000 stores on three nodes in 324 s, on cores that were shared with other work. Each node then had 213 MiB resident (44 MiB when empty), and all three were ready 4.0 s after SIGKILL. They used 190 to 240 B of disk per event and replica, which includes 71 MiB per node that an empty cluster has. Twenty events are too few to compress well.
+
+The node's profile showed every read of a store's head loading its index and filter blocks from the file. Pebble deducts memtables from the block cache, and two memtables of 32 MiB left nothing of 64 MiB. With the cache enlarged by two memtables, 40,000 stores took 64 instead of 75 CPU seconds per node, in two runs side by side, for 67 MiB more resident memory.
