@@ -23,7 +23,7 @@ const (
 	// An export allocates gigabytes over a live heap of a few megabytes, so by default
 	// it would collect garbage every few blocks; see journal/bulk-transfer.md.
 	exportGCPercent   = 800
-	exportMemoryLimit = 64 << 20
+	exportMemoryLimit = 52 << 20
 )
 
 type exportCommand struct {
