@@ -31,9 +31,8 @@ measure_command() {
 	command time -f "$1: %e s, %M KiB" bin/lineal "${@:2}" >/dev/null
 }
 
-jq ".groups[0] += {store_count: $store_count, preload_events: $event_count}" workloads/small_stores.json >"$work_directory/workload.json"
 start_cluster
-bin/lineal-harness run "$work_directory/workload.json" --urls "$LINEAL_URL" --preload-only
+go run ./bench/backupdata -url "$LINEAL_URL" -stores "$store_count" -events "$event_count"
 for ((run = 0; run < run_count; run++)); do
 	# From the second run on, the source is the cluster that the previous run restored.
 	measure_command backup backup "$work_directory/backup$run"

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,10 +21,12 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/testcluster"
 )
 
+// The tests are sequential: with the race detector, their clusters would starve each other.
+
 func TestRestoreIntoAnotherClusterShapeKeepsEventsTombstonesAndDeletions(t *testing.T) {
-	t.Parallel()
 	source := startFixture(t, 5, 8)
 	source.importLargeStore("large")
 	var tombstones []eventlog.Event
@@ -66,7 +69,6 @@ func TestRestoreIntoAnotherClusterShapeKeepsEventsTombstonesAndDeletions(t *test
 }
 
 func TestBackupUnderLoadAndNodeFailureHoldsEveryAcknowledgedEvent(t *testing.T) {
-	t.Parallel()
 	source := startFixture(t, 4, 8)
 	source.importLargeStore("store-0")
 	var mutex sync.Mutex
@@ -114,7 +116,6 @@ func TestBackupUnderLoadAndNodeFailureHoldsEveryAcknowledgedEvent(t *testing.T) 
 }
 
 func TestLaggingReplicaDoesNotShortenABackup(t *testing.T) {
-	t.Parallel()
 	source := startFixture(t, 3, 1)
 	source.Stop(2)
 	source.importLargeStore("large")
@@ -126,7 +127,6 @@ func TestLaggingReplicaDoesNotShortenABackup(t *testing.T) {
 }
 
 func TestHighlyCompressibleEventsAreRestoredInBoundedRequests(t *testing.T) {
-	t.Parallel()
 	source, target := startFixture(t, 1, 1), startFixture(t, 1, 1)
 	importer, err := source.client.NewImporter(t.Context(), "padded", 0)
 	require.NoError(t, err)
@@ -135,19 +135,20 @@ func TestHighlyCompressibleEventsAreRestoredInBoundedRequests(t *testing.T) {
 	}
 	expectedHead, err := importer.Close()
 	require.NoError(t, err)
-	var firstHeadSeq uint64
-	target.interceptRequest(2, func() {
+	var previousSeq uint64
+	target.beforeRequest = func(*http.Request) error {
 		head, err := target.Node(0).ReadHead(t.Context(), "padded")
-		assert.NoError(t, err)
-		firstHeadSeq = head.Seq
-	})
+		if err == nil {
+			assert.LessOrEqual(t, head.Seq-previousSeq, uint64(16), "events of 1 MiB in one request")
+			previousSeq = head.Seq
+		}
+		return err
+	}
 	target.restoreBackup(source.createBackup())
-	assert.EqualValues(t, 16, firstHeadSeq, "events of 1 MiB in the first request")
 	assert.Equal(t, expectedHead, target.readHead("padded"))
 }
 
 func TestStoreDeletedDuringABackupLeavesOnlyItsMarker(t *testing.T) {
-	t.Parallel()
 	source := startFixture(t, 1, 1)
 	source.importLargeStore("large")
 	source.interceptRequest(4, func() { assert.NoError(t, source.Node(0).DeleteStore(t.Context(), "large")) })
@@ -157,8 +158,7 @@ func TestStoreDeletedDuringABackupLeavesOnlyItsMarker(t *testing.T) {
 }
 
 func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
-	t.Parallel()
-	source, target := startFixture(t, 1, 1), startFixture(t, 3, 2)
+	source, target := startFixture(t, 1, 1), newFixture(t, testcluster.Options{PartitionCount: 2, IsInMemory: true})
 	source.importLargeStore("large")
 	ctx, cancel := context.WithCancel(t.Context())
 	source.interceptRequest(4, cancel)
@@ -172,7 +172,12 @@ func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
 
 	directory, manifest := source.createBackup()
 	ctx, cancel = context.WithCancel(t.Context())
-	target.interceptRequest(2, cancel)
+	target.beforeRequest = func(request *http.Request) error {
+		if head, _ := target.Node(0).ReadHead(t.Context(), "large"); head.Seq > 0 {
+			cancel()
+		}
+		return request.Context().Err()
+	}
 	_, err = backup.Restore(ctx, target.client, directory, manifest, newOptions())
 	require.ErrorIs(t, err, context.Canceled)
 	require.InDelta(t, 1500, target.readHead("large").Seq, 1499)
@@ -185,7 +190,6 @@ func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
 }
 
 func TestRestoreNeverReplacesWhatTheClusterHas(t *testing.T) {
-	t.Parallel()
 	source, target := startFixture(t, 1, 1), startFixture(t, 1, 1)
 	source.importLargeStore("diverged large")
 	for _, storeID := range []string{"ahead", "behind", "deleted here", "diverged", "new"} {
@@ -216,7 +220,6 @@ func TestRestoreNeverReplacesWhatTheClusterHas(t *testing.T) {
 }
 
 func TestAnyDamageNamesItsFile(t *testing.T) {
-	t.Parallel()
 	source := startFixture(t, 1, 1)
 	source.appendEvents("crew", newEvent("a", 10), newTombstone("dropped"))
 	directory, manifest := source.createBackup()

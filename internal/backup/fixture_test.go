@@ -28,7 +28,11 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, nodeCount, partitionCount int) *fixture {
-	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: partitionCount, IsInMemory: true})}
+	return newFixture(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: partitionCount})
+}
+
+func newFixture(t *testing.T, options testcluster.Options) *fixture {
+	f := &fixture{t: t, Cluster: testcluster.Start(t, options)}
 	f.connect(f.URLs()...)
 	return f
 }

@@ -91,7 +91,7 @@ func (r *restoration) restoreFile(ctx context.Context, directory string, file Fi
 }
 
 func (r *fileRestoration) addFragment(ctx context.Context, fragment *backupwire.Fragment) error {
-	size := max(proto.Size(fragment), fragment.GetBlockCost())
+	size := max(proto.Size(fragment), fragment.GetBlockCost()+len(fragment.GetTombstones())*backupwire.TombstoneCost)
 	if r.batchSize >= targetRequestSize || r.batchSize+size > eventlog.MaxPlainSize || len(r.batch) >= maxRequestStoreCount {
 		if err := r.sendBatch(ctx); err != nil {
 			return err

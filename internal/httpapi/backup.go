@@ -22,6 +22,8 @@ const (
 	maxPageRequestSize = 4 << 10
 	// maxConcurrentStoreCount bounds the stores of one request that are restored at a time.
 	maxConcurrentStoreCount = 1024
+	// maxTombstoneCount bounds one append, whose index lookups run on the leader's loop.
+	maxTombstoneCount = 128
 )
 
 // NewBackupHandler serves backupwire.PagePath. The caller must require the admin right.
@@ -138,7 +140,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	if err := r.clusterLog.Verify(ctx, storeID, end, head); err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(fragment.GetTombstones(), eventlog.MaxPushEventCount) {
+	for keys := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
 		if err := r.restoreTombstones(ctx, storeID, keys); err != nil {
 			return err
 		}

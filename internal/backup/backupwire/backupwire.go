@@ -25,6 +25,10 @@ const (
 // more block of the maximum size.
 const MaxPageSize = eventlog.MaxPlainSize + 4<<20
 
+// TombstoneCost is the size that a tombstone counts as in a page or a request. It
+// exceeds the encoding, because each one costs a restore a lookup on disk.
+const TombstoneCost = 1 << 10
+
 // Source identifies the cluster that a backup reads.
 type Source struct {
 	ClusterID      string `json:"cluster_id"`

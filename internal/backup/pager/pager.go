@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// itemOverhead estimates the encoding of a fragment or a tombstone, without its strings.
+	// itemOverhead estimates the encoding of a fragment, without its store ID and content.
 	itemOverhead = 32
 	// listedStoreCount and scannedKeyCount are the steps in which a page grows.
 	listedStoreCount = 256
@@ -139,7 +139,7 @@ func (b *pageBuilder) addTombstones(fragment *backupwire.Fragment, progress *bac
 	for after != nil && b.remainingSize > 0 {
 		after, err = b.snapshot.ScanTombstonesAfter(fragment.GetStoreId(), *after, scannedKeyCount, func(key eventlog.EventKey) error {
 			fragment.Tombstones = append(fragment.Tombstones, backupwire.EncodeEventKey(key))
-			b.remainingSize -= len(key.ClientID) + len(key.ID) + itemOverhead
+			b.remainingSize -= backupwire.TombstoneCost
 			return nil
 		})
 		if err != nil {

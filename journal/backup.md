@@ -1,0 +1,43 @@
+# Backup and restore
+
+## The problem
+
+A backup must run online, include everything acknowledged before it, and restore into a cluster of another shape. It must be fast for one huge store and for very many small ones. An export is not enough: it lacks tombstones and deletion markers, needs a list of stores, and costs a request for each.
+
+## Options
+
+Only the last was built, so the others have no numbers.
+
+| Option | Why not |
+|---|---|
+| Copy Pebble checkpoints, or Raft snapshots | Tied to the partition count and the storage format. A restore needs stopped nodes. |
+| One stream per partition, from one storage snapshot | A node failure, a moved replica or an expired token restarts the partition. A slow client pins a snapshot. |
+| **Stateless pages of about 1 MiB** | Chosen. Any fresh replica serves any page, so a retry is an ordinary request. |
+
+Pages come from different snapshots. That is safe because a store's head is fixed at its first fragment and the events before it never change. Tombstones are read after the head. Reading them before could miss a drop that precedes the head, and then a delayed push would commit a dropped event. An extra, later tombstone only keeps a promise that was already made.
+
+Each page starts with a read barrier at the leader, which answers with its term and applied index. With the comparison against the replica's applied entry removed, the lagging-replica test failed 3 times of 3.
+
+A restore goes through the sequencer and the import pipeline. A Raft command of its own would save the leader's duplicate check, but would move a head behind an active sequencer, and need a new command version. Tombstones needed no new path: an append already accepts tombstone records.
+
+## Measurements
+
+`scripts/bench-backup.sh`, with an earlier loader: three nodes, 1,024 partitions and the command on 10 cores and one disk. Other work shared that disk, so these are single, noisy runs.
+
+| Input | Files | Backup | Verify | Restore | Repeated restore | Peak memory of the commands |
+|---|---|---|---|---|---|---|
+| 10 stores of 1,000 events | 0.9 MB | 0.64 s | 0.10 s | 0.17 s | 0.06 s | 32 MiB |
+| 1 store of 5,000,000 events | 432 MB | 5.2 s | 1.8 s | 25.6 s | 4.6 s | 94 MiB |
+
+Loading the same large store with the importer took 27 s, so the restore is bounded by the import pipeline of one partition. An empty partition still costs a barrier, which explains the 0.64 s.
+
+## What went wrong
+
+- Pages were bounded by compressed size only. A page of padded events could hold a gigabyte, and its request would outlast the client's timeout. Plain size now counts at one eighth.
+- With the race detector, a repeated restore of 6,000 tombstones did not finish within a minute. The first guess was the in-memory file system, and the second the detector's page faults. Both cost time, but a stack dump showed the cause: a lookup on disk for each tombstone, 1,024 at a time on the node's loop, in a request that started again after each timeout. A cold disk would do the same. A tombstone now counts as 1 KiB, and an append holds 128.
+- A store that is deleted between two of its pages would leave events in the file, and a restore would bring them back for a moment. The partition's file now starts again.
+- A running download kept reading a deleted store from the block cache. Deletion now evicts it on every node; without that, the test failed 3 times of 3.
+
+## The status page
+
+It polls the newest 50 events instead of following the stream, because a store with thousands of events a second would flood the tab. Its policy requires Trusted Types, so the browser refuses any later use of `innerHTML`.
