@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"testing"
 
@@ -19,10 +20,10 @@ import (
 	"github.com/wistera/lineal/internal/testcluster"
 )
 
+// The test is not parallel, because its compression would starve the others under the race detector.
 func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
-	t.Parallel()
 	// The log fits the cache, but not the socket buffers.
-	const eventCount, randomSize = 160, 256 << 10
+	const eventCount, randomSize = 48, 256 << 10
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 2, PartitionCount: 1, IsInMemory: true, Configure: func(config *node.Config) { config.MemoryBudget = 2 << 30 }})
 	client, err := apiclient.New(apiclient.Config{URLs: c.URLs()[:1]})
 	require.NoError(t, err)
@@ -36,8 +37,15 @@ func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
 	_, err = importer.Close()
 	require.NoError(t, err)
 
+	smallBufferClient := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return connection, connection.(*net.TCPConn).SetReadBuffer(128 << 10)
+	}}}
 	downloadLog := func(afterFirstBlock func()) (endSeq uint64) {
-		response, err := http.Get(c.URL(1) + apiclient.FormatStorePath(testStoreID, "blocks"))
+		response, err := smallBufferClient.Get(c.URL(1) + apiclient.FormatStorePath(testStoreID, "blocks"))
 		require.NoError(t, err)
 		defer response.Body.Close()
 		for source := bufio.NewReader(response.Body); ; {
