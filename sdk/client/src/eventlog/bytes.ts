@@ -6,8 +6,28 @@ export function encodeText(text: string): Uint8Array {
   return encoder.encode(text);
 }
 
-export function decodeText(bytes: Uint8Array): string {
-  return decoder.decode(bytes);
+/**
+ * Up to this size, ASCII is decoded by a loop. In Chromium a call of TextDecoder costs more,
+ * and each result is an external string, which lengthens the pauses of the garbage collector.
+ */
+const MAX_INLINE_TEXT_SIZE = 1024;
+/** One reusable array for each size. */
+const codeArrays: number[][] = [];
+
+export function decodeText(bytes: Uint8Array, startOffset = 0, endOffset = bytes.length): string {
+  const size = endOffset - startOffset;
+  if (size <= MAX_INLINE_TEXT_SIZE) {
+    codeArrays[size] ??= Array.from({ length: size }, () => 0);
+    const codes = codeArrays[size];
+    let bits = 0;
+    for (let index = 0; index < size; index++) {
+      const code = bytes[startOffset + index] as number;
+      codes[index] = code;
+      bits |= code;
+    }
+    if (bits < 0x80) return String.fromCharCode(...codes);
+  }
+  return decoder.decode(bytes.subarray(startOffset, endOffset));
 }
 
 export function concatenateBytes(parts: readonly Uint8Array[]): Uint8Array {

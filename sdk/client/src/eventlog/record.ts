@@ -30,7 +30,7 @@ export class LogRecord {
   /** The form that the app sees. A tombstone has none. */
   get event(): LogEvent {
     if (!this.#event) {
-      const dataJson = decodeText(this.bytes.subarray(this.bytes.length - this.dataSize));
+      const dataJson = decodeText(this.bytes, this.bytes.length - this.dataSize);
       this.#event = this.#createEvent(dataJson, parseJson(dataJson));
     }
     return this.#event;
@@ -71,9 +71,6 @@ export function decodeRecord(bytes: Uint8Array, seq = 0): LogRecord {
   return new RecordReader(bytes).readRecord(seq);
 }
 
-/** Up to this size, a loop decodes ASCII faster than a call of TextDecoder. */
-const MAX_INLINE_STRING_SIZE = 48;
-
 class RecordReader {
   offset = 0;
 
@@ -112,16 +109,6 @@ class RecordReader {
     const size = this.#readLength();
     const startOffset = this.offset;
     this.offset += size;
-    if (size <= MAX_INLINE_STRING_SIZE) {
-      const codes = new Array<number>(size);
-      let bits = 0;
-      for (let index = 0; index < size; index++) {
-        const code = this.bytes[startOffset + index] as number;
-        codes[index] = code;
-        bits |= code;
-      }
-      if (bits < 0x80) return String.fromCharCode(...codes);
-    }
-    return decodeText(this.bytes.subarray(startOffset, this.offset));
+    return decodeText(this.bytes, startOffset, this.offset);
   }
 }

@@ -110,7 +110,8 @@ export class Layer implements Transaction {
 
   /** Moves the writes of the bottom layer to its stored values, and returns them. */
   mergeIntoStored(): ViewChanges {
-    const changes = Array.from(this.#latest.values(), ({ key, value }) => [key, value] as const);
+    const changes = new Map<string, Json | undefined>();
+    for (const { key, value } of this.#latest.values()) changes.set(key, value);
     applyViewChanges(this.#base as Map<string, Json>, changes);
     this.clear();
     return changes;
