@@ -22,7 +22,7 @@ type delaySample struct {
 type delayMeter struct {
 	mutex                  sync.Mutex
 	requestTime, probeTime time.Time
-	samples                [4]delaySample // newest first
+	samples                [2]delaySample // newest first
 }
 
 // GetQueueDelay returns the time that live messages have recently spent in network

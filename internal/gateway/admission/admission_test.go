@@ -71,17 +71,21 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 }
 
 func TestControllerKeepsNetworkQueueShort(t *testing.T) {
-	const feedbackTickCount, tickCount = 20, 10_000
+	const feedbackTickCount, tickCount = 10, 10_000
 	controller, queuedSize, sentSize := newRateController(), 0.0, 0.0
 	capacity := 25 * controller.minBytesPerS
 	delays := make([]time.Duration, feedbackTickCount)
 	for index := range tickCount {
-		controller.update(0, delays[index], true)
+		var schedulingDelay time.Duration
+		if index%200 == 0 {
+			schedulingDelay = time.Second // unrelated to the rate
+		}
+		controller.update(schedulingDelay, delays[index], true)
 		size := controller.bytesPerS * tickInterval.Seconds()
 		sentSize, queuedSize = sentSize+size, max(0, queuedSize+size-capacity*tickInterval.Seconds())
 		delays = append(delays, time.Duration(queuedSize/capacity*float64(time.Second)))
 	}
-	require.Greater(t, sentSize/(tickCount*tickInterval).Seconds(), 0.75*capacity)
+	require.Greater(t, sentSize/(tickCount*tickInterval).Seconds(), 0.85*capacity)
 	require.Less(t, slices.Max(delays[tickCount/10:]), 3*maxNetworkDelay)
 }
 

@@ -16,39 +16,47 @@ const (
 
 	maxNetworkDelay = 8 * time.Millisecond
 	// The network's delay is known only after some round trips. So the rate falls at
-	// most once in networkHoldTickCount ticks, and grows slowly near the link's capacity.
-	networkHoldTickCount = 25
-	networkRateIncrease  = 1.001
+	// most once in networkHoldTickCount ticks, and only while the queue is not draining.
+	// For networkMemoryTickCount ticks, it then grows slowly beyond the reduced rate.
+	networkHoldTickCount   = 25
+	networkMemoryTickCount = 2500
+	networkRateIncrease    = 1.002
 )
 
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
 	bytesPerS, minBytesPerS float64
-	// The network's delay last reduced the rate from congestedRate, quietTickCount ticks ago.
-	congestedRate  float64
-	quietTickCount int
+	// safeRate is the rate after the latest reduction for the network's delay.
+	safeRate float64
+	// checkedDelay is the excessive delay of checkTickCount ticks ago, or 0 once it has ended.
+	checkedDelay   time.Duration
+	checkTickCount int
 }
 
 func newRateController() rateController {
 	minBytesPerS := float64(minRatePerCore * runtime.GOMAXPROCS(0))
-	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, quietTickCount: networkHoldTickCount}
+	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, checkTickCount: networkMemoryTickCount}
 }
 
 // update takes the observations of one tick. isExhausted means that the rate was the limit.
 func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isExhausted bool) {
-	c.quietTickCount++
+	c.checkTickCount++
 	switch {
 	case schedulingDelay > maxSchedulingDelay:
 		c.bytesPerS *= rateDecrease
-	case networkDelay > maxNetworkDelay:
-		if c.quietTickCount >= networkHoldTickCount {
-			c.congestedRate, c.quietTickCount = c.bytesPerS, 0
-			c.bytesPerS *= rateDecrease
+	case networkDelay <= maxNetworkDelay:
+		c.checkedDelay = 0
+		if isExhausted && c.checkTickCount < networkMemoryTickCount && c.bytesPerS >= c.safeRate {
+			c.bytesPerS *= networkRateIncrease
+		} else if isExhausted {
+			c.bytesPerS *= rateIncrease
 		}
-	case isExhausted && c.bytesPerS >= c.congestedRate*rateDecrease && c.bytesPerS < c.congestedRate*3:
-		c.bytesPerS *= networkRateIncrease
-	case isExhausted:
-		c.bytesPerS *= rateIncrease
+	case c.checkTickCount >= networkHoldTickCount:
+		if networkDelay >= c.checkedDelay {
+			c.bytesPerS *= rateDecrease
+			c.safeRate = c.bytesPerS
+		}
+		c.checkedDelay, c.checkTickCount = networkDelay, 0
 	}
 	c.bytesPerS = max(c.bytesPerS, c.minBytesPerS)
 }
