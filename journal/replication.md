@@ -23,7 +23,7 @@ A real idle node used 2% of a core on a busy machine (4% in the first 20 s after
 
 **Handover ends the term for the caller.** The sequencer's state is tied to a term, so a leadership that has stopped being ready never resumes. A failed handover starts a new term and is not tried again for 10 s.
 
-**A slow disk is judged against the peers'.** A leader hands over only to a replica whose disk is fast. If all disks are slow, the cause is load, and an election would add to it.
+**A slow disk is judged against the peers'.** If all disks are slow, the cause is load, and an election would add to it. The first rule handed over to any replica whose last write took under 100 ms. It passed a simulation with equally slow disks, but under real overload the nodes are slow in turns: `small_stores.json` at 40,000 events/s on six cores, with latencies of seconds, caused 1,167 handovers and 111 other elections in one run. Now the peer's highest delay of the last 5 to 10 s must be a tenth of the leader's. The same run then had 13 handovers and 1 other election, and a run at half the rate 12 and 2. That matches the balancer evening out the leader counts after the start, though the counters do not say who asked. Other changes to the server lay between the two builds.
 
 ## Messages per entry
 
@@ -54,6 +54,8 @@ Longest gap between acknowledgements. Simulated: the worst of 4 seeds, 16 groups
 | Inbound partition | 1,238 ms | | 1,500 ms |
 | Stalled disk | 1,105 ms | | |
 | Handover | 23 ms | | |
+
+With a depot of 5 million events at 2,000 events/s, wiping a follower caused a gap of 48 ms, and killing the leader 18 s after that follower restarted a gap of 91 ms, so its snapshot had finished by then (one run).
 
 The first version of the simulated test showed 20 ms for a stalled disk. It counted commits on any replica, and the followers kept applying while the leader could acknowledge nothing.
 

@@ -120,9 +120,10 @@ func (n *Node) joinCluster(ctx context.Context, clusterID string) (*placement.Ma
 	return response.Placement, nil
 }
 
+// isRemovedIn is false while a group still counts on the removed node: its other replicas wait for it after a restart.
 func (n *Node) isRemovedIn(current *placement.Map) bool {
 	self, _ := current.FindNode(n.config.NodeID)
-	return self.State == placement.NodeRemoved
+	return self.State == placement.NodeRemoved && len(current.ListGroups(self.ID)) == 0
 }
 
 // storePlacements keeps the newest map on disk, so that a restarted node finds its peers.

@@ -108,7 +108,7 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 			var drawDelays func()
 			drawDelays = func() {
 				for _, n := range c.Nodes {
-					n.SyncDelay = []time.Duration{2, 2, 300, 1200}[c.Random.IntN(4)] * time.Millisecond
+					n.SyncDelay = time.Duration([]int{2, 2, 300, 1200}[c.Random.IntN(4)]) * time.Millisecond
 				}
 				c.Schedule(500*time.Millisecond, drawDelays)
 			}

@@ -42,6 +42,11 @@ func (d *Disk) Load() (StoredState, error) {
 	}
 	var stored StoredState
 	for _, state := range states {
+		if state.Err != nil && state.Tombstone == nil && state.Metadata == nil && state.Applied.Index == 0 {
+			if state, err = d.resetTombstone(state.Group); err != nil {
+				return StoredState{}, err
+			}
+		}
 		group := storedGroup{id: state.Group, members: makeMembership(state.Applied, state.ConfState), term: state.HardState.GetTerm()}
 		if len(group.members.voters) == 0 {
 			// The membership is unreadable. An empty one at the applied index would tell
@@ -57,6 +62,17 @@ func (d *Disk) Load() (StoredState, error) {
 		stored.groups = append(stored.groups, group)
 	}
 	return stored, nil
+}
+
+// resetTombstone replaces the unreadable tombstone of a group without a replica, which no
+// snapshot would ever repair. The node then knows as little of the group as with an empty disk.
+func (d *Disk) resetTombstone(group uint64) (storage.GroupState, error) {
+	if err := d.db.WriteRaft([]storage.RaftUpdate{{Group: group, Tombstone: (&remnant{}).encodeTombstone()}}, true); err != nil {
+		return storage.GroupState{}, fmt.Errorf("reset the tombstone of group %d: %w", group, err)
+	}
+	state, err := d.db.LoadGroup(group)
+	state.Err = err
+	return state, nil
 }
 
 func (d *Disk) loadGroup(state storage.GroupState, group *storedGroup) (err error) {

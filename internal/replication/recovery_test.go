@@ -130,6 +130,40 @@ func TestOldDisksDoNotReviveMovedGroup(t *testing.T) {
 	}
 }
 
+func TestDamagedTombstoneDoesNotReviveGroup(t *testing.T) {
+	targets := [][]uint64{{2, 3, 4}}
+	c := startCluster(t, 4, 3, 1, replicationtest.Options{CreateExtension: createTargetSetter(targets)})
+	waitForTargets(t, c, targets)
+	c.Run(time.Second)
+	n := c.GetNode(1)
+	n.Crash(true)
+	// The first key holds the format version of the whole database.
+	key, keyCount := damageValue(t, n.Engine, 1)
+	require.Equal(t, 2, keyCount, "key %q is not the only one of the group", key)
+	n.Start()
+	c.Run(time.Second)
+	require.Empty(t, n.Host.Status().Groups)
+	require.NoError(t, n.DB.Verify(t.Context(), 0))
+	targets[0] = []uint64{1, 2, 3}
+	waitForTargets(t, c, targets)
+}
+
+// damageValue flips a bit in the value at keyIndex, and returns its key and the number of keys.
+func damageValue(t *testing.T, engine *kv.Memory, keyIndex int) (damagedKey []byte, keyCount int) {
+	var batch kv.Batch
+	require.NoError(t, engine.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
+		if keyCount == keyIndex {
+			damagedKey, value = bytes.Clone(key), bytes.Clone(value)
+			value[0] ^= 1
+			batch.Set(key, value)
+		}
+		keyCount++
+		return true, nil
+	}))
+	require.NoError(t, engine.Write(&batch, true))
+	return damagedKey, keyCount
+}
+
 func TestLearnerReplacesDeadVoter(t *testing.T) {
 	targets := [][]uint64{{1, 2, 3}}
 	c := startCluster(t, 4, 3, 1, replicationtest.Options{CreateExtension: createTargetSetter(targets)})
@@ -172,20 +206,9 @@ func TestAnyDamagedValueIsRepaired(t *testing.T) {
 		commitEvents(t, c)
 		n := c.FindLeader(0)
 		n.Crash(true)
-		var batch kv.Batch
-		var damagedKey []byte
-		keyCount := 0
 		// The first key holds the format version of the whole database.
-		require.NoError(t, n.Engine.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
-			if keyCount++; keyCount == keyIndex+2 {
-				damagedKey, value = bytes.Clone(key), bytes.Clone(value)
-				value[0] ^= 1
-				batch.Set(key, value)
-			}
-			return true, nil
-		}))
+		damagedKey, keyCount := damageValue(t, n.Engine, keyIndex+1)
 		isLastKey = keyCount == keyIndex+2
-		require.NoError(t, n.Engine.Write(&batch, true))
 		if _, err := storage.Open(n.Engine, storage.Options{}); err != nil {
 			// The node refuses to start, and the operator empties its disk.
 			require.ErrorIs(t, err, eventlog.ErrCorrupt)
