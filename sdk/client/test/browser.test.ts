@@ -152,12 +152,20 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
   });
 
-  test("a tab follows a long catch-up of the owner and takes over after close", async () => {
+  test("a long catch-up lets the page run, and another tab follows it and takes over after close", async () => {
     const storeId = createStoreId();
     await getNode().seed(storeId, 40_000, (index) => `{"index":${index},"text":"${"x".repeat(100)}"}`);
     const owner = await openTab(storeId, getNode().url, true);
     const follower = await openTab(storeId, getNode().url, true);
-    await owner.evaluate(() => tab.store.goOnline());
+    const seqsSeenByTimer = await owner.evaluate(async () => {
+      const seqs = new Set<number>();
+      const timer = setInterval(() => seqs.add(tab.store.getStatus().seq), 1);
+      tab.store.goOnline();
+      await tab.store.waitUntilSynced();
+      clearInterval(timer);
+      return [...seqs];
+    });
+    expect(seqsSeenByTimer.filter((seq) => seq > 0 && seq < 40_000).length).toBeGreaterThanOrEqual(3);
     await waitUntilSynced(follower);
     const countNotes = () =>
       follower.evaluate(() => tab.store.query((view) => [view.get("count"), view.scan("note/").length]));

@@ -9,7 +9,7 @@ import { REPOSITORY_DIRECTORY } from "./support/server.js";
 
 const getNode = shareNode();
 
-test("the packed package, installed outside the checkout, compiles and runs the manual's example", async () => {
+test("the packed package, installed outside the checkout, compiles and runs the README's example", async () => {
   const directory = createTemporaryPath("app");
   mkdirSync(directory);
   // npm passes its settings to scripts, and those of the workspace must not reach the app.
@@ -33,8 +33,8 @@ test("the packed package, installed outside the checkout, compiles and runs the 
   const sqliteDirectory = dirname(createRequire(import.meta.url).resolve("better-sqlite3/package.json"));
   symlinkSync(sqliteDirectory, join(directory, "node_modules/better-sqlite3"));
 
-  const manual = readFileSync(join(REPOSITORY_DIRECTORY, "docs/typescript-sdk.md"), "utf8");
-  const [, example = ""] = /```ts\r?\n(.*?)```/s.exec(manual) ?? [];
+  const readme = readFileSync(join(REPOSITORY_DIRECTORY, "README.md"), "utf8");
+  const [, example = ""] = /```ts\r?\n(.*?)```/s.exec(readme) ?? [];
   writeFileSync(join(directory, "main.ts"), example.replace("http://127.0.0.1:7400", getNode().url));
   await run(
     join(REPOSITORY_DIRECTORY, "node_modules/.bin/tsc"),

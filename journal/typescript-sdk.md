@@ -1,0 +1,100 @@
+# The TypeScript SDK
+
+All figures are from a shared AMD EPYC machine whose load average was 40 to 80, with Node.js 20 and Chromium 156
+under Playwright. Repeats differ by up to 40%. The events are the depot's.
+
+## Keeping two SDKs equal
+
+The state machine and the stream logic are line-by-line ports. Compiling the Go packages to WebAssembly was not
+tried: the limit is 40 KB, and the reducer is JavaScript anyway.
+
+`spec/scenarios` holds scripts with reviewed output that a Go driver and a TypeScript driver both run. They paid off
+at once: the first run differed in two files, because the Go machine had just changed its in-flight limit and its
+pushes during catch-up. They cover 94% of the statements of the two Go packages.
+
+For the fault run, the checker needs the witness digests of the views that the rebase function saw. Porting xxh3 and
+the witness would have put checker logic into the SDK's language. Instead the TypeScript reducer names each sequence
+of events by a hash and reports each new sequence with its last event, and the Go test computes the witness. To see
+that this detects something, a device was changed to answer offers without replaying: the run failed with P6.
+
+## Storage: logs, not a row for each key
+
+A row for each view key, as in the Go SDK, means one IndexedDB request for each changed key, on the main thread. That
+was not built or measured. The whole view is in memory anyway, so the storage is six append-only logs: a checkpoint
+appends its changes as JSON rows of 2,048 keys, and the view log is rewritten once it has doubled. An engine needs only
+"append, delete through a key, read after a key", so IndexedDB and SQLite share all the rest. The cost is the rewrite,
+and that opening reads up to twice the view: 0.1 s for 20,000 keys, 1.8 s for 200,000 whole payloads.
+
+## Tabs: through the storage, not through messages
+
+Options:
+
+1. Other tabs send commits to the owner and get changes as messages. A commit is then lost or in doubt when the owner
+   closes, joining needs a handshake, and a tab can be ahead of the storage, so its view moves backward on takeover.
+2. Every tab appends commits to the pending log itself and reads the rows that it has not seen. Messages only say
+   "look again". Takeover is the same as a restart.
+
+The second was chosen; the logs make it the same code as opening. Other tabs see only checkpoints, so an owner with
+peers writes them without the 200 ms delay. That also avoids timers, which background tabs delay.
+
+Not solved: a suspended owner keeps its Web Lock. Stealing the lock needs a fence in the storage, such as an expected
+last key of the view log in each checkpoint.
+
+## Bundle size
+
+| Codecs | Codecs alone | SDK with hooks, gzipped |
+|---|---|---|
+| protoc-gen-es and its reflection runtime | 20.9 KB | 49.2 KB |
+| ts-proto on the same library's reader and writer | | 35.7 KB |
+
+## Catch-up
+
+Node.js and SQLite, 200,000 events, a reducer that replaces one of 20,000 job records for each event. The variants
+ran alternately, and each includes those above it.
+
+| Change | Events/s, three runs | Kept |
+|---|---|---|
+| First version | 20,800, 23,000, 20,700 | |
+| No output buffer for fzstd | 37,600, 36,200, 29,800 | Yes |
+| A checkpoint each second during catch-up, not each 200 ms | 52,900, 47,700, 37,300 | Yes |
+| A checkpoint's changes as an array, not a Map | 41,000, 31,300, 35,400 | No |
+
+Passing a buffer looked like the efficient call. The profile showed a third of all time in fzstd's header parser,
+which evaluates `buffer == 1` and so converts 256 KiB to a string.
+
+Slicing-by-4 raised the two CRCs from 285 to 310-440 MB/s. They are 8% of the profile, so the byte loop stayed.
+
+In Chromium, single tasks took 250 to 450 ms although the SDK yields after each block. The profile showed major garbage
+collections. The guess was TextDecoder's external strings, one for each payload. Decoding ASCII of up to 1 KiB in a
+loop changed the longest gap between timer ticks from 317, 355 and 244 ms to 238, 163 and 115 ms, at equal throughput.
+
+The final version, 500,000 events from an empty storage to the end of the last write, checked by reopening it:
+
+| Platform | Reducer | Events/s, three runs | Longest timer gap |
+|---|---|---|---|
+| Chromium, IndexedDB | The depot's: a revision for each job | 49,900, 61,500, 46,000 | 77-109 ms |
+| Chromium, IndexedDB | A job record replaced by every event | 43,600, 39,100, 34,600 | 101-115 ms |
+| Node.js, SQLite | The depot's | 109,900, 51,500, 57,700 | 48-90 ms |
+
+The target of 40,000 holds for the depot's app and not reliably for the heavier reducer. A view that keeps every
+payload ran at 23,700 events/s with one gap of 760 ms (200,000 events, one run, before the last change).
+
+## A live depot
+
+One browser on IndexedDB beside the depot's 300 devices at 2,000 events/s, committing 7 events/s itself, for 20 s.
+Nodes, generator and browser shared 10 cores. One run each. The lag is relative to an HTTP event stream read on the
+same machine, so it can be negative.
+
+| Scope | Events/s | Lag p50, p99, max | Own commit to confirmation p50, p99 | Main thread | Longest timer gap |
+|---|---|---|---|---|---|
+| Keys | 1,971 | -5, 26, 86 ms | 39, 70 ms | 0.33 cores | 82 ms |
+| Store | 1,993 | -15, 12, 46 ms | 2.4, 4.5 s | 0.29 cores | 92 ms |
+
+In store scope a commit waits for the whole queue, with its slow links. The Go devices' latency in that run was not recorded.
+
+## A workload that collapses
+
+The first contention test had 8 devices in one process commit a counter without waiting (`number = last + 1`, whole
+store), so that every replay replaces every event. Each answer then changes all versions behind it. With about 800
+events queued the store confirmed about 10 a second, at about 1,000 replays for each. The profile was flat, so the cost is in
+the number of replays. The test now commits batches of 10 and waits for them.
