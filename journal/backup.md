@@ -22,14 +22,15 @@ A restore goes through the sequencer and the import pipeline. A Raft command of 
 
 ## Measurements
 
-`scripts/bench-backup.sh`, with an earlier loader: three nodes, 1,024 partitions and the command on 10 cores and one disk. Other work shared that disk, so these are single, noisy runs.
+`scripts/bench-backup.sh` (the first two rows with an earlier loader): three nodes, 1,024 partitions and the command on 10 cores and one disk. Other work shared that disk, so these are single, noisy runs.
 
 | Input | Files | Backup | Verify | Restore | Repeated restore | Peak memory of the commands |
 |---|---|---|---|---|---|---|
 | 10 stores of 1,000 events | 0.9 MB | 0.64 s | 0.10 s | 0.17 s | 0.06 s | 32 MiB |
 | 1 store of 5,000,000 events | 432 MB | 5.2 s | 1.8 s | 25.6 s | 4.6 s | 94 MiB |
+| 200,000 stores of 20 events | 565 MB | 7.5 s | 2.6 s | 32.6 s | 7.3 s | 196 MiB |
 
-Loading the same large store with the importer took 27 s, so the restore is bounded by the import pipeline of one partition. An empty partition still costs a barrier, which explains the 0.64 s.
+Loading the same large store with the importer took 27 s, so the restore is bounded by the import pipeline of one partition. An empty partition still costs a barrier, which probably explains the 0.64 s. A restore request holds one file at most, so small files wait for a round trip each; joining files into one request is untried.
 
 ## What went wrong
 
