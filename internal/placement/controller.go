@@ -181,10 +181,21 @@ func (c *controller) planChanges(now time.Duration) {
 		// Until every live node has reported, silence means nothing.
 		if now-c.startTime >= c.getSilenceLimit() {
 			c.planPlacement(now, next)
+			c.contactSilentNodes(now)
 		}
 	}
 	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 {
 		c.proposed = next
+	}
+}
+
+// contactSilentNodes reaches a node that has no replica and knows only nodes that
+// have left, as after a lost disk. No other node would ever address it.
+func (c *controller) contactSilentNodes(now time.Duration) {
+	for _, node := range c.current.nodes {
+		if node.State != NodeRemoved && !c.isLive(now, c.getNodeHealth(now, node.ID)) {
+			c.queueInstruction(node.ID, message{})
+		}
 	}
 }
 

@@ -198,3 +198,24 @@ func TestMembershipChangesUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestWipedNodeThatKnowsOnlyRemovedNodesIsFound(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 2})
+	c.joinNodes(3)
+	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
+		require.NoError(t, c.submit(placement.ActionDrain, nodeID).Err)
+	}
+	c.waitUntilSettled()
+	for nodeID := uint64(2); nodeID <= 3; nodeID++ {
+		require.NoError(t, c.submit(placement.ActionRemove, nodeID).Err)
+		c.GetNode(nodeID).Crash(true)
+	}
+	wiped := c.GetNode(1)
+	wiped.Crash(true)
+	c.Run(30 * time.Second)
+	wiped.Engine = kv.NewMemory()
+	wiped.Start()
+	c.Run(20 * time.Second)
+	require.Equal(t, getManager(c.GetNode(4)).Map().Version, getManager(wiped).Map().Version)
+}
