@@ -25,8 +25,8 @@ found bugs 1, 2, 4 and 5.
 **One compound fault.** A vote with a lost disk needs three things in order: a lagging replica, a loss on
 the second, and the third cut off. That sequence is a fault of its own.
 
-**Cost.** About 35 ms for a seed on an idle core, with a flat profile: no function of the simulator
-itself is above 3%, and allocation is 20%. Ten busy hardware threads run 25,000 seeds in 150 s.
+**Cost.** About 35 ms for a seed on an idle core, with a flat profile: the nodes' state machines take
+about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in 150 s.
 
 ## Bugs that it found
 | # | Promise | Rate | Cause | Fix |
@@ -40,8 +40,12 @@ itself is above 3%, and allocation is 20%. Ten busy hardware threads run 25,000 
 | 7 | **P1** | 2 of 100,000 | A former leader still confirms its last proposals. If its replica was rebuilt meanwhile, old entries were applied again and confirmed unreplicated ones. The seeds showed a panic; with one store it is a false acknowledgement. | Ignore entries that were finished. |
 | 8 | Repair | 9 of 100,000 | A damaged tombstone survived the snapshot, so each check rebuilt the replica again. | The repair rewrites it. |
 | 9 | Availability | 2 of 100,000 | The controller removed a failed node on a leader's report from before the failure. A group with two voters then had no majority, and a removed node cannot return. | The report must be newer than the failure. |
+| 10 | Availability | 1 of 100,000 | A node without replicas came back with an old map, all of whose other nodes had been removed. Nobody addressed it again. | The controller contacts silent members. |
 
-Bugs 2 to 9 have regression tests that do not depend on a seed. Bug 1's went into the tests of the
+Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
+events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads).
+
+Bugs 2 to 10 have regression tests that do not depend on a seed. Bug 1's went into the tests of the
 admission rules that replaced that code.
 
 ## False alarms
