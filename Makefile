@@ -1,7 +1,9 @@
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 TOOLS := $(CURDIR)/.tools
-NODE_MODULES := node_modules/.package-lock.json
+NODE_MODULES := node_modules/.complete
+DEMO_NODE_MODULES := node_modules/.package-lock.json
+DEMO_WORKSPACES := --workspace sdk/client --workspace examples/dispatch-board
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
@@ -14,7 +16,8 @@ build:
 build-typescript: $(NODE_MODULES)
 	npm run build
 
-demo: build
+demo: build $(DEMO_NODE_MODULES)
+	npm run --silent build $(DEMO_WORKSPACES)
 	scripts/demo.sh
 
 test: test-go test-typescript
@@ -48,10 +51,15 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 	$(TOOLS)/buf generate --template sdk/client/buf.gen.yaml
 
 clean:
-	rm -rf bin .demo $(TOOLS) node_modules sdk/*/dist
+	rm -rf bin .demo $(TOOLS) node_modules sdk/*/dist examples/dispatch-board/dist
 
 $(NODE_MODULES): package-lock.json
 	npm ci
+	touch $@
+
+# The demo needs none of the tests' native modules, whose install scripts may need a C++ compiler and Python.
+$(DEMO_NODE_MODULES): package-lock.json
+	npm ci --ignore-scripts --include-workspace-root $(DEMO_WORKSPACES)
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)

@@ -1,0 +1,208 @@
+// The built page in Chromium, on three node processes. `make test-typescript` builds both.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { rmSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import type { Locator, Page } from "playwright-core";
+import { describe, expect, onTestFinished, test } from "vitest";
+import { launchChromium, shouldSkipBrowserTests } from "../../../sdk/client/test/support/browser.js";
+import { createTemporaryDirectory, findUnusedUrl, TestNode } from "../../../sdk/client/test/support/server.js";
+import type { BoardConfig } from "../src/config.js";
+
+const SERVER_PATH = fileURLToPath(new URL("../dist/server.js", import.meta.url));
+const [BOILER, METER, LIFT] = ["Repair the boiler", "Replace a meter", "Inspect the lift"];
+
+async function startCluster(allowedOrigin: string, nodeCount: number): Promise<TestNode[]> {
+  const peerUrls = await Promise.all(Array.from({ length: nodeCount }, findUnusedUrl));
+  const peers = peerUrls.map((url, index) => `${index + 1}=${new URL(url).host}`).join(",");
+  return Promise.all(
+    peerUrls.map(async (_, index) => {
+      const flags = [`--node-id=${index + 1}`, `--peers=${peers}`, "--cluster-name=board"];
+      const node = await TestNode.start(...flags, `--allowed-origins=${allowedOrigin}`);
+      onTestFinished(() => node.destroy());
+      return node;
+    }),
+  );
+}
+
+async function startBoard(nodeCount: number) {
+  const url = await findUnusedUrl();
+  const nodes = await startCluster(url, nodeCount);
+  const flags = [`--port=${new URL(url).port}`, ...nodes.map((node) => `--node-url=${node.url}`)];
+  const server = spawn(process.execPath, [SERVER_PATH, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  onTestFinished(() => void server.kill());
+  const [output] = await Promise.race([once(server.stdout, "data"), once(server, "exit")]);
+  expect(String(output)).toContain(url);
+
+  const directory = createTemporaryDirectory();
+  const browser = await launchChromium(directory);
+  const pageErrors: Error[] = [];
+  browser.setDefaultTimeout(60_000);
+  browser.on("weberror", (event) => pageErrors.push(event.error()));
+  onTestFinished(async () => {
+    await browser.close();
+    rmSync(directory, { recursive: true, force: true });
+    expect(pageErrors).toEqual([]);
+  });
+  async function openPage(query = ""): Promise<Page> {
+    const page = await browser.newPage();
+    await page.goto(`${url}/${query}`);
+    return page;
+  }
+  return { url, nodes, openPage };
+}
+
+/** Drives one device's panel as a user does. */
+class Panel {
+  readonly root: Locator;
+
+  constructor(page: Page, technician: string) {
+    this.root = page.getByRole("region", { name: technician, exact: true });
+  }
+
+  findJob = (title: string) => this.root.getByRole("article").filter({ hasText: title });
+  clickJobButton = (title: string, name: string) => this.findJob(title).getByRole("button", { name }).click();
+  clickUndo = () => this.root.getByRole("button", { name: "Undo" }).first().click();
+  toggleOffline = () => this.root.getByRole("switch").click();
+  readBadges = (title: string) => this.findJob(title).locator(".badge").allTextContents();
+  readNotices = () => this.root.getByRole("alert").locator("strong").allTextContents();
+  readJobs = () => this.root.locator(".columns :is(h3, h4, .badge)").allTextContents();
+  readNodeAddress = () => this.root.locator(".node-address").textContent();
+  readStatus = () => this.root.getByRole("status").locator("> :not(.node-address)").allTextContents();
+
+  /** Returns the rows, newest first, without their buttons. */
+  readTimeline = () =>
+    this.root.getByRole("listitem").evaluateAll((rows) =>
+      rows.map((row) =>
+        Array.from(row.querySelectorAll("span"), (span) => span.textContent)
+          .join(" ")
+          .trim(),
+      ),
+    );
+
+  async waitUntilLive(seq: number): Promise<void> {
+    await expect.poll(this.readStatus).toEqual(["Live", `${seq} confirmed`]);
+  }
+
+  async expectLatestRows(...expectedRows: string[]): Promise<void> {
+    await expect.poll(async () => (await this.readTimeline()).slice(0, expectedRows.length)).toEqual(expectedRows);
+  }
+}
+
+describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
+  test("one of two claims wins, the loser is told, and both devices agree after a reload and a node kill", async () => {
+    const { nodes, openPage } = await startBoard(3);
+    const page = await openPage();
+    const [alice, bob] = [new Panel(page, "Alice"), new Panel(page, "Bob")];
+    async function expectEqualBoards(seq: number, expectedJobs: string[]): Promise<void> {
+      for (const panel of [alice, bob]) {
+        await panel.waitUntilLive(seq);
+        await expect.poll(panel.readJobs).toEqual(expectedJobs);
+      }
+    }
+    await alice.waitUntilLive(4);
+    await bob.waitUntilLive(4);
+
+    await bob.toggleOffline();
+    await bob.clickJobButton(BOILER, "Claim");
+    await bob.clickJobButton(BOILER, "Arrive");
+    await bob.clickJobButton(METER, "Claim");
+    await alice.clickJobButton(BOILER, "Claim");
+    await alice.waitUntilLive(5);
+    await expect.poll(bob.readStatus).toEqual(["Offline", "4 confirmed", "3 pending"]);
+
+    // The switch and the pending events survive a reload.
+    await page.reload();
+    await bob.expectLatestRows(
+      `Bob claimed “${METER}” Pending`,
+      `Bob set “${BOILER}” to On site Pending`,
+      `Bob claimed “${BOILER}” Pending`,
+    );
+    expect(await bob.readBadges(BOILER)).toEqual(["On site · Bob", "Pending"]);
+    expect((await bob.readStatus())[0]).toBe("Offline");
+
+    await bob.toggleOffline();
+    const expectedNotices = ["Not applied: already claimed by Alice.", "Not applied: not claimed by Bob."];
+    await expect.poll(bob.readNotices).toEqual(expectedNotices);
+    await bob.expectLatestRows(
+      `6 Bob claimed “${METER}”`,
+      `5 Alice claimed “${BOILER}”`,
+      `Bob claimed “${METER}” Rolled back`,
+      `Bob set “${BOILER}” to On site Dropped: not claimed by Bob`,
+      `Bob claimed “${BOILER}” Dropped: already claimed by Alice`,
+    );
+    const listExpectedJobs = (boilerBadge: string, meterBadge: string) => [
+      ...["Open 2", LIFT, "Splice a fibre cable"],
+      ...["In progress 2", BOILER, boilerBadge, METER, meterBadge, "Done 0"],
+    ];
+    await expectEqualBoards(6, listExpectedJobs("Claimed · Alice", "Claimed · Bob"));
+
+    await page.reload();
+    await expectEqualBoards(6, listExpectedJobs("Claimed · Alice", "Claimed · Bob"));
+    expect(await bob.readNotices()).toEqual(expectedNotices);
+    expect(await alice.readNotices()).toEqual([]);
+
+    const killedAddress = await bob.readNodeAddress();
+    await (nodes.find((node) => new URL(node.url).host === killedAddress) as TestNode).kill();
+    await alice.clickJobButton(BOILER, "Arrive");
+    await bob.clickJobButton(METER, "Arrive");
+    await expectEqualBoards(8, listExpectedJobs("On site · Alice", "On site · Bob"));
+    expect(await bob.readNodeAddress()).not.toBe(killedAddress);
+
+    await page.reload();
+    await expectEqualBoards(8, listExpectedJobs("On site · Alice", "On site · Bob"));
+    await expect.poll(alice.readTimeline).toHaveLength(8);
+    await expect.poll(bob.readTimeline).toEqual(await alice.readTimeline());
+  });
+
+  test("undo appends a compensating event, and a second tab is told when it loses a conflict", async () => {
+    const { openPage } = await startBoard(1);
+    const page = await openPage();
+    const [alice, bob] = [new Panel(page, "Alice"), new Panel(page, "Bob")];
+    await alice.clickJobButton(LIFT, "Claim");
+    await alice.clickJobButton(LIFT, "Arrive");
+    await alice.expectLatestRows(`6 Alice set “${LIFT}” to On site`);
+    await alice.clickUndo();
+    await alice.expectLatestRows(`7 Alice set “${LIFT}” to Claimed Undo`);
+    await alice.clickJobButton(LIFT, "Release");
+    await bob.expectLatestRows(`8 Alice released “${LIFT}”`, `7 Alice set “${LIFT}” to Claimed Undo`);
+    expect(await bob.root.getByRole("button", { name: "Undo" }).count()).toBe(0);
+
+    await alice.waitUntilLive(8);
+    await alice.toggleOffline();
+    await bob.clickJobButton(LIFT, "Claim");
+    await bob.waitUntilLive(9);
+    const secondTab = new Panel(await openPage("?device=Alice"), "Alice");
+    await secondTab.clickUndo();
+    await expect.poll(() => alice.readBadges(LIFT)).toEqual(["Claimed · Alice", "Pending"]);
+    await secondTab.toggleOffline();
+    await expect.poll(secondTab.readNotices).toEqual(["Not applied: the job has changed since."]);
+    await expect.poll(() => secondTab.readBadges(LIFT)).toEqual(["Claimed · Bob"]);
+    await secondTab.root.getByRole("button", { name: "Dismiss" }).click();
+    await expect.poll(alice.readNotices).toEqual([]);
+  });
+
+  test("markup in titles and names stays text, and malformed events are ignored", async () => {
+    const { url, nodes, openPage } = await startBoard(1);
+    const [name, title] = ["<b>Zoë</b>", "<i>A &amp; B</i> \"'"];
+    const page = await openPage(`?device=${encodeURIComponent(name)}&device=Bob`);
+    const [author, bob] = [new Panel(page, name), new Panel(page, "Bob")];
+
+    const { storeId }: BoardConfig = await (await fetch(`${url}/config.json`)).json();
+    const payloads = ["null", '{"jobId":"9","by":"Bob","title":{},"createdAt":0}', '{"jobId":"1","by":[]}'];
+    await nodes[0]?.seed(storeId, payloads.length, (index) => payloads[index] as string, "job_created");
+    await author.waitUntilLive(7);
+
+    await author.root.getByLabel("New job").fill(title);
+    await author.root.getByRole("button", { name: "Add job" }).click();
+    await author.clickJobButton(title, "Claim");
+    await bob.expectLatestRows(
+      `9 ${name} claimed “${title}”`,
+      `8 ${name} added “${title}”`,
+      "4 Dispatch added “Splice a fibre cable”",
+    );
+    await expect.poll(() => bob.readBadges(title)).toEqual([`Claimed · ${name}`]);
+    expect(await page.locator("b, i").count()).toBe(0);
+    expect(await author.root.getByLabel("New job").inputValue()).toBe("");
+  });
+});
