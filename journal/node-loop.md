@@ -38,3 +38,5 @@ Inputs are closures in one slice under a mutex. The loop takes all of them, flus
 A device message cannot block. If the inbox is full, a marker takes its position in the queue and resets the store's subscription. A flag beside the queue would let a later message of the same chain pass the loss.
 
 In a profile of one of three nodes under `small_stores.json` (10,000 events/s, key scope, on a machine that was shared and saturated), the loop took 30% of the CPU and the gateway's fan-out 33%. Within the loop, replication took about two thirds, and the leader with its sequencers about a fifth. With 1,000 stores in 1,024 partitions nearly every event is its own Raft entry, so that workload is bounded by Raft's cost for each entry.
+
+Under `lan.json` (2,000 events/s, key scope), the loop took 9% of a follower's CPU and the peer transport 13%; system calls, mostly the fan-out's, took 47%.

@@ -17,10 +17,19 @@ At 1,500 events/s the cores were saturated, and the runs show no difference:
 
 I had expected CPU to show the gain. It cannot on saturated cores: batches grow until the work fits.
 
+At 400 events/s, over a window of 5 s. Socket writes and bytes do not depend on the machine's other load. The idle cluster made 5,235 writes and sent 217 KB a second, on 2.5 cores; the columns for each event exclude that.
+
+| | Writes to peers for each event | Bytes for each event | Server cores | p99, ms |
+|---|---|---|---|---|
+| Relaying | 14.1, 14.3, 14.0 | 3,800, 3,770, 3,760 | 6.39, 5.77, 6.39 | 37, 40, 49 |
+| Steering | 9.3, 9.5, 9.7 | 1,840, 1,850, 1,850 | 5.90, 5.86, 5.90 | 55, 42, 49 |
+
+Steering saves a third of the writes and half of the bytes between nodes. Its gain in CPU is within the spread of the runs, and it gains no latency on loopback. These loads put at most one event into most messages; a fleet node batches far more, so its CPU must be measured on separate machines.
+
 ## Decision
-Relaying is the default, and `--steer-devices` turns steering on. A redirect works only if devices can reach every node directly, which is false behind a load balancer, and a node cannot find that out. Steering also puts all devices of a depot on one node.
+Steering is cheaper, but relaying is the default, and `--steer-devices` turns steering on. A redirect works only if devices can reach every node directly, which is false behind a load balancer, and a node cannot find that out. Steering also puts all devices of a depot on one node.
 
 ## 100 node processes
-On the same 10 cores, 100 nodes with 1,024 partitions were ready 3.8 s after the first start, and `small_stores.json` at 1,000 events/s passed the checker. An idle node took 31 MiB, 110 descriptors and 0.067 cores; after the load, 42 MiB and 302 descriptors. The status of all nodes took 0.23 s.
+On the same 10 cores, 100 nodes with 1,024 partitions were ready 4.5 s after the first start, and `small_stores.json` at 300 events/s passed the checker. So did 1,000 events/s, on an earlier commit without the metadata group's controller. Both runs saturated the cores, so their latencies say nothing. An idle node took 33 MiB, 116 descriptors and 0.08 cores; after the load, 41 MiB and 303 descriptors. The status of all nodes took 0.14 s.
 
 The idle cost is almost all system calls and wake-ups for the liveness pings, five a second to each of about 50 nodes that share a partition. That number of peers peaks near this size: 300 nodes hold about 10 replicas each, and so have about 20.
