@@ -117,7 +117,7 @@ func (w *world) assertDisks() {
 		for _, group := range current.state.Host.Status().Groups {
 			// A replica of a group that has moved away can only come from an old disk.
 			if group.CanAssert && slices.Contains(current.listExpectedGroups(), group.Group) &&
-slices.ContainsFunc(group.AwaitedNodes, func(id uint64) bool { return !w.nodes[id-1].isMember }) {
+				slices.ContainsFunc(group.AwaitedNodes, func(id uint64) bool { return !w.nodes[id-1].isMember }) {
 				w.cover("operator: disk asserted to be current")
 				current.state.Host.AssertDiskIsCurrent()
 				current.requestFlush()
