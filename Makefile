@@ -1,14 +1,14 @@
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 TOOLS := $(CURDIR)/.tools
-NODE_MODULES := node_modules/.complete
-DEMO_NODE_MODULES := node_modules/.package-lock.json
-DEMO_WORKSPACES := --workspace sdk/client --workspace examples/dispatch-board
+NODE_MODULES := node_modules/.installed
+SQLITE_ADDON := node_modules/.sqlite-built
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
 .PHONY: build build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
+.PHONY: lint-shell sqlite-addon
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -16,17 +16,16 @@ build:
 build-typescript: $(NODE_MODULES)
 	npm run build
 
-demo: build $(DEMO_NODE_MODULES)
-	npm run --silent build $(DEMO_WORKSPACES)
+demo: build build-typescript
 	scripts/demo.sh
 
 test: test-go test-typescript
 
 # The harness's fault run includes TypeScript devices.
-test-go: build-typescript
+test-go: build-typescript $(SQLITE_ADDON)
 	go test -timeout 40m $(GO_TEST_FLAGS) ./...
 
-test-typescript: build build-typescript
+test-typescript: build build-typescript $(SQLITE_ADDON)
 	npm test
 
 simulate: build
@@ -37,10 +36,15 @@ simulate: build
 test-install:
 	scripts/check-install.sh
 
-lint: lint-go lint-typescript
+lint: lint-go lint-typescript lint-shell
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
+	$(TOOLS)/golangci-lint run --allow-parallel-runners --build-tags planted
+	go mod tidy -diff
+
+lint-shell:
+	shellcheck .ci/run scripts/*.sh
 
 lint-typescript: build-typescript
 	npm run lint
@@ -53,13 +57,16 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 clean:
 	rm -rf bin .demo $(TOOLS) node_modules sdk/*/dist examples/dispatch-board/dist
 
+# No install scripts: only the tests need the SQLite addon, whose script may need a C++ compiler.
 $(NODE_MODULES): package-lock.json
-	npm ci
+	npm ci --ignore-scripts
 	touch $@
 
-# The demo needs none of the tests' native modules, whose install scripts may need a C++ compiler and Python.
-$(DEMO_NODE_MODULES): package-lock.json
-	npm ci --ignore-scripts --include-workspace-root $(DEMO_WORKSPACES)
+sqlite-addon: $(SQLITE_ADDON)
+
+$(SQLITE_ADDON): $(NODE_MODULES)
+	npm rebuild better-sqlite3
+	touch $@
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
