@@ -24,10 +24,17 @@ At 400 events/s, over a window of 5 s. Socket writes and bytes do not depend on 
 | Relaying | 14.1, 14.3, 14.0 | 3,800, 3,770, 3,760 | 6.39, 5.77, 6.39 | 37, 40, 49 |
 | Steering | 9.3, 9.5, 9.7 | 1,840, 1,850, 1,850 | 5.90, 5.86, 5.90 | 55, 42, 49 |
 
-Steering saves a third of the writes and half of the bytes between nodes. Its gain in CPU is within the spread of the runs, and it gains no latency on loopback. These loads put at most one event into most messages; a fleet node batches far more, so its CPU must be measured on separate machines.
+Steering saves a third of the writes and half of the bytes between nodes. Its gain in CPU is within the spread of the runs, and it gains no latency on loopback. These loads put at most one event into most messages.
+
+On 32 separate two-core machines (`scale_out.json`, key scope, 125,000 devices, 9,600 events/s; one run each, both passed the checker; latencies only from the generators that were not saturated):
+
+| | Server cores | Crews' excess p50, ms | p99, ms |
+|---|---|---|---|
+| Relaying | 19.3 | 122 | 570 |
+| Steering | 19.0 | 46 | 315 |
 
 ## Decision
-Steering is cheaper, but relaying is the default, and `--steer-devices` turns steering on. A redirect works only if devices can reach every node directly, which is false behind a load balancer, and a node cannot find that out. Steering also puts all devices of a depot on one node.
+Steering is the default where it can work: if the node has an explicit `--advertise-url` and the cluster has more nodes than replicas. A redirect needs devices to reach every node directly, which is false behind a plain load balancer, and a node cannot find that out by itself. In a small cluster every node holds every store, so steering would only put all devices of a depot on one node. `--steer-devices` and `--no-steer-devices` override the first condition.
 
 ## 100 node processes
 On the same 10 cores, 100 nodes with 1,024 partitions were ready 4.5 s after the first start, and `small_stores.json` at 300 events/s passed the checker. So did 1,000 events/s, on an earlier commit without the metadata group's controller. Both runs saturated the cores, so their latencies say nothing. An idle node took 33 MiB, 116 descriptors and 0.08 cores; after the load, 41 MiB and 303 descriptors. The status of all nodes took 0.14 s.

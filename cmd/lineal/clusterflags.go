@@ -23,13 +23,15 @@ type clusterFlags struct {
 	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
 	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
-	SteerDevices   bool              `help:"Redirect SDK devices to a node that holds their store, which saves relaying. Devices must be able to reach every node's --advertise-url."`
+	SteerDevices   *bool             `negatable:"" help:"Once the cluster has more nodes than replicas, redirect SDK devices to a node that holds their store. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
 }
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
 	config.InitialNodes, config.PartitionCount, config.ReplicaCount = f.Peers, f.PartitionCount, f.ReplicaCount
-	config.SeedAddresses, config.DialAddresses, config.RebuildDelay, config.SteersDevices = f.Join, f.PeerDial, f.RebuildDelay, f.SteerDevices
+	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
+	// An advertised URL is the operator's statement that devices can reach this node directly.
+	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
 	config.ClusterName = f.ClusterName
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)

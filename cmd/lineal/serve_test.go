@@ -260,3 +260,18 @@ func TestNodeWithDamagedTablesRestartsItselfAndIsRebuilt(t *testing.T) {
 	})
 	require.NoError(t, syscall.Kill(nodes[0].PID, 0), "the node keeps its process ID")
 }
+
+func TestSteeringFollowsTheAdvertisedURLByDefault(t *testing.T) {
+	for arguments, expected := range map[string]bool{
+		"":                                     false,
+		"--steer-devices":                      true,
+		"--advertise-url https://node.example": true,
+		"--advertise-url https://node.example --no-steer-devices": false,
+	} {
+		parsed, err := newParser(t.Context()).Parse(append([]string{"serve"}, strings.Fields(arguments)...))
+		require.NoError(t, err)
+		config, err := parsed.Selected().Target.Addr().Interface().(*serveCommand).buildConfig()
+		require.NoError(t, err)
+		require.Equal(t, expected, config.SteersDevices, arguments)
+	}
+}

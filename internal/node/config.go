@@ -58,8 +58,8 @@ type Config struct {
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
 	// SteersDevices redirects each SDK device to a node that holds its store, which halves
-	// the bytes between 32 nodes (journal/relaying.md). It is off by default because it
-	// bypasses a load balancer: turn it on if devices can reach every node's URL.
+	// the bytes between 32 nodes (journal/relaying.md). It bypasses a load balancer, so
+	// turn it on only if devices can reach every node's URL.
 	SteersDevices bool
 	// DialAddresses overrides the peer addresses of other nodes, by node ID.
 	DialAddresses map[uint64]string

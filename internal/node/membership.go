@@ -178,6 +178,10 @@ func (n *Node) changeMembership(ctx context.Context, action placement.Action, ta
 // store share one subscription. It returns "" for this node.
 func (n *Node) findRedirectURL(storeID string) string {
 	current := n.placement.Load()
+	if n.membership.nodeCount.Load() <= int64(current.ReplicaCount) {
+		// Every node holds every store, and a depot's fan-out is better spread over them.
+		return ""
+	}
 	var best placement.Node
 	var bestHash uint64
 	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
@@ -186,7 +190,7 @@ func (n *Node) findRedirectURL(storeID string) string {
 			best, bestHash = member, hash
 		}
 	}
-	if best.ID == n.config.NodeID {
+	if best.ID == n.config.NodeID || best.URL == n.config.URL {
 		return ""
 	}
 	return best.URL
