@@ -7,11 +7,16 @@ SQLITE_ADDON := node_modules/.sqlite-built
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
+.PHONY: build build-nats build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
 .PHONY: lint-shell sqlite-addon
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
+
+# The driver and the server that scripts/compare-nats.sh runs.
+build-nats:
+	CGO_ENABLED=0 go build -C bench/nats -trimpath -o $(CURDIR)/bin/bench-nats .
+	CGO_ENABLED=0 go build -C bench/nats -trimpath -o $(CURDIR)/bin/ github.com/nats-io/nats-server/v2
 
 build-typescript: $(NODE_MODULES)
 	npm run build
@@ -40,6 +45,7 @@ lint: lint-go lint-typescript lint-shell
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
+	cd bench/nats && $(TOOLS)/golangci-lint run --allow-parallel-runners
 	$(TOOLS)/golangci-lint run --allow-parallel-runners --build-tags planted
 	go mod tidy -diff
 

@@ -58,7 +58,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 			c.Close()
 		}
 	}()
-	addresses, err := findFreeAddresses(2 * config.NodeCount)
+	addresses, err := FindFreeAddresses(2 * config.NodeCount)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,8 @@ func formatPeers(addresses []string) string {
 	return strings.Join(entries, ",")
 }
 
-func findFreeAddresses(addressCount int) ([]string, error) {
+// FindFreeAddresses returns distinct loopback addresses that nothing listens on.
+func FindFreeAddresses(addressCount int) ([]string, error) {
 	var addresses []string
 	for failureCount := 0; len(addresses) < addressCount; {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort)))

@@ -39,6 +39,13 @@ type process struct {
 	killed, exited chan struct{}
 }
 
+// StartNode runs command as a node outside any Cluster, such as a server of another
+// system. onCrash is called if it exits by itself.
+func StartNode(url, dataDirectory string, command []string, onCrash func(error)) (*Node, error) {
+	node := &Node{URL: url, dataDirectory: dataDirectory, command: command, onCrash: onCrash}
+	return node, node.start()
+}
+
 func (n *Node) start() error {
 	logPath := n.dataDirectory + ".log"
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)

@@ -68,7 +68,7 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(w.Scale(c.Scale), c.applyOverrides(w)); err != nil {
+	if err := errors.Join(w.Scale(c.Scale), c.ApplyOverrides(w)); err != nil {
 		return nil, err
 	}
 	for _, name := range c.ReportNetworks {
@@ -89,7 +89,8 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 	return w, nil
 }
 
-func (o *Overrides) applyOverrides(w *workload.Workload) error {
+// ApplyOverrides validates o and modifies w.
+func (o *Overrides) ApplyOverrides(w *workload.Workload) error {
 	override(&w.Seed, o.Seed)
 	override(&w.Duration, o.Duration)
 	override(&w.Warmup, o.Warmup)

@@ -99,7 +99,7 @@ func (g *generator) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	g.ballast = prepareHeap(deliveryRate)
+	g.ballast = PrepareHeap(deliveryRate)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
@@ -189,7 +189,7 @@ func (g *generator) measureInterval(ctx context.Context) {
 		g.clock.SleepUntil(ctx, at)
 		// The counters at the start are subtracted from those at the end.
 		sign := int64(2*index - 1)
-		cpuTime += time.Duration(sign) * readProcessCPUTime()
+		cpuTime += time.Duration(sign) * ReadProcessCPUTime()
 		for _, s := range g.stores {
 			s.addTraffic(g.report.GetGroup(s.Group.Name), sign)
 		}
@@ -197,7 +197,8 @@ func (g *generator) measureInterval(ctx context.Context) {
 	g.report.Generator.CPUCores = cpuTime.Seconds() / (w.Duration - w.Warmup).Seconds()
 }
 
-func readProcessCPUTime() time.Duration {
+// ReadProcessCPUTime returns the user and system time of this process.
+func ReadProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -17,11 +17,11 @@ const (
 	touchChunkSize = 64 << 20
 )
 
-// prepareHeap keeps memory management out of the measured latencies. The first access
+// PrepareHeap keeps memory management out of the measured latencies. The first access
 // to a page can take milliseconds on a virtual machine, so it touches the heap now and
 // leaves it to the runtime for reuse. The result is ballast that makes collections
 // rare; it is never touched, and the caller must keep it alive.
-func prepareHeap(deliveryRate float64) (ballast []byte) {
+func PrepareHeap(deliveryRate float64) (ballast []byte) {
 	size := int(min(deliveryRate*heapSizePerDelivery, maxHeapSize, maxMemoryShare*float64(getMachineMemorySize())))
 	heap := make([]byte, size)
 	requestHugePages(heap)
