@@ -1,5 +1,13 @@
 import { describe, expect, expectTypeOf, test } from "vitest";
-import { createReader, type LogEvent, type NewEvent, type Outcome, ReducerError } from "../src/index.js";
+import {
+  createReader,
+  type LogEvent,
+  memoryStorage,
+  type NewEvent,
+  type Outcome,
+  ReducerError,
+  type StorageBackend,
+} from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import {
   createTemporaryPath,
@@ -30,6 +38,27 @@ describe("commits", () => {
     expect(await receipt.wait()).toMatchObject({ kind: "dropped", reason: "claimed by alice" });
     expect(bob.query((view) => view.scan("job/"))).toEqual([["job/42", "alice"]]);
   });
+
+  test.each(["goOffline", "a lost connection"])(
+    "a commit after %s is durable with the view that it was made on",
+    async (cause) => {
+      const storeId = createStoreId();
+      const proxy = await startProxy(getNode().url);
+      await getNode().seed(storeId, 3);
+      let database: ReturnType<StorageBackend["open"]> | undefined;
+      const storage: StorageBackend = { open: (initialRows) => (database ??= memoryStorage().open(initialRows)) };
+      const device = await openDevice(storeId, proxy.url, { storage });
+      await device.waitUntilSynced();
+      if (cause === "goOffline") device.goOffline();
+      else proxy.close();
+      for await (const { state } of device.changes()) if (state !== "live") break;
+      await device.commit({ type: "claim", data: { job: "42", by: "bob" } });
+
+      // The first store is not closed, as in a page reload.
+      const reopened = await openDevice(storeId, undefined, { storage });
+      expect(reopened.getStatus()).toMatchObject({ seq: 3, pendingCount: 1 });
+    },
+  );
 
   test("contending devices each replay on all earlier events", async () => {
     const storeId = createStoreId();

@@ -129,8 +129,15 @@ export class DeviceRuntime {
     // Other tabs see only what is stored, and the timers of a background tab are slow.
     if (effects.checkpoint && this.#tabs.hasPeers) this.saver.saveCheckpoint();
     else if (effects.checkpoint) this.saver.scheduleCheckpoint(this.#status.state === "catching_up");
+    this.#saveIfDisconnected();
     this.#shareLinkState(false);
     if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
+  }
+
+  /** Without a connection, a reload could not fetch the unsaved events on which the next commits are made. */
+  #saveIfDisconnected(): void {
+    const { state } = this.#status;
+    if (state !== "live" && state !== "catching_up") this.saver.expediteCheckpoint();
   }
 
   #resolveReceipt(id: string, resolution: Resolution | undefined): void {
@@ -174,6 +181,7 @@ export class DeviceRuntime {
     this.#isOffline = isOffline || this.endpoint.urls.length === 0;
     this.#syncer?.setOffline(this.#isOffline);
     this.#publishStatus(false);
+    this.#saveIfDisconnected();
   }
 
   notifyNetworkAvailable(): void {

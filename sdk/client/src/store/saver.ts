@@ -54,6 +54,11 @@ export class Saver {
     this.#checkpointTimer ??= setTimeout(() => this.saveCheckpoint(), delayMs);
   }
 
+  /** Starts the scheduled checkpoint, if there is one, without its delay. */
+  expediteCheckpoint(): void {
+    if (this.#checkpointTimer !== undefined) this.saveCheckpoint();
+  }
+
   /** Is like refresh, and stores the replica's unsaved changes. */
   saveCheckpoint(): Promise<void> {
     clearTimeout(this.#checkpointTimer);
