@@ -1,0 +1,98 @@
+# Catch-up and admission
+
+All figures are from one 32-vCPU AMD EPYC guest that ran other work at the same time (load average 20 to 60, at
+times over 200). Trust the comparisons more than the values.
+
+## Problem and roofline
+A storm asks for about 340 GB. A sealed block is already what the device needs, so serving it costs one lookup and
+one socket write for about 670 events. That is 107 MB for a million events, and the network is the limit. Left
+alone, catch-up therefore fills whichever of the link and the processors is smaller, and live traffic queues behind it.
+
+## Measuring it
+Simulated devices were no use at first. With `catch_up.json`, the generator decoded 40 million deliveries on the
+cores that the nodes had too, and live p99 was 580 ms. That run did give the cost: 97 MB and 0.16 CPU s in the
+catch-up goroutines for a million events. So `lineal-harness download` reads blocks without applying them. Its first
+version decoded a block once for each reader that moved in step, which made runs without the lane look four times
+slower than they are.
+
+The set-up below: three nodes share three cores, of which a live store (`lan.json` with 60 devices and 1,000
+events/s) takes 2.3. Alone, its p99 is 10 ms. Then 500 connections read 100,000 events each, from four stores.
+
+| Variant | Live p99, ms | Last reader done, s |
+|---|---|---|
+| Everything on (five runs) | 23 to 31 | 8.6 to 13.6 |
+| No lane | 358, 394, 540, 892 | 3.3, 4.5, and about 16 twice with the slow first reader |
+| No block cache | 35 | 18.9 |
+| No window | 45, 60 | 9.8, 10.5 |
+| No lane, cache, window or shedding (slow first reader, before the read-ahead fix) | 972, 1,624 | 20, 22 |
+
+So the lane makes catch-up about three times longer on a node with 0.7 spare cores, and keeps live p99 at least ten
+times lower. Without the lane, the nodes used 9.6 CPU s for 50 million events, live load included: at most 0.19 s for a million.
+
+The window gains little on loopback. It is for slow links: in `TestWindowFillsLinkWithShortQueue`, it
+keeps links from 3 to 500 Mbit/s over 85% full with at most one round trip and one block of queueing. Without it,
+an offer waits behind every buffer on the way; the link model's 256 KiB alone are 0.7 s at 3 Mbit/s.
+Shedding does not start at 500 connections, and I did not isolate its gain.
+
+## The lane's rate
+| Option | Verdict |
+|---|---|
+| A configured rate | Needs tuning for each machine, and wastes an idle node |
+| A limit on concurrent reads | A cached read takes microseconds, so the limit never binds |
+| Queueing delay on the devices' sockets | Cannot tell the node's link from a phone's |
+| **Lateness of a 4 ms timer, and the round trip to peers** | Measures what live work suffers. Chosen |
+
+The floor of 4 MiB/s for each core is a trade: when something else saturates the processors, a storm runs at the floor.
+
+The network signal took three attempts. One node behind a 400 Mbit/s token bucket with a 300 ms queue, in a
+network namespace, serves 50 or 60 readers beside 200 live events/s:
+
+| Controller | Live p99, ms | Share of the link |
+|---|---|---|
+| No lane | 556 | 94% |
+| Minimum of 4 samples; slow growth from half to three times the congested rate | 78 | 42% |
+| The same, with fast growth up to 80% of that rate | 700, 434 | 53%, 33% |
+| **Minimum of 2 samples; no reduction while the queue drains; slow growth for 10 s** | 129, 44 | 85%, 91% |
+
+A model with realistic feedback showed why. A long queue also delays the samples, so stale ones drove the rate to
+the floor, from where it grew fast and overshot again. One overshoot remains when a storm starts, because the
+capacity is not known yet: the worst event waited 180 to 300 ms.
+
+## Two mistakes that only load showed
+**Read-ahead.** Each miss fetched 512 KiB. With the cache off, 50 million events took 50 to 58 s instead of 9 to 10,
+because six of seven blocks were read for nothing. A real storm overflows the cache in the same way. Read-ahead now
+pauses when an unused block is evicted.
+
+**Lagging devices in the lane.** In a storm on a starved machine, a depot's devices fell far behind. The
+depot produces 20 MB/s for each node's connections, its share of the lane's floor was 6 MB/s, and it stayed a minute
+behind until the load ended. (The generator was starved too, which by itself gives such a delay, so the evidence is
+the arithmetic more than the run.) Events that are confirmed while a device is connected now bypass the lane, up to
+1 MiB/s for each connection. They cost less as blocks than they would have as frames.
+
+## Memory as the storm grows
+One node with the default budget of 2 GiB, 20 stores, readers limited to 20 Mbit/s. The two larger runs were stopped
+after 30 s.
+
+| Connections | Peak RSS | Shed attempts |
+|---|---|---|
+| 500 | 428 MiB | 0 |
+| 5,000 | 543 MiB | 2,732 |
+| 15,000 | 660 MiB | 8,875 |
+
+## storm.json
+At scale 0.005: one depot, one regional store with 250 returning devices, 25 crews; preloads cut to 110,000 events.
+Nodes on three cores, the generator on seven. Excess latency is for office and LTE links, in 5 s windows.
+
+| Run | 99% caught up, s | Depot excess p99 before the storm, ms | During it, ms | Generator lag p99, ms |
+|---|---|---|---|---|
+| Key scope | 65.5 | 68 to 88, once 964 | 126 to 540 | 59 |
+| The same, with a leader killed 5 s into the storm | 52.8 | 70 to 78, once 286 | 151 to 660 | 64 |
+| The kill, before recent events bypassed the lane | 86.5 | 66 to 524 | 199 to 11,328 | 516 |
+| Store scope, before that change | 46.2 | 756 to 3,504 | 4,448 to 8,512 | 430 |
+| Key scope without lane, window and shedding, twice | 45.8, 43.2 | not valid | not valid | 1,464, 2,384 |
+
+Every run passed the checker. The catch-up time meets T8. The depot's latency does not, and these runs cannot say
+how much of it is the server's: the generator's own lag is as large as the limit. In the two runs without admission,
+the machine's load average was over 100 and the depot was seconds behind before the storm began, so the table
+above, with `download`, is the only valid comparison of admission on and off. The returning devices' own new events
+wait for their catch-up, so the checker's report counts 11 to 174 of them as starved. All of this needs repeating on separate machines.
