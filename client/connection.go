@@ -55,6 +55,7 @@ type connection struct {
 	// readStart is the time since dialTime at which the current read of the socket
 	// began, or 0. Time spent in callbacks thus never counts as silence.
 	readStart      atomic.Int64
+	readCount      atomic.Uint64 // completed reads
 	silenceTimeout atomic.Int64
 
 	mutex     sync.Mutex
@@ -73,6 +74,7 @@ type monitoredConn struct {
 func (m monitoredConn) Read(buffer []byte) (int, error) {
 	m.owner.readStart.Store(max(1, int64(time.Since(m.owner.dialTime))))
 	defer m.owner.readStart.Store(0)
+	defer m.owner.readCount.Add(1)
 	return m.Conn.Read(buffer)
 }
 
@@ -166,8 +168,10 @@ func (c *connection) expectReply(size int) {
 	if timeout >= time.Duration(c.silenceTimeout.Load()) {
 		return
 	}
+	readCount := c.readCount.Load()
 	time.AfterFunc(timeout, func() {
-		if c.measureSilence() >= timeout {
+		// The silence alone cannot tell: it also exceeds timeout after a quick reply, if this timer is late.
+		if c.measureSilence() >= replyInterval && c.readCount.Load() == readCount {
 			c.fail(fmt.Errorf("%w for %v after a push", errSilence, timeout))
 		}
 	})

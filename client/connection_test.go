@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,6 +19,7 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/testcluster"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -150,4 +154,59 @@ func TestDeletedStoreStopsSync(t *testing.T) {
 	serverErr, _ := errors.AsType[*client.ServerError](err)
 	require.Equal(t, &client.ServerError{Code: wire.CodeStoreDeleted}, serverErr)
 	require.Equal(t, 1, store.Status().PendingCount)
+}
+
+// The reply timer of a push fires late, often by more than a round trip on loopback.
+func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
+	const deviceCount = 32
+	var dialCount atomic.Int64
+	server := client.Server{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}}
+	for index := range deviceCount {
+		store := openStore(t, cluster.URLs(), client.Options{StoreID: fmt.Sprint("idle-", index), Server: server})
+		confirm(t, store, newEvent("note", index))
+	}
+	time.Sleep(11 * time.Second) // the longest reply timeout is 10 s
+	require.EqualValues(t, deviceCount, dialCount.Load())
+}
+
+// discardingConn silently loses all data while isDiscarding is set.
+type discardingConn struct {
+	net.Conn
+	isDiscarding *atomic.Bool
+}
+
+func (c discardingConn) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := c.Conn.Read(buffer); err != nil || !c.isDiscarding.Load() {
+			return size, err
+		}
+	}
+}
+
+func (c discardingConn) Write(data []byte) (int, error) {
+	if c.isDiscarding.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestUnansweredPushEndsConnection(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
+	var isDiscarding atomic.Bool
+	server := client.Server{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
+		return discardingConn{connection, &isDiscarding}, err
+	}}
+	store := openStore(t, cluster.URLs(), client.Options{Server: server})
+	confirm(t, store, newEvent("note", "answered"))
+	isDiscarding.Store(true)
+	commit(t, store, newEvent("note", "lost"))
+	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
+	require.ErrorContains(t, status.LastError, "after a push")
 }
