@@ -43,7 +43,8 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 10 | Availability | 1 of 100,000 | A node without replicas came back with an old map, all of whose other nodes had been removed. Nobody addressed it again. | The controller contacts silent members. |
 
 Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
-events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads).
+events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads). After its fix, 57,777 new
+seeds passed.
 
 Bugs 2 to 10 have regression tests that do not depend on a seed. Bug 1's went into the tests of the
 admission rules that replaced that code.
