@@ -3,12 +3,14 @@ BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 TOOLS := $(CURDIR)/.tools
 NODE_MODULES := node_modules/.installed
 SQLITE_ADDON := node_modules/.sqlite-built
+# Outside the npm workspace, whose packages would otherwise all run on its newer Node.js.
+LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
 .PHONY: build build-nats build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
-.PHONY: lint-shell sqlite-addon
+.PHONY: lint-shell sqlite-addon build-livestore
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -21,6 +23,9 @@ build-nats:
 build-typescript: $(NODE_MODULES)
 	npm run build
 
+build-livestore: build-typescript $(LIVESTORE_MODULES)
+	cd sdk/livestore && npm run build
+
 demo: build build-typescript
 	scripts/demo.sh
 
@@ -30,8 +35,9 @@ test: test-go test-typescript
 test-go: build-typescript $(SQLITE_ADDON)
 	go test -timeout 40m $(GO_TEST_FLAGS) ./...
 
-test-typescript: build build-typescript $(SQLITE_ADDON)
+test-typescript: build build-livestore $(SQLITE_ADDON)
 	npm test
+	cd sdk/livestore && npm test
 
 simulate: build
 	bin/lineal-harness simulate --seeds 2000
@@ -52,8 +58,9 @@ lint-go: $(TOOLS)/golangci-lint
 lint-shell:
 	shellcheck .ci/run scripts/*.sh
 
-lint-typescript: build-typescript
+lint-typescript: build-livestore
 	npm run lint
+	cd sdk/livestore && npm run typecheck
 
 generate: $(TOOLS)/buf $(NODE_MODULES)
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go
@@ -61,7 +68,7 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 	$(TOOLS)/buf generate --template sdk/client/buf.gen.yaml
 
 clean:
-	rm -rf bin .demo $(TOOLS) node_modules sdk/*/dist examples/dispatch-board/dist
+	rm -rf bin .demo $(TOOLS) node_modules sdk/*/node_modules sdk/*/dist examples/dispatch-board/dist
 
 # No install scripts: only the tests need the SQLite addon, whose script may need a C++ compiler.
 $(NODE_MODULES): package-lock.json
@@ -72,6 +79,11 @@ sqlite-addon: $(SQLITE_ADDON)
 
 $(SQLITE_ADDON): $(NODE_MODULES)
 	npm rebuild better-sqlite3
+	touch $@
+
+# The script of the package node downloads its binary from the npm registry.
+$(LIVESTORE_MODULES): sdk/livestore/package-lock.json | $(NODE_MODULES)
+	cd sdk/livestore && npm ci --ignore-scripts && npm rebuild node
 	touch $@
 
 $(TOOLS)/golangci-lint:

@@ -121,7 +121,7 @@ async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
   return text;
 }
 
-function parseError({ status, headers }: Response, body: string): ServerError {
+export function parseError({ status, headers }: Response, body: string): ServerError {
   const fields = { code: "unavailable", message: `HTTP status ${status}` };
   try {
     Object.assign(fields, JSON.parse(body).error);

@@ -14,10 +14,10 @@ import type { Filter, LogEvent, Page } from "../types.js";
 import { HttpClient, type Parameters } from "./http.js";
 
 /** A message of an event stream. One without an event is a signal. */
-export interface RemoteMessage {
+export interface RemoteMessage<Event = LogEvent> {
   readonly kind: string;
   readonly cursor: Cursor;
-  readonly event?: LogEvent | undefined;
+  readonly event?: Event | undefined;
 }
 
 /** A store's confirmed log on the server. */
@@ -95,6 +95,18 @@ export class RemoteLog extends HttpClient {
     filter: Filter | undefined,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RemoteMessage, void> {
+    const parseEvent = (json: string) => decodeEvent(splitMembers(json));
+    for await (const messages of this.readMessageGroups(cursor, isLive, filter, parseEvent, signal)) yield* messages;
+  }
+
+  /** Is like readMessages, but yields the messages that arrived together, with their events from parseEvent. */
+  async *readMessageGroups<Event>(
+    cursor: Cursor,
+    isLive: boolean,
+    filter: Filter | undefined,
+    parseEvent: (json: string) => Event,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<RemoteMessage<Event>[], void> {
     const parameters: Parameters = [
       ...encodeStart(cursor, filter),
       ["until", isLive ? "never" : "head"],
@@ -103,14 +115,14 @@ export class RemoteLog extends HttpClient {
     const { headers, body } = await this.request("stream", parameters, signal);
     const untilSeq = isLive ? Infinity : Number(headers.get("Lineal-Head-Seq") ?? Infinity);
     try {
-      for await (const text of splitServerSentEvents(body)) {
-        const message = decodeResponse(() => decodeMessage(text));
+      for await (const texts of splitServerSentEvents(body)) {
+        const messages = decodeResponse(() => texts.flatMap((text) => decodeMessage(text, parseEvent) ?? []));
+        const staleIndex = messages.findIndex(({ kind }) => kind === "stale");
+        cursor = messages.at(-1)?.cursor ?? cursor;
+        yield staleIndex < 0 ? messages : messages.slice(0, staleIndex);
         // Another node may still reach a majority.
-        if (message?.kind === "stale")
+        if (staleIndex >= 0)
           throw new LinealError("network", "the node has no contact with a majority of the replicas");
-        if (!message) continue;
-        cursor = message.cursor;
-        yield message;
       }
       if (cursor.seq < untilSeq) throw new LinealError("network", `the event stream ended at seq ${cursor.seq}`);
     } catch (error) {
@@ -149,17 +161,19 @@ function decodeEvent(members: Map<string, string>): LogEvent {
 }
 
 /** Returns undefined for a comment or a message without a position. */
-function decodeMessage(text: string): RemoteMessage | undefined {
-  const lines = text.split("\n");
-  const getField = (prefix: string) =>
-    lines.flatMap((line) => (line.startsWith(prefix) ? [line.slice(prefix.length)] : [])).join("\n");
-  const [id, kind, data] = [getField("id: "), getField("event: ") || "message", getField("data: ")];
+function decodeMessage<Event>(text: string, parseEvent: (json: string) => Event): RemoteMessage<Event> | undefined {
+  let [id, kind, data] = ["", "message", ""];
+  for (const line of text.split("\n")) {
+    if (line.startsWith("data: ")) data += (data && "\n") + line.slice("data: ".length);
+    else if (line.startsWith("id: ")) id = line.slice("id: ".length);
+    else if (line.startsWith("event: ")) kind = line.slice("event: ".length);
+  }
   if (!id || !data) return undefined;
-  return { kind, cursor: parseCursor(id), event: kind === "message" ? decodeEvent(splitMembers(data)) : undefined };
+  return { kind, cursor: parseCursor(id), event: kind === "message" ? parseEvent(data) : undefined };
 }
 
-/** Yields the complete messages of a node's event stream, whose lines end in LF. */
-async function* splitServerSentEvents(body: AsyncIterable<Uint8Array>): AsyncGenerator<string> {
+/** Yields the messages that each chunk completes. The lines of a node's event stream end in LF. */
+async function* splitServerSentEvents(body: AsyncIterable<Uint8Array>): AsyncGenerator<string[]> {
   const decoder = new TextDecoder();
   let rest = "";
   for await (const chunk of body) {
@@ -167,7 +181,7 @@ async function* splitServerSentEvents(body: AsyncIterable<Uint8Array>): AsyncGen
     rest = parts.pop() as string;
     if (rest.length > MAX_PLAIN_SIZE)
       throw new LinealError("corrupt", `a stream message has over ${MAX_PLAIN_SIZE} characters`);
-    yield* parts;
+    yield parts;
   }
 }
 

@@ -1,0 +1,165 @@
+// A LiveStore sync provider for Lineal. docs/livestore.md is its manual.
+import { LinealError, ServerError } from "@lineal/client";
+import {
+  deriveController,
+  Endpoint,
+  formatCursor,
+  getBackoffMs,
+  hasCode,
+  RemoteLog,
+  runCallback,
+  sleep,
+} from "@lineal/client/protocol";
+import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
+import { EventSequenceNumber } from "@livestore/common/schema";
+import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
+import { type Page, readPages } from "./pages.js";
+import { Pusher, StaleBaseError } from "./pusher.js";
+import type { Fetch } from "./request.js";
+
+/** How long a pull must last to reset the backoff. */
+const STABLE_DURATION_MS = 3000;
+
+export interface LinealSyncOptions {
+  /** Nodes or load balancers, such as "https://sync.example.com". They are tried in random order. */
+  readonly urls: readonly string[];
+  /**
+   * Returns an access token. It is called for the first request and after a node rejects the token.
+   * The default returns `authToken` of the store's `syncPayload`.
+   */
+  readonly getToken?: (store: SyncBackend.MakeBackendArgs, signal: AbortSignal) => string | Promise<string>;
+  /** Receives every failure, including those that are retried. The default logs all but outages to the console. */
+  readonly onError?: (error: unknown) => void;
+  /**
+   * Reports a replaced history as BackendIdMismatchError instead of UnknownError. It is off because LiveStore
+   * by default then erases the local log with its pending events. Turn it on if the app sets `onBackendIdMismatch`
+   * or its local data is disposable. See journal/livestore.md.
+   */
+  readonly reportsBackendIdMismatch?: boolean;
+  /** Must stream response bodies. The default is the platform's. */
+  readonly fetch?: Fetch;
+}
+
+/** Returns the value for LiveStore's option `sync.backend`. */
+export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBackendConstructor {
+  return (store) =>
+    Effect.gen(function* () {
+      const log = yield* Effect.try({
+        try: () => createLog(options, store),
+        catch: (cause) => new UnknownError({ cause }),
+      });
+      const { signal: closeSignal } = yield* acquireController();
+      const isConnected = yield* SubscriptionRef.make(false);
+      const setConnected = (value: boolean) =>
+        Effect.flatMap(isConnected, (old) => (old === value ? Effect.void : SubscriptionRef.set(isConnected, value)));
+      const reportError = (error: unknown) => runCallback(() => (options.onError ?? logError)(error));
+      const pusher = new Pusher(log, closeSignal, reportError);
+      let pullFailureCount = 0;
+
+      const convertError = (cause: unknown) =>
+        log.isPermanent(cause) ? new UnknownError({ cause }) : new IsOfflineError({ cause });
+      const convertSyncError = (cause: unknown) =>
+        options.reportsBackendIdMismatch && hasCode(cause, "history_mismatch")
+          ? new BackendIdMismatchError({ expected: "the local history", received: (cause as Error).message })
+          : convertError(cause);
+      const ping = Effect.asVoid(Effect.tryPromise({ try: (signal) => log.readHead(signal), catch: convertError }));
+
+      const pull: SyncBackend.SyncBackend["pull"] = (cursor, { live: isLive = false } = {}) =>
+        Effect.gen(function* () {
+          const { signal } = yield* acquireController(closeSignal);
+          if (isLive) {
+            pusher.setPullState("behind");
+            yield* Effect.addFinalizer(() => {
+              pusher.setPullState("behind");
+              return setConnected(false);
+            });
+          }
+          // LiveStore repeats a pull that failed with IsOfflineError without any delay.
+          if (pullFailureCount > 0)
+            yield* Effect.promise((signal) => sleep(getBackoffMs(pullFailureCount - 1), signal));
+          const start = Option.getOrUndefined(cursor);
+          const afterSeq = start?.eventSequenceNumber ?? 0;
+          const metadata = start && Option.getOrUndefined(start.metadata);
+          const pages = readPages(log, { afterSeq, metadata, clientId: store.clientId, isLive }, signal);
+          let connectTime = Infinity;
+          const readPage = Effect.tryPromise({
+            try: () => pages.next(),
+            catch: (error) => {
+              if (!signal.aborted) reportError(error);
+              pullFailureCount = performance.now() - connectTime > STABLE_DURATION_MS ? 1 : pullFailureCount + 1;
+              return Option.some(convertSyncError(error));
+            },
+          });
+          return Stream.repeatEffectOption(
+            Effect.gen(function* () {
+              const { value: page } = yield* readPage;
+              if (!page) {
+                pullFailureCount = 0;
+                return yield* Effect.fail(Option.none());
+              }
+              connectTime = Math.min(connectTime, performance.now());
+              pusher.recordPage(page.events, page.cursor);
+              if (isLive && page.remainingCount === 0) pusher.setPullState("current");
+              // Only a pull sets this, so LiveStore never pushes to a history that the pull has not verified.
+              yield* setConnected(true);
+              return convertPage(page);
+            }),
+          );
+        }).pipe(Stream.unwrapScoped);
+
+      return SyncBackend.of({
+        // HTTP has no connection to prepare.
+        connect: Effect.void,
+        ping,
+        isConnected,
+        pull,
+        push: (batch) =>
+          Effect.tryPromise({
+            try: (signal) => pusher.push(batch, signal),
+            catch: (error) =>
+              error instanceof StaleBaseError
+                ? new ServerAheadError({
+                    minimumExpectedNum: EventSequenceNumber.Global.make(error.headSeq + 1),
+                    providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
+                  })
+                : convertSyncError(error),
+          }),
+        metadata: { name: "@lineal/livestore", description: "Lineal over HTTP", urls: [...options.urls] },
+        supports: { pullPageInfoKnown: true, pullLive: true },
+      });
+    });
+}
+
+function createLog({ urls, getToken = getPayloadToken, fetch }: LinealSyncOptions, store: SyncBackend.MakeBackendArgs) {
+  if (urls.length === 0) throw new LinealError("invalid", "option urls is empty");
+  return new RemoteLog(new Endpoint(store.storeId, { urls, fetch, getToken: (signal) => getToken(store, signal) }));
+}
+
+function getPayloadToken({ payload }: SyncBackend.MakeBackendArgs): string {
+  const token = (payload as { authToken?: unknown } | null | undefined)?.authToken;
+  return typeof token === "string" ? token : "";
+}
+
+function logError(error: unknown): void {
+  if (hasCode(error, "network") || (error instanceof ServerError && error.status >= 500)) return;
+  console.error("@lineal/livestore:", error);
+}
+
+/** Returns a controller that aborts with parent or when the scope closes. */
+function acquireController(parent?: AbortSignal) {
+  return Effect.acquireRelease(
+    Effect.sync(() => deriveController(parent)),
+    (controller) => Effect.sync(() => controller.abort()),
+  );
+}
+
+function convertPage({ events, cursor, remainingCount }: Page): SyncBackend.PullResItem {
+  return {
+    batch: events.map((eventEncoded, index) => ({
+      eventEncoded,
+      // LiveStore resumes only at the end of a page.
+      metadata: index === events.length - 1 ? Option.some({ linealCursor: formatCursor(cursor) }) : Option.none(),
+    })),
+    pageInfo: remainingCount > 0 ? SyncBackend.pageInfoMoreKnown(remainingCount) : SyncBackend.pageInfoNoMore,
+  };
+}

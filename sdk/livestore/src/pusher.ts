@@ -1,0 +1,191 @@
+// The push side of the provider. LiveStore interrupts its push on every pulled page and calls it again with
+// renumbered events. A request and a granted turn therefore belong to the Pusher and outlive those calls.
+import { LinealError, ServerError } from "@lineal/client";
+import {
+  advanceCursor,
+  type Cursor,
+  deriveController,
+  getBackoffMs,
+  type LogRecord,
+  Notifier,
+  type RemoteLog,
+  sleep,
+} from "@lineal/client/protocol";
+import { decodeEvent, encodePush, type Push, type StoreEvent } from "./encoding.js";
+import { sendPush } from "./request.js";
+
+/** Exceeds a node's longest turn, 8 s. If the log stops for longer, the request is not waiting in the queue. */
+const STALL_TIMEOUT_MS = 12_000;
+/** Exceeds a node's longest wait for a turn, 2 minutes. */
+const TURN_TIMEOUT_MS = 130_000;
+/** The lowest transfer rate that a node accepts. */
+const MIN_BYTES_PER_MS = 4;
+
+/** Says that the log has reached headSeq, beyond the base of the push. A pull will deliver that event. */
+export class StaleBaseError extends Error {
+  constructor(readonly headSeq: number) {
+    super(`the log has reached seq ${headSeq}`);
+  }
+}
+
+/** A push and its outcome, which is unset while the push should be repeated. */
+interface Attempt extends Push {
+  isCommitted?: boolean;
+  error?: unknown;
+}
+
+interface ActiveRequest {
+  readonly attempt: Attempt;
+  readonly controller: AbortController;
+  /** When the request started, or the log last advanced. */
+  progressTime: number;
+}
+
+/**
+ * Whether a live pull would deliver the events before a turn in time: `none` if there is no live pull,
+ * `behind` while it is disconnected or catching up, and else `current`.
+ */
+export type PullState = "none" | "behind" | "current";
+
+/** Sends one request at a time, so that a client holds at most one position in the queue of turns. */
+export class Pusher {
+  readonly #log: RemoteLog;
+  readonly #closeSignal: AbortSignal;
+  readonly #reportError: (error: unknown) => void;
+  readonly #changes = new Notifier();
+  #pullState: PullState = "none";
+  #request: ActiveRequest | undefined;
+  #turn: string | undefined;
+  /** A committed seq from a response. Pushes with a lower base wait for the pull. */
+  #minBaseSeq = 0;
+  #pulledCursor: Cursor | undefined;
+  #pushedCursor: Cursor | undefined;
+  #urlIndex = 0;
+  #failureCount = 0;
+
+  constructor(log: RemoteLog, closeSignal: AbortSignal, reportError: (error: unknown) => void) {
+    this.#log = log;
+    this.#closeSignal = closeSignal;
+    this.#reportError = reportError;
+  }
+
+  /** Resolves once batch is committed at its numbers. Aborting signal does not cancel a request. */
+  async push(batch: readonly StoreEvent[], signal: AbortSignal): Promise<void> {
+    for (let startIndex = 0; startIndex < batch.length;) {
+      const baseSeq = (batch[0] as StoreEvent).parentSeqNum + startIndex;
+      let attempt: Attempt | undefined;
+      while (!attempt?.isCommitted) {
+        if (attempt?.error) throw attempt.error;
+        const { version } = this.#changes;
+        if (!this.#request && this.#pullState !== "behind") {
+          if (baseSeq < this.#minBaseSeq) throw new StaleBaseError(this.#minBaseSeq);
+          // On a busy store, most calls are interrupted before they get here.
+          attempt ??= this.#encode(batch.slice(startIndex), baseSeq);
+          void this.#runRequest(attempt);
+        }
+        await this.#changes.waitForChange(version, signal);
+      }
+      startIndex += attempt.records.length;
+    }
+  }
+
+  #encode(batch: readonly StoreEvent[], baseSeq: number): Push {
+    try {
+      return encodePush(batch, baseSeq);
+    } catch (error) {
+      this.#reportError(error);
+      throw error;
+    }
+  }
+
+  setPullState(state: PullState): void {
+    // A turn that the client cannot use would block the store until its timeout.
+    if (state !== "current" && this.#pullState === "current") this.#request?.controller.abort();
+    if (state === this.#pullState) return;
+    this.#pullState = state;
+    this.#changes.notify();
+  }
+
+  /** Takes the events of a page, which ends at cursor. */
+  recordPage(events: readonly StoreEvent[], cursor: Cursor): void {
+    this.#pulledCursor = cursor;
+    const request = this.#request;
+    if (!request || events.length === 0) return;
+    request.progressTime = performance.now();
+    const sent = request.attempt.records.at(-1) as LogRecord;
+    const pulled = events.find(({ seqNum }) => seqNum === sent.seq);
+    if (pulled && JSON.stringify(pulled) === JSON.stringify(decodeEvent(sent.event))) {
+      // The acknowledgement may be lost, so the next push does not wait for it.
+      this.#request = undefined;
+      this.#changes.notify();
+    }
+  }
+
+  async #runRequest(attempt: Attempt): Promise<void> {
+    const controller = deriveController(this.#closeSignal);
+    const request = { attempt, controller, progressTime: performance.now() };
+    this.#request = request;
+    const timer = startWatchdog(request);
+    try {
+      await this.#send(attempt, controller.signal);
+    } catch (error) {
+      // An abort without a LinealError is a withdrawal, not a failure.
+      const isWithdrawn = controller.signal.aborted && !(controller.signal.reason instanceof LinealError);
+      if (!isWithdrawn && this.#request === request) await this.#handleFailure(attempt, error);
+    } finally {
+      clearInterval(timer);
+      controller.abort();
+      if (this.#request === request) this.#request = undefined;
+      if (this.#closeSignal.aborted) attempt.error = new LinealError("closed", "the sync backend is closed");
+      this.#changes.notify();
+    }
+  }
+
+  async #send(attempt: Attempt, signal: AbortSignal): Promise<void> {
+    const { endpoint } = this.#log;
+    const { baseSeq, records } = attempt;
+    const url = endpoint.urls[this.#urlIndex % endpoint.urls.length] as string;
+    const baseCursor = [this.#pulledCursor, this.#pushedCursor].find((cursor) => cursor?.seq === baseSeq);
+    const turn = this.#turn;
+    this.#turn = undefined;
+    const waitsForTurn = this.#pullState === "current";
+    const rejection = await sendPush(endpoint, { url, push: attempt, baseCursor, turn, waitsForTurn }, signal);
+    if (rejection) {
+      this.#turn = rejection.turn;
+      this.#minBaseSeq = Math.max(this.#minBaseSeq, rejection.headSeq);
+      // The conflicting events are only queued, so no page is certain to follow.
+      if (!rejection.turn && rejection.headSeq <= baseSeq) await sleep(getBackoffMs(this.#failureCount++), signal);
+      return;
+    }
+    attempt.isCommitted = true;
+    this.#failureCount = 0;
+    this.#minBaseSeq = Math.max(this.#minBaseSeq, baseSeq + records.length);
+    this.#pushedCursor = baseCursor && records.reduce((end, { bytes }) => advanceCursor(end, bytes, 1), baseCursor);
+  }
+
+  /** Holds the request slot during the backoff, because every page would otherwise trigger a retry. */
+  async #handleFailure(attempt: Attempt, error: unknown): Promise<void> {
+    this.#log.endpoint.recordError(error);
+    this.#reportError(error);
+    const { status = 0, retryAfterMs = 0 } = error instanceof ServerError ? error : {};
+    // Moving to another node would evade a rate limit.
+    if (status !== 429) this.#urlIndex++;
+    const roundCount = Math.floor(this.#failureCount++ / this.#log.endpoint.urls.length);
+    // LiveStore's own retries back off to 30 s, which would delay the recovery of a live store.
+    if (this.#log.isPermanent(error) || (this.#pullState === "none" && roundCount > 0)) attempt.error = error;
+    await sleep(retryAfterMs + getBackoffMs(roundCount), this.#closeSignal).catch(() => {});
+  }
+}
+
+/** Aborts request when its response is overdue. A node sends nothing while it holds a request for a turn. */
+function startWatchdog(request: ActiveRequest): ReturnType<typeof setInterval> {
+  const uploadMs = request.attempt.records.reduce((size, { bytes }) => size + bytes.length, 0) / MIN_BYTES_PER_MS;
+  const startTime = request.progressTime;
+  return setInterval(() => {
+    const now = performance.now();
+    if (now < Math.min(request.progressTime + STALL_TIMEOUT_MS, startTime + TURN_TIMEOUT_MS) + uploadMs) return;
+    request.controller.abort(
+      new LinealError("network", `push has no response after ${Math.round(now - startTime)} ms`),
+    );
+  }, 1000);
+}

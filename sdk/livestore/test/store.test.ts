@@ -1,0 +1,196 @@
+// Real LiveStore stores. They are judged by the server's log and by store.events().
+
+import { rmSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { createTemporaryDirectory, mintToken, TestNode } from "../../client/test/support/server.js";
+import type { Fetch } from "../src/request.js";
+import { DevCluster } from "./support/cluster.js";
+import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
+
+type Device = Awaited<ReturnType<typeof openDevice>>;
+
+let cluster: DevCluster;
+beforeAll(async () => {
+  cluster = await DevCluster.start();
+});
+afterAll(() => cluster?.destroy());
+
+function createDirectory(): string {
+  const directory = createTemporaryDirectory();
+  onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
+  return directory;
+}
+
+async function startNode(...flags: string[]): Promise<TestNode> {
+  const node = await TestNode.start(...flags);
+  onTestFinished(() => node.destroy());
+  return node;
+}
+
+/** Expects each of the lists once and in order in the log, and the same log on every device. */
+async function expectConvergence(storeId: string, urls: string[], devices: Device[], lists: string[][]) {
+  const eventCount = lists.flat().length;
+  for (const device of devices) {
+    await device.waitForHead(eventCount);
+    await expect
+      .poll(async () => (await device.getLeaderState()).pending.filter(({ name }) => name === "noteAdded"))
+      .toEqual([]);
+  }
+  const log = await readServerNotes(storeId, urls);
+  expect(log).toHaveLength(eventCount);
+  for (const list of lists) expect(log.filter((text) => list.includes(text))).toEqual(list);
+  for (const device of devices) expect(await device.readConfirmed(eventCount)).toEqual(log);
+}
+
+/** Opens one device for each list, with that list pending, and then connects them all at once. */
+async function openWithBacklogs(storeId: string, urls: string[], lists: string[][], send: Fetch = fetch) {
+  let connect = () => {};
+  const connected = new Promise<void>((resolve) => {
+    connect = resolve;
+  });
+  const devices: Device[] = [];
+  for (const [index, list] of lists.entries()) {
+    const gatedFetch: Fetch = (url, init) => connected.then(() => send(url, init));
+    const device = await openDevice(storeId, `device-${index}`, { urls, fetch: gatedFetch });
+    await device.addNotes(...list);
+    devices.push(device);
+  }
+  connect();
+  return devices;
+}
+
+test("two stores alternate, and a new one catches up", async () => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const devices = [await openDevice(storeId, "a", { urls }), await openDevice(storeId, "b", { urls })];
+  const texts = [...createTexts("note", 9), 'quote " newline \n emoji 🙂'];
+  for (const [index, text] of texts.entries()) {
+    await devices[index % 2]?.addNotes(text);
+    for (const device of devices) await device.waitForHead(index + 1);
+    for (const device of devices) await expect.poll(device.listNotes).toEqual(texts.slice(0, index + 1));
+  }
+  devices.push(await openDevice(storeId, "c", { urls }));
+  await expectConvergence(storeId, urls, devices, [texts]);
+  expect(devices.flatMap(({ errors }) => errors)).toEqual([]);
+});
+
+test("competing stores commit their backlogs in turns", async () => {
+  const storeId = createStoreId();
+  const lists = ["a", "b", "c", "d"].map((prefix) => createTexts(prefix, 110));
+  let turnCount = 0;
+  const devices = await openWithBacklogs(storeId, cluster.urls, lists, (url, init) => {
+    if (init.body && JSON.parse(init.body as string).turn) turnCount++;
+    return fetch(url, init);
+  });
+  await expectConvergence(storeId, cluster.urls, devices, lists);
+  expect(turnCount).toBeGreaterThan(0);
+});
+
+test("events are applied once when requests and acknowledgements are lost", async () => {
+  const storeId = createStoreId();
+  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 60));
+  let [pushCount, lostCount] = [0, 0];
+  const devices = await openWithBacklogs(storeId, cluster.urls, lists, async (url, init) => {
+    if (init.method !== "POST") return fetch(url, init);
+    if (++pushCount % 5 === 0) throw new Error("the request is lost");
+    const response = await fetch(url, init);
+    if (!response.ok) return response;
+    // Every acknowledgement is lost, alternately with an error and in silence.
+    if (++lostCount % 2 === 1) throw new Error("the connection is reset");
+    return sleep(2 ** 30, response, { signal: init.signal ?? undefined });
+  });
+  await expectConvergence(storeId, cluster.urls, devices, lists);
+  expect(lostCount).toBeGreaterThanOrEqual(6);
+});
+
+test("a confirmed event is not pushed again while a client-only event is pending", async () => {
+  const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
+  // The first device stores [client-only, a0, a1], and the server gets only a0 before it stops.
+  let pushCount = 0;
+  const first = await openDevice(storeId, "a", {
+    urls,
+    directory,
+    fetch: async (url, init) => {
+      if (init.method === "POST" && ++pushCount > 1) throw new Error("the request is lost");
+      return url.includes("/stream?")
+        ? sleep(2 ** 30, new Response(), { signal: init.signal ?? undefined })
+        : fetch(url, init);
+    },
+  });
+  first.store.commit(events.draftChanged({}));
+  await first.addNotes("a0");
+  await expect.poll(() => readServerNotes(storeId, urls)).toEqual(["a0"]);
+  await first.addNotes("a1");
+  await first.close();
+  const other = await openDevice(storeId, "b", { urls });
+  await expect.poll(other.listNotes).toEqual(["a0"]);
+  await other.addNotes("b0");
+  await other.waitForHead(2);
+
+  const reopened = await openDevice(storeId, "a", { urls, directory });
+  await expectConvergence(storeId, urls, [reopened, other], [["a0", "b0", "a1"]]);
+});
+
+test("stores continue after the leader is killed", async () => {
+  const ownCluster = await DevCluster.start();
+  onTestFinished(() => ownCluster.destroy());
+  const storeId = createStoreId();
+  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 160));
+  let acknowledgedCount = 0;
+  let killed: Promise<void> | undefined;
+  const devices = await openWithBacklogs(storeId, ownCluster.urls, lists, async (url, init) => {
+    // Most events are still pending at the kill.
+    if (init.method === "POST" && acknowledgedCount >= 2) {
+      killed ??= ownCluster.killLeader(storeId);
+      await killed;
+    }
+    const response = await fetch(url, init);
+    if (init.method === "POST" && response.ok) acknowledgedCount++;
+    return response;
+  });
+  await expectConvergence(storeId, ownCluster.urls, devices, lists);
+  expect(killed).toBeDefined();
+  expect(devices.flatMap(({ errors }) => errors)).not.toContainEqual(
+    expect.objectContaining({ code: "history_mismatch" }),
+  );
+});
+
+test("a store keeps its local events when the server's history is replaced", async () => {
+  const [storeId, directory, node] = [createStoreId(), createDirectory(), await startNode()];
+  const first = await openDevice(storeId, "a", { urls: cluster.urls, directory });
+  await first.addNotes("old");
+  await first.waitForHead(1);
+  await first.close();
+  // The other history has the same length, so only its hash differs.
+  await node.seed(storeId, 1, () => '{"text":"new"}', "noteAdded");
+
+  const second = await openDevice(storeId, "a", { urls: [node.url], directory });
+  await second.addNotes("pending");
+  await expect.poll(() => second.errors).toMatchObject([{ code: "history_mismatch" }]);
+  await second.close();
+  expect(await readServerNotes(storeId, [node.url])).toEqual(["new"]);
+
+  const third = await openDevice(storeId, "a", { urls: cluster.urls, directory });
+  await expectConvergence(storeId, cluster.urls, [third], [["old", "pending"]]);
+});
+
+test("tokens come from the sync payload or getToken, and are renewed", async () => {
+  const secret = "0123456789abcdef".repeat(2);
+  const [storeId, urls] = [createStoreId(), [(await startNode(`--jwt-secret=${secret}`)).url]];
+  const createToken = (right: string, lifetime: string) =>
+    mintToken(secret, `--right=${right}`, `--store=${storeId}`, "--client-id=a", `--lifetime=${lifetime}`);
+  let tokenCount = 0;
+  const writer = await openDevice(storeId, "a", {
+    urls,
+    getToken: () => createToken("write", ++tokenCount === 1 ? "2s" : "1h"),
+  });
+  const reader = await openDevice(storeId, "b", { urls, authToken: createToken("read", "1h") });
+  await writer.addNotes("before");
+  await expect.poll(() => tokenCount).toBeGreaterThan(1);
+  await writer.addNotes("after");
+  await expect.poll(reader.listNotes).toEqual(["before", "after"]);
+
+  await reader.addNotes("refused");
+  await expect.poll(() => reader.errors[0]).toMatchObject({ code: "forbidden" });
+  expect((await reader.getLeaderState()).pending).toHaveLength(1);
+});

@@ -1,0 +1,76 @@
+// A three-node cluster from `lineal dev`. `make build` writes the binary.
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { createTemporaryDirectory } from "../../../client/test/support/server.js";
+
+const START_ATTEMPT_COUNT = 5;
+// Relative to the package directory, in which npm runs scripts.
+const LINEAL_PATH = "../../bin/lineal";
+
+/** The ports of three nodes, relative to --port. */
+const PORT_OFFSETS = [0, 1, 2, 50, 51, 52];
+
+function isPortFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
+
+/** Returns a value for --port below the ephemeral range. */
+async function findPortRange(): Promise<number> {
+  for (;;) {
+    const port = 10_000 + Math.floor(Math.random() * 9900);
+    if ((await Promise.all(PORT_OFFSETS.map((offset) => isPortFree(port + offset)))).every(Boolean)) return port;
+  }
+}
+
+export class DevCluster {
+  private constructor(
+    private readonly child: ChildProcess,
+    private readonly directory: string,
+    readonly nodes: readonly { url: string; pid: number }[],
+  ) {}
+
+  /** Runs the command after commandPrefix, such as taskset with its arguments. */
+  static async start(commandPrefix: readonly string[] = []): Promise<DevCluster> {
+    // Another program may bind a port between the check and the start.
+    for (let attemptCount = 0; attemptCount < START_ATTEMPT_COUNT; attemptCount++) {
+      const directory = createTemporaryDirectory();
+      const port = await findPortRange();
+      const command = [...commandPrefix, LINEAL_PATH, "dev", "--nodes=3", `--data-dir=${directory}`, `--port=${port}`];
+      const child = spawn(command[0] as string, command.slice(1), { stdio: ["ignore", "ignore", "inherit"] });
+      await once(child, "spawn");
+      const descriptionPath = join(directory, "cluster.json");
+      while (child.exitCode === null && child.signalCode === null) {
+        if (existsSync(descriptionPath)) {
+          return new DevCluster(child, directory, JSON.parse(readFileSync(descriptionPath, "utf8")).nodes);
+        }
+        await sleep(50);
+      }
+      rmSync(directory, { recursive: true, force: true });
+    }
+    throw new Error(`lineal dev failed to start ${START_ATTEMPT_COUNT} times`);
+  }
+
+  get urls(): string[] {
+    return this.nodes.map(({ url }) => url);
+  }
+
+  async killLeader(storeId: string): Promise<void> {
+    const { stdout } = await promisify(execFile)(LINEAL_PATH, ["status", storeId, "--json", `--url=${this.urls}`]);
+    const leader = this.nodes[JSON.parse(stdout).leader - 1];
+    if (!leader) throw new Error(`store ${storeId} has no leader: ${stdout}`);
+    process.kill(leader.pid, "SIGKILL");
+  }
+
+  async destroy(): Promise<void> {
+    if (this.child.kill("SIGTERM")) await once(this.child, "exit");
+    rmSync(this.directory, { recursive: true, force: true });
+  }
+}

@@ -1,0 +1,96 @@
+// Real LiveStore stores of a small app, and the provider without a store.
+import { setTimeout as sleep } from "node:timers/promises";
+import { createReader } from "@lineal/client";
+import { makeAdapter } from "@livestore/adapter-node";
+import { EventSequenceNumber } from "@livestore/common/schema";
+import { createStorePromise, Events, makeSchema, Schema, State } from "@livestore/livestore";
+import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
+import { expect, onTestFinished } from "vitest";
+import { decodeEvent, type StoreEvent } from "../../src/encoding.js";
+import { type LinealSyncOptions, makeLinealSync } from "../../src/index.js";
+
+const notes = State.SQLite.table({ name: "notes", columns: { text: State.SQLite.text() } });
+export const events = {
+  noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
+  draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
+};
+const materializers = State.SQLite.materializers(events, {
+  noteAdded: ({ text }) => notes.insert({ text }),
+  draftChanged: () => [],
+});
+const schema = makeSchema({ events, state: State.SQLite.makeState({ tables: { notes }, materializers }) });
+
+export function createStoreId(): string {
+  return crypto.randomUUID();
+}
+
+interface DeviceOptions extends LinealSyncOptions {
+  /** Holds the local database. The default is memory. */
+  readonly directory?: string;
+  readonly authToken?: string;
+}
+
+export async function openDevice(storeId: string, clientId: string, options: DeviceOptions) {
+  const errors: unknown[] = [];
+  const { directory, authToken } = options;
+  const adapter = makeAdapter({
+    clientId,
+    storage: directory ? { type: "fs", baseDirectory: directory } : { type: "in-memory" },
+    sync: { backend: makeLinealSync({ onError: (error) => errors.push(error), ...options }) },
+  });
+  const syncPayload = authToken ? { authToken } : undefined;
+  const store = await createStorePromise({ schema, adapter, storeId, syncPayload, logLevel: LogLevel.Warning });
+  let closing: Promise<void> | undefined;
+  const close = () => (closing ??= store.shutdownPromise());
+  onTestFinished(close);
+  const getLeaderState = async () => (await store._dev.syncStates()).leader;
+  return {
+    store,
+    errors,
+    close,
+    getLeaderState,
+    /** Commits notes and waits for the leader, because 0.4.0 mishandles a rebase of commits on their way to it. */
+    async addNotes(...texts: string[]) {
+      store.commit(...texts.map((text) => events.noteAdded({ text })));
+      while (store.syncStatus().pendingCount > 0) await sleep(5);
+    },
+    listNotes: () => store.query(notes).map(({ text }) => text),
+    async waitForHead(seq: number) {
+      await expect.poll(async () => (await getLeaderState()).upstreamHead.global).toBeGreaterThanOrEqual(seq);
+    },
+    async readConfirmed(eventCount: number) {
+      const texts: string[] = [];
+      for await (const { args } of store.events({ filter: ["noteAdded"] })) {
+        if (texts.push((args as { text: string }).text) === eventCount) break;
+      }
+      return texts;
+    },
+  };
+}
+
+export async function openProvider(storeId: string, clientId: string, options: LinealSyncOptions) {
+  const scope = await Effect.runPromise(Scope.make());
+  onTestFinished(() => Effect.runPromise(Scope.close(scope, Exit.void)));
+  return makeLinealSync({ onError: () => {}, ...options })({ storeId, clientId, payload: undefined }).pipe(
+    Scope.extend(scope),
+    Effect.provide([FetchHttpClient.layer, KeyValueStore.layerMemory]),
+    Effect.runPromise,
+  );
+}
+
+export function createEvent(seq: number, clientId: string, args: unknown = { text: `${clientId}${seq}` }): StoreEvent {
+  const { make } = EventSequenceNumber.Global;
+  return { name: "noteAdded", args, seqNum: make(seq), parentSeqNum: make(seq - 1), clientId, sessionId: "static" };
+}
+
+export async function readServerNotes(storeId: string, urls: readonly string[], token = ""): Promise<string[]> {
+  const texts: string[] = [];
+  for await (const message of createReader(storeId, { urls, getToken: () => token }).stream()) {
+    if (message.kind === "confirmed") texts.push(decodeEvent(message.event).args.text);
+  }
+  return texts;
+}
+
+export function createTexts(prefix: string, textCount: number): string[] {
+  return Array.from({ length: textCount }, (_, index) => `${prefix}${index}`);
+}
