@@ -9,8 +9,8 @@ LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build build-nats build-typescript demo test test-go test-typescript test-install simulate lint lint-go lint-typescript generate clean
-.PHONY: lint-shell sqlite-addon build-livestore
+.PHONY: build build-nats build-typescript build-livestore sqlite-addon demo generate clean
+.PHONY: test test-go test-typescript test-install simulate lint lint-go lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -51,9 +51,9 @@ lint: lint-go lint-typescript lint-shell
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
-	cd bench/nats && $(TOOLS)/golangci-lint run --allow-parallel-runners
 	$(TOOLS)/golangci-lint run --allow-parallel-runners --build-tags planted
 	go mod tidy -diff
+	cd bench/nats && $(TOOLS)/golangci-lint run --allow-parallel-runners && go mod tidy -diff
 
 lint-shell:
 	shellcheck .ci/run scripts/*.sh
