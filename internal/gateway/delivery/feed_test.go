@@ -245,7 +245,7 @@ func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	getInterval := func() time.Duration {
 		return time.Duration(device.heartbeats[len(device.heartbeats)-1].GetHeartbeatIntervalMs()) * time.Millisecond
 	}
-	require.Equal(t, MaxHeartbeatInterval, getInterval())
+	require.Equal(t, activeHeartbeatInterval, getInterval())
 
 	now := startTime
 	for range 1500 {
@@ -256,7 +256,10 @@ func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	require.Equal(t, time.Second, getInterval())
 	require.Equal(t, 1, streams.acquiredCount)
 
-	for range 4 {
+	for idleTime := now.Add(activeDuration); now.Before(idleTime.Add(2 * MaxHeartbeatInterval)); {
+		if now.Before(idleTime) {
+			require.LessOrEqual(t, getInterval(), activeHeartbeatInterval)
+		}
 		require.LessOrEqual(t, feed.Deadline().Sub(now), getInterval())
 		now = feed.Deadline()
 		heartbeatCount := len(device.heartbeats)

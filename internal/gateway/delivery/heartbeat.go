@@ -8,6 +8,10 @@ import (
 
 const (
 	minHeartbeatInterval = time.Second
+	// activeHeartbeatInterval holds for activeDuration after an update, because a
+	// device that has missed one must not take most of a minute to notice.
+	activeHeartbeatInterval = 5 * time.Second
+	activeDuration          = 2 * time.Minute
 	// MaxHeartbeatInterval is the interval of an idle store.
 	MaxHeartbeatInterval = 20 * time.Second
 	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
@@ -23,13 +27,13 @@ const (
 // heartbeatSchedule shortens the interval while a store is busy, where a half-open
 // connection misses many events and a heartbeat shares the write of a frame.
 type heartbeatSchedule struct {
-	sentAt                     time.Time
-	interval                   time.Duration
-	flushCount, heartbeatCount int
+	sentAt, updatedAt, pingedAt time.Time
+	interval                    time.Duration
+	flushCount, heartbeatCount  int
 }
 
 func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
-	return heartbeatSchedule{sentAt: now, interval: MaxHeartbeatInterval}
+	return heartbeatSchedule{sentAt: now, updatedAt: now, interval: activeHeartbeatInterval}
 }
 
 func (h *heartbeatSchedule) getDeadline() time.Time {
@@ -42,13 +46,19 @@ func (h *heartbeatSchedule) getDeadline() time.Time {
 func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 	if hasUpdates {
 		h.flushCount++
+		h.updatedAt = now
 	}
-	elapsed := now.Sub(h.sentAt)
+	elapsed, maxInterval := now.Sub(h.sentAt), MaxHeartbeatInterval
+	if now.Sub(h.updatedAt) < activeDuration {
+		maxInterval = activeHeartbeatInterval
+	}
 	switch {
 	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
-		h.interval = min(elapsed.Round(minHeartbeatInterval), MaxHeartbeatInterval)
+		h.interval = min(elapsed.Round(minHeartbeatInterval), maxInterval)
+	case hasUpdates && (h.interval > maxInterval || elapsed >= maxInterval/2):
+		h.interval = maxInterval // sharing this write saves one of its own
 	case !now.Before(h.getDeadline()):
-		h.interval = min(3*h.interval, MaxHeartbeatInterval)
+		h.interval = min(3*h.interval, maxInterval)
 	default:
 		return false
 	}
@@ -62,9 +72,11 @@ func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heart
 
 // takePingID returns 0 if no ping is due.
 func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
-	if h.heartbeatCount++; h.heartbeatCount%heartbeatsPerPing != 0 {
+	h.heartbeatCount++
+	if h.heartbeatCount < heartbeatsPerPing || (h.interval == activeHeartbeatInterval && now.Sub(h.pingedAt) < MaxHeartbeatInterval) {
 		return 0
 	}
+	h.heartbeatCount, h.pingedAt = 0, now
 	return encodePingID(now)
 }
 
