@@ -44,6 +44,8 @@ type devNode struct {
 	logPath string
 	process *os.Process
 	exited  chan struct{}
+	// exitState is set before exited closes. A signal leaves no trace in the node's log.
+	exitState *os.ProcessState
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -82,11 +84,13 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err := writeJSONFile(descriptionPath, map[string]any{"nodes": nodes}); err != nil {
 		return err
 	}
+	// A script that starts dev again may look for the file before the removal above.
+	defer os.Remove(descriptionPath)
 	for index, started := range nodes {
 		fmt.Printf("node %d: %s (pid %d, log %s)\n", index+1, started.URL, started.PID, started.logPath)
 		go func() {
 			if <-started.exited; ctx.Err() == nil {
-				fmt.Printf("node %d exited; %s has the command that restarts it\n", index+1, descriptionPath)
+				fmt.Printf("node %d exited (%v); %s has the command that restarts it\n", index+1, started.exitState, descriptionPath)
 			}
 		}()
 	}
@@ -186,7 +190,8 @@ func (n *devNode) start() error {
 	n.process, n.PID, n.exited = command.Process, command.Process.Pid, make(chan struct{})
 	go func() {
 		defer close(n.exited)
-		_ = command.Wait() // The node's log has the reason.
+		_ = command.Wait() // exitState has the result.
+		n.exitState = command.ProcessState
 	}()
 	return nil
 }
