@@ -1,0 +1,90 @@
+package main
+
+import (
+	"encoding/json"
+	"log"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var linealBinary string
+
+func TestMain(m *testing.M) {
+	runDeviceIfRequested()
+	directory, err := os.MkdirTemp("", "lineal-audit-binary-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	if linealBinary, err = buildBinary(directory); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	histories, err := runAudit(t.Context(), options{
+		seed: 1, duration: 20 * time.Second, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
+	})
+	require.NoError(t, err)
+	t.Log(summarizeHistories(histories))
+	require.Empty(t, checkHistories(histories))
+
+	for _, mutation := range mutations {
+		t.Run("detects "+mutation.name, func(t *testing.T) {
+			mutated := cloneHistory(t, histories[0])
+			mutation.apply(mutated)
+			violations := checkHistories([]*history{mutated})
+			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.promise == mutation.promise }), "expected %s, got %v", mutation.promise, violations)
+		})
+	}
+}
+
+// mutations each turn a correct history into one that violates a promise.
+var mutations = []struct {
+	name, promise string
+	apply         func(h *history)
+}{
+	{"a lost event", "P1", func(h *history) { h.Log = h.Log[:len(h.Log)-1] }},
+	{"a wrong acknowledgement", "P1", editRecords(kindPush, resultAccepted, func(r *record) { r.Events[0].Seq-- })},
+	{"a changed delivery", "P2", editRecords(kindDelivery, "", func(r *record) { r.Event.DataDigest = "" })},
+	{"a wrong view", "P2", editRecords(kindView, "", func(r *record) { r.Text += "0" })},
+	{"a repeated event", "P3", func(h *history) { h.Log = append(h.Log, h.Log[0].withSeq(uint64(len(h.Log)+1))) }},
+	{"missing rollbacks", "P4", editRecords(kindMessage, "rollback", func(r *record) { r.Kind = "" })},
+	{"a wrong rollback", "P4", editRecords(kindMessage, "rollback", func(r *record) { r.EventIDs[0] += "0" })},
+	{"a stale read", "P5", editRecords(kindRead, "", func(r *record) { r.Seq = max(r.Seq, 1) - 1 })},
+	{"an event that its successors did not see", "P6", func(h *history) {
+		h.Log = slices.Insert(h.Log, 0, eventSummary{Seq: 1, ID: "unseen", Type: typePlain, Scope: wholeStore})
+	}},
+	{"a drop on a tentative state", "P6", editRecords(kindDrop, "", func(r *record) { r.Text = emptyStamp })},
+	{"missing outcomes", "P7", editRecords(kindOutcome, "refused", func(r *record) { r.Kind = "" })},
+	{"a drop of a confirmed event", "P7", editRecords(kindOutcome, "confirmed", func(r *record) { r.Result = "dropped" })},
+}
+
+func editRecords(kind recordKind, result string, edit func(r *record)) func(h *history) {
+	return func(h *history) {
+		for _, observer := range h.Observers {
+			for index := range observer.Records {
+				if record := &observer.Records[index]; record.Kind == kind && record.Result == result {
+					edit(record)
+				}
+			}
+		}
+	}
+}
+
+func cloneHistory(t *testing.T, original *history) (cloned *history) {
+	encoded, err := json.Marshal(original)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &cloned))
+	for index, observer := range original.Observers {
+		if observer.Parent != nil {
+			cloned.Observers[index].Parent = cloned.Observers[slices.Index(original.Observers, observer.Parent)]
+		}
+	}
+	return cloned
+}

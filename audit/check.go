@@ -1,0 +1,202 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+type violation struct {
+	promise, storeID, observerName, description string
+}
+
+func (v violation) String() string {
+	return fmt.Sprintf("%s: store %q, %s: %s", v.promise, v.storeID, v.observerName, v.description)
+}
+
+// checker judges one store. It reports the first violation of each promise by
+// each observer, because the later ones usually follow from it.
+type checker struct {
+	*history
+	seqByIdentity map[string]uint64
+	// states[seq] is the app's state after the event seq.
+	states        []scopeDigests
+	dropPositions map[string][]uint64
+	violations    []violation
+}
+
+func checkHistories(histories []*history) (violations []violation) {
+	for _, history := range histories {
+		c := &checker{history: history, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}}
+		c.checkLog()
+		c.findDropPositions()
+		c.checkFreshness()
+		for _, observer := range history.Observers {
+			c.checkDeliveries(observer)
+			c.checkPushes(observer)
+			if observer.IsDevice {
+				c.checkDevice(observer)
+			}
+			for _, record := range observer.Records {
+				if record.Kind == kindFailure {
+					c.report("interface", observer, record, "%s", record.Text)
+				}
+			}
+		}
+		violations = append(violations, c.violations...)
+	}
+	return violations
+}
+
+func (c *checker) report(promise string, observer *observer, at record, format string, arguments ...any) {
+	if !slices.ContainsFunc(c.violations, func(v violation) bool { return v.promise == promise && v.observerName == observer.Name }) {
+		c.violations = append(c.violations, violation{promise, c.StoreID, observer.Name, at.Time.Format("15:04:05.000 ") + fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (c *checker) getEvent(seq uint64) eventSummary {
+	if seq == 0 || seq > uint64(len(c.Log)) {
+		return eventSummary{}
+	}
+	return c.Log[seq-1]
+}
+
+func (c *checker) checkLog() {
+	source, digests := &observer{Name: "log"}, scopeDigests{}
+	c.states = []scopeDigests{{}}
+	for _, event := range c.Log {
+		if seq, isRepeated := c.seqByIdentity[event.identity()]; isRepeated {
+			c.report("P3", source, record{}, "%+v is also at seq=%d", event, seq)
+		}
+		c.seqByIdentity[event.identity()] = event.Seq
+		expected := digests.computeStamp(event.Scope)
+		if event.Type == typeFailing || event.Type == typeConditional && isRejectedStamp(expected) {
+			c.report("P6", source, record{}, "%+v is committed, but a replay withdraws it", event)
+		} else if event.Type != typePlain && event.Stamp != expected {
+			c.report("P6", source, record{}, "%+v was not replayed on the earlier events of its scope: expected stamp %s", event, expected)
+		}
+		digests.applyEvent(event)
+		c.states = append(c.states, maps.Clone(digests))
+	}
+}
+
+// checkFreshness requires each read to include every event that any client had
+// seen as confirmed before the read began.
+func (c *checker) checkFreshness() {
+	type sighting struct {
+		time time.Time
+		seq  uint64
+	}
+	var sightings []sighting
+	for _, observer := range c.Observers {
+		for _, record := range observer.Records {
+			seq := max(record.Seq, record.Event.Seq)
+			for _, event := range record.Events {
+				seq = max(seq, event.Seq)
+			}
+			if seq > uint64(len(c.Log)) {
+				c.report("P1", observer, record, "%s has seq=%d, but the log ends at %d", record.Kind, seq, len(c.Log))
+			}
+			sightings = append(sightings, sighting{record.Time, seq})
+		}
+	}
+	slices.SortFunc(sightings, func(a, b sighting) int { return a.time.Compare(b.time) })
+	for index := 1; index < len(sightings); index++ {
+		sightings[index].seq = max(sightings[index].seq, sightings[index-1].seq)
+	}
+	for _, observer := range c.Observers {
+		for _, record := range observer.Records {
+			if record.Kind != kindRead {
+				continue
+			}
+			count := sort.Search(len(sightings), func(index int) bool { return !sightings[index].time.Before(record.Start) })
+			if count > 0 && record.Seq < sightings[count-1].seq {
+				c.report("P5", observer, record, "a read ended at seq=%d, but seq=%d was confirmed before it began", record.Seq, sightings[count-1].seq)
+			}
+		}
+	}
+}
+
+func (c *checker) checkDeliveries(observer *observer) {
+	var position uint64
+	skipFiltered := func() {
+		for observer.ScopeKey != "" && position < uint64(len(c.Log)) && !strings.Contains(c.Log[position].Scope, observer.ScopeKey) {
+			position++
+		}
+	}
+	hasOpened := false
+	for _, record := range observer.Records {
+		switch record.Kind {
+		case kindView:
+			if record.Seq < uint64(len(c.states)) && record.Text != c.states[record.Seq][wholeStore] {
+				c.report("P2", observer, record, "the view at seq=%d differs from the log's", record.Seq)
+			}
+			if !hasOpened {
+				if deliveredSeq := findLastDelivery(observer.Parent); record.Seq > deliveredSeq {
+					c.report("P2", observer, record, "opened at seq=%d, but OnConfirmed had reached only %d", record.Seq, deliveredSeq)
+				}
+				position, hasOpened = record.Seq, true
+			}
+		case kindDelivery:
+			skipFiltered()
+			if position++; record.Event != c.getEvent(position) {
+				c.report("P2", observer, record, "expected %+v, got %+v", c.getEvent(position), record.Event)
+			}
+		}
+	}
+	if skipFiltered(); observer.IsComplete && position < uint64(len(c.Log)) {
+		c.report("P4", observer, record{}, "ended at seq=%d of %d", position, len(c.Log))
+	}
+}
+
+func findLastDelivery(process *observer) uint64 {
+	for ; process != nil; process = process.Parent {
+		for _, record := range slices.Backward(process.Records) {
+			if record.Kind == kindDelivery {
+				return record.Event.Seq
+			}
+		}
+	}
+	return 0
+}
+
+func (c *checker) checkPushes(writer *observer) {
+	possibleVersions, isAcceptedAsNew := map[eventSummary]bool{}, map[string]bool{}
+	for _, push := range writer.Records {
+		if push.Kind != kindPush {
+			continue
+		}
+		first := push.Events[0].identity()
+		for index, event := range push.Events {
+			if push.Result == resultAccepted && event != c.getEvent(event.Seq) {
+				c.report("P1", writer, push, "acknowledged %+v, but the log has %+v", event, c.getEvent(event.Seq))
+			}
+			if push.Result == resultAccepted || push.Result == resultUnknown {
+				possibleVersions[event.withSeq(0)] = true
+			}
+			if seq := c.seqByIdentity[event.identity()]; seq != c.seqByIdentity[first]+uint64(index) || seq == 0 {
+				c.report("P7", writer, push, "%s is at seq=%d, but its batch starts at %d", event.ID, seq, c.seqByIdentity[first])
+			}
+		}
+		if push.Result == resultAccepted && !push.IsDuplicate {
+			if isAcceptedAsNew[first] {
+				c.report("P3", writer, push, "%s was accepted as new twice", first)
+			}
+			isAcceptedAsNew[first] = true
+		}
+		if committed := c.getEvent(push.Seq); push.Result == "event_id_conflict" &&
+			!slices.ContainsFunc(push.Events, func(e eventSummary) bool {
+				return e.identity() == committed.identity() && e.withSeq(push.Seq) != committed
+			}) {
+			c.report("P3", writer, push, "event_id_conflict of %+v names %+v", push.Events, committed)
+		}
+	}
+	for _, event := range c.Log {
+		if event.ClientID == writer.Name && !possibleVersions[event.withSeq(0)] {
+			c.report("P6", writer, record{}, "%+v was never sent, or only in refused pushes", event)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wistera/lineal/client"
+)
+
+func (c *checker) checkDevice(process *observer) {
+	hasOutcome := map[string]bool{}
+	for _, record := range process.Records {
+		event := record.Event
+		if record.Kind == kindOutcome {
+			if hasOutcome[event.ID] {
+				c.report("P7", process, record, "one process got two outcomes of %s", event.ID)
+			}
+			hasOutcome[event.ID] = true
+		}
+		committed := c.getEvent(c.seqByIdentity[event.identity()])
+		switch isConfirmed := record.Result == string(client.Confirmed); {
+		case record.Kind == kindCommit && committed.Seq != 0:
+			if committed.DataDigest != event.DataDigest || committed.Type != event.Type || committed.Scope != event.Scope && event.Type != typeWidening {
+				c.report("P6", process, record, "committed %+v, but the log has %+v", event, committed)
+			}
+		case record.Kind != kindOutcome:
+		case isConfirmed && event != committed:
+			c.report("P1", process, record, "confirmed %+v, but the log has %+v", event, committed)
+		case !isConfirmed && committed.Seq != 0:
+			c.report("P7", process, record, "%s %+v is in the log", record.Result, committed)
+		case !isConfirmed && event.Type != typeConditional && event.Type != typeFailing:
+			c.report("P7", process, record, "%s %+v, which no replay withdraws: %s", record.Result, event, record.Text)
+		case !isConfirmed && event.Type == typeConditional && len(c.dropPositions[event.identity()]) == 0:
+			c.report("P6", process, record, "dropped %+v, but no replay on a prefix of the log did", event)
+		}
+	}
+	if process.IsComplete {
+		var records []record
+		for ancestor := process; ancestor != nil; ancestor = ancestor.Parent {
+			records = slices.Concat(ancestor.Records, records)
+		}
+		c.checkOutcomeOrder(process, records)
+		c.checkPendingStream(process, records)
+	}
+}
+
+// findDropPositions finds the prefixes of the log on which a replay dropped each event.
+func (c *checker) findDropPositions() {
+	positionsByScope := map[string]map[string][]uint64{}
+	for _, process := range c.Observers {
+		for _, record := range process.Records {
+			if record.Kind != kindDrop {
+				continue
+			}
+			scope, identity := record.Event.Scope, record.Event.identity()
+			if positionsByScope[scope] == nil {
+				positionsByScope[scope] = map[string][]uint64{}
+				for seq, digests := range c.states {
+					stamp := digests.computeStamp(scope)
+					positionsByScope[scope][stamp] = append(positionsByScope[scope][stamp], uint64(seq))
+				}
+			}
+			c.dropPositions[identity] = append(c.dropPositions[identity], positionsByScope[scope][record.Text]...)
+		}
+	}
+}
+
+// checkOutcomeOrder takes the records of all processes that led to one storage file.
+func (c *checker) checkOutcomeOrder(process *observer, records []record) {
+	outcomeIndexes := map[string]int{}
+	for index, record := range slices.Backward(records) { // a crash may repeat an outcome: keep the first
+		if record.Kind == kindOutcome {
+			outcomeIndexes[record.Event.ID] = index
+		}
+	}
+	previousIndex, previousSeq := -1, uint64(0)
+	for _, record := range records {
+		if record.Kind != kindCommit {
+			continue
+		}
+		index, hasOutcome := outcomeIndexes[record.Event.ID]
+		seq := c.seqByIdentity[record.Event.identity()]
+		switch {
+		case !hasOutcome:
+			c.report("P7", process, record, "%+v has no outcome", record.Event)
+		case index < previousIndex || seq != 0 && seq <= previousSeq:
+			c.report("P7", process, record, "%+v, at seq=%d, precedes an earlier commit or the replay that dropped one", record.Event, seq)
+		case seq == 0 && record.Event.Type == typeConditional:
+			// The drop follows the device's earlier events, and precedes its later ones.
+			positions := slices.Sorted(slices.Values(c.dropPositions[record.Event.identity()]))
+			if positionIndex, _ := slices.BinarySearch(positions, previousSeq); positionIndex < len(positions) {
+				seq = positions[positionIndex]
+			} else {
+				c.report("P6", process, record, "dropped %+v, but no replay on seq=%d or later did", record.Event, previousSeq)
+			}
+		}
+		previousIndex, previousSeq = index, max(previousSeq, seq)
+	}
+}
+
+// checkPendingStream applies the messages as docs/streams.md tells a consumer to.
+func (c *checker) checkPendingStream(process *observer, records []record) {
+	var position uint64
+	var pending []eventSummary
+	isOpen, hasEnded := map[string]bool{}, map[string]bool{}
+	for _, message := range records {
+		if message.Kind != kindMessage {
+			continue
+		}
+		switch event := message.Event; client.MessageKind(message.Result) {
+		case client.MessageConfirmed:
+			if position++; event != c.getEvent(position) {
+				c.report("P4", process, message, "expected %+v, got %+v", c.getEvent(position), event)
+			}
+			if len(pending) > 0 {
+				if pending[0] != event.withSeq(0) {
+					c.report("P4", process, message, "confirmed %+v without a rollback of %+v", event, pending[0])
+				}
+				pending = pending[1:]
+			}
+			delete(isOpen, event.ID)
+			hasEnded[event.ID] = true
+		case client.MessagePending:
+			if hasEnded[event.ID] || slices.Contains(listIDs(pending), event.ID) {
+				c.report("P4", process, message, "pending %+v is already shown or has ended", event)
+			}
+			pending, isOpen[event.ID] = append(pending, event), true
+		case client.MessageRollback:
+			keptCount := max(0, len(pending)-len(message.EventIDs))
+			if !slices.Equal(listIDs(pending[keptCount:]), message.EventIDs) {
+				c.report("P4", process, message, "rollback of %v, but the consumer holds %v", message.EventIDs, listIDs(pending))
+			}
+			pending = pending[:keptCount]
+		case client.MessageDropped, client.MessageRefused:
+			id := message.EventIDs[0]
+			if hasEnded[id] || slices.Contains(listIDs(pending), id) {
+				c.report("P4", process, message, "%s %s is still shown or has already ended", message.Result, id)
+			}
+			delete(isOpen, id)
+			hasEnded[id] = true
+		}
+	}
+	if position != uint64(len(c.Log)) || len(isOpen) > 0 {
+		c.report("P4", process, record{}, "the stream ended at seq=%d of %d, without an end of %v", position, len(c.Log), slices.Sorted(maps.Keys(isOpen)))
+	}
+}
+
+func listIDs(events []eventSummary) (ids []string) {
+	for _, event := range events {
+		ids = append(ids, event.ID)
+	}
+	return ids
+}

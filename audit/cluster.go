@@ -1,0 +1,209 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// recoveryTimeout bounds every wait that the promises say must end.
+const recoveryTimeout = 2 * time.Minute
+
+// node is an entry of cluster.json.
+type node struct {
+	URL           string   `json:"url"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Command       []string `json:"command"`
+	// process is a handle, which a reuse of the PID does not redirect.
+	process    *os.Process
+	isStopping atomic.Bool
+}
+
+type cluster struct {
+	Nodes []*node `json:"nodes"`
+	urls  []string
+	dev   *exec.Cmd
+}
+
+func startCluster(ctx context.Context, binary, directory string, nodeCount int) (*cluster, error) {
+	port, err := findFreePorts()
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{}
+	c.dev, err = startProcess(directory+".log", binary, "dev", "--nodes", strconv.Itoa(nodeCount), "--data-dir", directory, "--port", strconv.Itoa(port))
+	if err != nil {
+		return nil, err
+	}
+	var description []byte
+	err = waitUntil(ctx, func() (err error) {
+		description, err = os.ReadFile(filepath.Join(directory, "cluster.json"))
+		return err
+	})
+	if err = errors.Join(err, json.Unmarshal(description, c)); err != nil {
+		c.Nodes = nil
+		c.stop()
+		return nil, fmt.Errorf("start cluster in %s: %w", directory, err)
+	}
+	for _, node := range c.Nodes {
+		c.urls = append(c.urls, node.URL)
+		node.process, _ = os.FindProcess(node.PID) // never fails on Unix
+	}
+	return c, nil
+}
+
+// findFreePorts returns the first of 100 free ports below the ephemeral range.
+func findFreePorts() (firstPort int, err error) {
+	for range 20 {
+		firstPort, err = 10000+100*rand.IntN(200), nil
+		for port := firstPort; port < firstPort+100 && err == nil; port++ {
+			var listener net.Listener
+			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+				err = listener.Close()
+			}
+		}
+		if err == nil {
+			break
+		}
+	}
+	return firstPort, err
+}
+
+func startProcess(logPath string, command ...string) (*exec.Cmd, error) {
+	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	process := exec.Command(command[0], command[1:]...)
+	process.Stdout, process.Stderr = logFile, logFile
+	return process, process.Start()
+}
+
+func (c *cluster) stop() {
+	for _, node := range c.Nodes {
+		_ = node.stop(syscall.SIGKILL) // the node may have exited
+	}
+	_ = c.dev.Process.Signal(syscall.SIGTERM)
+	_ = c.dev.Wait()
+}
+
+func (n *node) start() error {
+	process, err := startProcess(n.DataDirectory+".log", n.Command...)
+	if err != nil {
+		return err
+	}
+	n.process = process.Process
+	n.isStopping.Store(false)
+	go func() {
+		if err := process.Wait(); err != nil && !n.isStopping.Load() {
+			log.Printf("node %s exited: %v", n.URL, err)
+		}
+	}()
+	return nil
+}
+
+func (n *node) sendSignal(signal syscall.Signal) error {
+	if err := n.process.Signal(signal); err != nil {
+		return fmt.Errorf("signal node %s: %w", n.URL, err)
+	}
+	return nil
+}
+
+func (n *node) isRunning() bool { return n.sendSignal(0) == nil }
+
+// stop fails if the node has exited by itself.
+func (n *node) stop(signal syscall.Signal) error {
+	n.isStopping.Store(true)
+	if err := n.sendSignal(signal); err != nil {
+		return err
+	}
+	return waitUntil(context.Background(), func() error {
+		if n.isRunning() {
+			return fmt.Errorf("node %s still runs after %v", n.URL, signal)
+		}
+		return nil
+	})
+}
+
+// checkHealth applies the manual's conditions for a cluster without replicas at risk.
+func (c *cluster) checkHealth(ctx context.Context) error {
+	for _, url := range c.urls {
+		if status, body, err := sendRequest(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
+			return errors.Join(fmt.Errorf("%s/readyz: status=%d: %s", url, status, body), err)
+		}
+		_, metrics, err := sendRequest(ctx, http.MethodGet, url+"/metrics", nil)
+		if err != nil {
+			return err
+		}
+		for _, name := range []string{"lineal_degraded_partitions", "lineal_leaderless_replicas", "lineal_recovering_replicas"} {
+			if !strings.Contains(string(metrics), "\n"+name+" 0\n") {
+				return fmt.Errorf("%s: %s is not 0", url, name)
+			}
+		}
+	}
+	return nil
+}
+
+// sendRequest returns status 0 if there is no complete response.
+func sendRequest(ctx context.Context, method, url string, body io.Reader) (status int, responseBody []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	if responseBody, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil, err
+	}
+	return response.StatusCode, responseBody, nil
+}
+
+// httpClient keeps enough idle connections that the load does not exhaust the ports.
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+
+// waitUntil polls condition until it returns nil, for at most recoveryTimeout.
+func waitUntil(ctx context.Context, condition func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		err := condition()
+		if err == nil {
+			return nil
+		}
+		if sleep(ctx, 50*time.Millisecond); ctx.Err() != nil {
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+type recordKind string
+
+const (
+	kindDelivery recordKind = "delivery" // Event, the next one of a sequential reader
+	kindRead     recordKind = "read"     // Seq, the head that a read between Start and Time included
+	kindPush     recordKind = "push"     // Events, with their Seq if Result is resultAccepted
+	kindView     recordKind = "view"     // Text, the wholeStore digest of a device at Seq
+	kindCommit   recordKind = "commit"   // Event, after Commit has returned
+	kindDrop     recordKind = "drop"     // Event, which a replay dropped on the state whose stamp is Text
+	kindOutcome  recordKind = "outcome"  // Result, Event and the reason in Text
+	kindMessage  recordKind = "message"  // Result, a message of a stream with pending events; its cursor in Text
+	kindFailure  recordKind = "failure"  // Text, a response that no promise allows
+)
+
+// The results of a push, besides the error codes of a 4xx response.
+const (
+	resultAccepted = "accepted"
+	resultUnknown  = "unknown"
+)
+
+// record is one thing that a client sent or received. All processes run on one
+// machine, so their times are comparable.
+type record struct {
+	Kind        recordKind
+	Time        time.Time
+	Start       time.Time      `json:",omitzero"`
+	Seq         uint64         `json:",omitzero"`
+	Event       eventSummary   `json:",omitzero"`
+	Events      []eventSummary `json:",omitzero"`
+	EventIDs    []string       `json:",omitzero"`
+	IsDuplicate bool           `json:",omitzero"`
+	Result      string         `json:",omitzero"`
+	Text        string         `json:",omitzero"`
+}
+
+// observer is one client, or one process of a device. One goroutine writes it.
+type observer struct {
+	Name string
+	// ScopeKey, if not empty, is the conflict key by which deliveries are filtered.
+	ScopeKey string
+	// IsComplete requires the deliveries to reach the end of the log.
+	IsComplete bool
+	// IsDevice marks a process of a device. Parent is the process whose storage it opened.
+	IsDevice  bool
+	Parent    *observer `json:"-"`
+	Records   []record
+	hasFailed bool
+}
+
+func (o *observer) addRecord(record record) {
+	record.Time = time.Now()
+	o.Records = append(o.Records, record)
+}
+
+func (o *observer) addFailure(format string, arguments ...any) {
+	o.hasFailed = true
+	o.addRecord(record{Kind: kindFailure, Text: fmt.Sprintf(format, arguments...)})
+}
+
+// isActive reports whether the client should continue. Its first failure ends it.
+func (o *observer) isActive(ctx context.Context) bool { return ctx.Err() == nil && !o.hasFailed }
+
+// history is the record of one store.
+type history struct {
+	StoreID   string
+	Log       []eventSummary // read after the faults have ended
+	Observers []*observer
+	mutex     sync.Mutex
+}
+
+func (h *history) addObserver(observer *observer) *observer {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Observers = append(h.Observers, observer)
+	return observer
+}
+
+func countRecords(histories []*history) map[string]int {
+	counts := map[string]int{}
+	for _, history := range histories {
+		counts["event"] += len(history.Log)
+		for _, observer := range history.Observers {
+			if observer.IsDevice {
+				counts["device_process"]++
+			}
+			for _, record := range observer.Records {
+				name := string(record.Kind)
+				if record.Result != "" {
+					name += "/" + record.Result
+				}
+				counts[name]++
+			}
+		}
+	}
+	return counts
+}
+
+func summarizeHistories(histories []*history) string {
+	return fmt.Sprint("records: ", countRecords(histories))
+}
