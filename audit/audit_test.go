@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"log"
 	"os"
 	"slices"
@@ -36,7 +35,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 	for _, mutation := range mutations {
 		t.Run("detects "+mutation.name, func(t *testing.T) {
-			mutated := cloneHistory(t, histories[0])
+			mutated := cloneHistory(histories[0])
 			mutation.apply(mutated)
 			violations := checkHistories([]*history{mutated})
 			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.promise == mutation.promise }), "expected %s, got %v", mutation.promise, violations)
@@ -77,14 +76,16 @@ func editRecords(kind recordKind, result string, edit func(r *record)) func(h *h
 	}
 }
 
-func cloneHistory(t *testing.T, original *history) (cloned *history) {
-	encoded, err := json.Marshal(original)
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(encoded, &cloned))
-	for index, observer := range original.Observers {
-		if observer.Parent != nil {
-			cloned.Observers[index].Parent = cloned.Observers[slices.Index(original.Observers, observer.Parent)]
+func cloneHistory(original *history) *history {
+	cloned, clones := &history{Log: slices.Clone(original.Log)}, map[*observer]*observer{}
+	for _, source := range original.Observers {
+		clone := *source
+		clone.Parent, clone.Records = clones[source.Parent], slices.Clone(source.Records)
+		for index := range clone.Records {
+			record := &clone.Records[index]
+			record.Events, record.EventIDs = slices.Clone(record.Events), slices.Clone(record.EventIDs)
 		}
+		clones[source] = cloned.addObserver(&clone)
 	}
 	return cloned
 }
