@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -184,7 +185,13 @@ func TestFilteredStreamResumesFromEveryCursor(t *testing.T) {
 func TestStreamSurvivesFaults(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	events := generateEvents(30)
-	reader := f.newClient(apiclient.Config{URLs: f.URLs()})
+	// On a busy machine the stream may leave its first node before any fault.
+	var streamNodeIndex int
+	transport := &http.Transport{Proxy: func(request *http.Request) (*url.URL, error) {
+		streamNodeIndex = slices.Index(f.URLs(), "http://"+request.URL.Host)
+		return nil, nil
+	}}
+	reader := f.newClient(apiclient.Config{URLs: f.URLs(), HTTPClient: &http.Client{Transport: transport}})
 	readNext, stop := iter.Pull2(reader.Stream(f.ctx, storeID, apiwire.Query{}))
 	defer stop()
 	var received []eventlog.Event
@@ -204,14 +211,14 @@ func TestStreamSurvivesFaults(t *testing.T) {
 	require.NoError(t, f.pushEvents(events[:10]))
 	readUntil(apiwire.KindEvent, 10)
 
-	f.Isolate(0)
+	f.Isolate(streamNodeIndex)
 	require.NoError(t, f.pushEvents(events[10:20]))
 	readUntil(apiwire.KindStale, 10)
 	readUntil(apiwire.KindCaughtUp, 20)
 
 	f.Heal()
 	f.WaitUntilReady()
-	f.Stop(1)
+	f.Stop(streamNodeIndex)
 	require.NoError(t, f.pushEvents(events[20:]))
 	readUntil(apiwire.KindEvent, 30)
 	requireEvents(t, events, received)
