@@ -79,6 +79,7 @@ type Server struct {
 	// importValidators leaves cores for live traffic during an import.
 	importValidators *semaphore.Weighted
 	requestCounter   *prometheus.CounterVec
+	streamTexts      textCache
 	// lifetime ends with Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -112,6 +113,7 @@ func New(config Config) *Server {
 	budgetSize := max(config.MemoryBudget/2, pushMemoryFactor*apiwire.MaxPushBodySize)
 	replica := replicaSource{config.Replica}
 	s := &Server{
+		streamTexts:      newTextCache(),
 		config:           config,
 		clusterLog:       logSource{config.Backend, config.Gateway.Log(), config.BackendTimeout},
 		localLog:         logSource{replica, logread.New(replica, nil, replicaCacheSize), config.BackendTimeout},

@@ -15,6 +15,7 @@ import (
 // eventStream encodes the batches of a follower as Server-Sent Events.
 type eventStream struct {
 	*logRead
+	texts textCache
 	// cursor is the position of the scan, and sentCursor the last one that the reader got.
 	cursor, sentCursor eventlog.Cursor
 	// status is the last KindCaughtUp or KindStale, or empty while the reader catches up.
@@ -44,7 +45,7 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	read.setStreamHeaders(current.response, apiwire.StreamContentType)
 	current.response.Header().Set("X-Accel-Buffering", "no")
 
-	stream := &eventStream{logRead: read, cursor: read.start, sentCursor: read.start}
+	stream := &eventStream{logRead: read, texts: s.streamTexts, cursor: read.start, sentCursor: read.start}
 	if err = stream.run(ctx, current, follower); err != nil && current.hasResponded {
 		reason := classifyError(cmp.Or(context.Cause(ctx), err))
 		_ = current.writeBody(apiwire.AppendStreamError(nil, reason, read.HasSignals)) // The client may be gone.
@@ -116,18 +117,32 @@ func waitForBatch(ctx context.Context, current *exchange, follower *gateway.Foll
 	}
 }
 
-// encodeBatch allocates its result, so that an idle stream holds no buffer.
-func (s *eventStream) encodeBatch(batch gateway.Batch) (text []byte, err error) {
+// encodeEvents allocates its result, so that an idle stream holds no buffer.
+func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, err error) {
 	if s.Filter.IsEmpty() {
 		const framingSize = 96
-		text = make([]byte, 0, batch.Block.PlainSize+framingSize*batch.Block.EventCount())
+		text = make([]byte, 0, block.PlainSize+framingSize*block.EventCount())
 	}
-	err = s.scanForward(batch.Block, func(event *eventlog.Event, cursor eventlog.Cursor) bool {
+	err = s.scanForward(block, func(event *eventlog.Event, cursor eventlog.Cursor) bool {
 		if s.cursor = cursor; s.Filter.Matches(event) {
 			text, s.sentCursor = apiwire.AppendStreamEvent(text, event, cursor), cursor
 		}
 		return true
 	})
+	return text, err
+}
+
+func (s *eventStream) encodeBatch(batch gateway.Batch) (text []byte, err error) {
+	block := batch.Block
+	if s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End) {
+		text, err = s.texts.getText(s.storeID, block, func() ([]byte, error) { return s.encodeEvents(block) })
+		s.cursor, s.sentCursor = block.End, block.End
+	} else {
+		text, err = s.encodeEvents(block)
+	}
+	if err != nil {
+		return nil, err
+	}
 	s.head = eventlog.Cursor{Seq: max(s.head.Seq, batch.HeadSeq)}
 	if s.sentCursor != s.cursor {
 		text = s.appendSignal(text, apiwire.KindProgress)
