@@ -103,7 +103,7 @@ class Writer {
       if (getElapsedMs() <= config.durationMs) this.latenciesMs.push(getElapsedMs() - timeMs);
     }
     // Every page interrupts the push and starts again with all pending events.
-    this.#pushing?.abort();
+    this.#pushing?.abort("interrupted");
     this.#sentCount = this.confirmedCount;
     void this.#pushPending();
   }
@@ -142,19 +142,64 @@ function startDelayProxy(targetUrl: string): Promise<string> {
   return listenOnLoopback(server);
 }
 
-const countingFetch: Fetch = async (url, init) => {
-  const response = await fetch(config.usesTurns ? url : url.replace("?wait_for_turn=true", ""), init);
-  if (init.method === "POST" && getElapsedMs() <= config.durationMs)
-    counts[response.ok ? "acceptCount" : "rejectionCount"]++;
-  return response;
-};
+/** The writers that wait to read a chunk of their event stream, in order. */
+const waitingReaders = new Map<string, () => void>();
+let turnHolderId: string | undefined;
+let isReleaseScheduled = false;
+
+function releaseReader(clientId: string): void {
+  waitingReaders.get(clientId)?.();
+  waitingReaders.delete(clientId);
+}
+
+function releaseNextReader(): void {
+  for (const clientId of waitingReaders.keys()) {
+    releaseReader(clientId);
+    break;
+  }
+  isReleaseScheduled = waitingReaders.size > 0;
+  if (isReleaseScheduled) setImmediate(releaseNextReader);
+}
+
+/**
+ * Devices have a processor each, but these writers share a thread. So that the holder of a turn does not wait
+ * while all the others decode the same page, they take one chunk for each iteration of the event loop.
+ */
+async function waitForProcessor(clientId: string): Promise<void> {
+  if (clientId === turnHolderId) return;
+  if (!isReleaseScheduled) setImmediate(releaseNextReader);
+  isReleaseScheduled = true;
+  await new Promise<void>((resolve) => waitingReaders.set(clientId, resolve));
+}
+
+function createFetch(clientId: string): Fetch {
+  return async (url, init) => {
+    if (init.method === "POST" && clientId === turnHolderId) turnHolderId = undefined;
+    const response = await fetch(config.usesTurns ? url : url.replace("?wait_for_turn=true", ""), init);
+    if (init.method !== "POST") {
+      const reader = response.body?.getReader() ?? assert.fail(`the response from ${url} has no body`);
+      const pull = async (controller: ReadableStreamDefaultController) => {
+        const { value } = await reader.read();
+        await waitForProcessor(clientId);
+        value ? controller.enqueue(value) : controller.close();
+      };
+      return new Response(new ReadableStream({ pull }), response);
+    }
+    if (getElapsedMs() <= config.durationMs) counts[response.ok ? "acceptCount" : "rejectionCount"]++;
+    if (response.status === 409 && config.usesTurns) {
+      turnHolderId = clientId;
+      releaseReader(clientId);
+    }
+    return response;
+  };
+}
 
 const urls = await Promise.all(config.urls.map(startDelayProxy));
 const scope = Effect.runSync(Scope.make());
 const writers = await Promise.all(
   config.writerIndexes.map(async (index) => {
     const clientId = `writer-${index}`;
-    const backend = await makeLinealSync({ urls, fetch: countingFetch })({
+    const backend = await makeLinealSync({ urls, fetch: createFetch(clientId) })({
       storeId: config.storeId,
       clientId,
       payload: undefined,

@@ -114,15 +114,21 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         isConnected,
         pull,
         push: (batch) =>
-          Effect.tryPromise({
-            try: (signal) => pusher.push(batch, signal),
-            catch: (error) =>
+          Effect.async((resume) => {
+            const controller = new AbortController();
+            const convertPushError = (error: unknown) =>
               error instanceof StaleBaseError
                 ? new ServerAheadError({
                     minimumExpectedNum: EventSequenceNumber.Global.make(error.headSeq + 1),
                     providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
                   })
-                : convertSyncError(error),
+                : convertSyncError(error);
+            pusher.push(batch, controller.signal).then(
+              () => resume(Effect.void),
+              (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),
+            );
+            // The default reason captures a stack trace, and every page interrupts a push.
+            return Effect.sync(() => controller.abort("interrupted"));
           }),
         metadata: { name: "@lineal/livestore", description: "Lineal over HTTP", urls: [...options.urls] },
         supports: { pullPageInfoKnown: true, pullLive: true },

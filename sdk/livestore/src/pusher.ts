@@ -116,6 +116,7 @@ export class Pusher {
     const pulled = events.find(({ seqNum }) => seqNum === sent.seq);
     if (pulled && JSON.stringify(pulled) === JSON.stringify(decodeEvent(sent.event))) {
       // The acknowledgement may be lost, so the next push does not wait for it.
+      this.#recordCommit(request.attempt);
       this.#request = undefined;
       this.#changes.notify();
     }
@@ -157,10 +158,14 @@ export class Pusher {
       if (!rejection.turn && rejection.headSeq <= baseSeq) await sleep(getBackoffMs(this.#failureCount++), signal);
       return;
     }
+    this.#recordCommit(attempt);
+    this.#pushedCursor = baseCursor && records.reduce((end, { bytes }) => advanceCursor(end, bytes, 1), baseCursor);
+  }
+
+  #recordCommit(attempt: Attempt): void {
     attempt.isCommitted = true;
     this.#failureCount = 0;
-    this.#minBaseSeq = Math.max(this.#minBaseSeq, baseSeq + records.length);
-    this.#pushedCursor = baseCursor && records.reduce((end, { bytes }) => advanceCursor(end, bytes, 1), baseCursor);
+    this.#minBaseSeq = Math.max(this.#minBaseSeq, attempt.baseSeq + attempt.records.length);
   }
 
   /** Holds the request slot during the backoff, because every page would otherwise trigger a retry. */

@@ -172,6 +172,21 @@ test("a push without a live pull asks for no turn", async () => {
   expect(requestUrls).toEqual([expect.stringMatching(/\/events$/)]);
 });
 
+test("the pull of its events completes a push whose acknowledgement never arrives", async () => {
+  let pushCount = 0;
+  const lossyFetch: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (init.method !== "POST") return response;
+    pushCount++;
+    return new Promise((_, reject) => init.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
+  };
+  const provider = await openProvider(createStoreId(), "a", { urls, fetch: lossyFetch });
+  await startLivePull(provider);
+  await push(provider, createEvent(1, "a"));
+  await push(provider, createEvent(2, "a"));
+  expect(pushCount).toBe(2);
+});
+
 test("a push without a response is repeated", async () => {
   const storeId = createStoreId();
   let pushCount = 0;
