@@ -86,6 +86,10 @@ func (s *eventStream) run(ctx context.Context, current *exchange, follower *gate
 		if err == nil {
 			text, err = s.encodeBatch(batch)
 		}
+		// The timer that cancels ctx can be late on a busy node.
+		if expiry := current.grant.ExpiresAt; !expiry.IsZero() && !time.Now().Before(expiry) {
+			return errTokenExpired
+		}
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
