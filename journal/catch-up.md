@@ -96,3 +96,29 @@ how much of it is the server's: the generator's own lag is as large as the limit
 the machine's load average was over 100 and the depot was seconds behind before the storm began, so the table
 above, with `download`, is the only valid comparison of admission on and off. The returning devices' own new events
 wait for their catch-up, so the checker's report counts 11 to 174 of them as starved. All of this needs repeating on separate machines.
+
+## On separate machines
+`storm.json` at scale 0.125 in key scope (6,250 returning devices, 14 GB for each node), cut to 140 s, on four
+four-core machines with five eight-core generators. The machines' links are tunnels that use their own cores and carry
+about 300 MB/s. T8 needs about 165 MB/s from each node. One run each:
+
+| Lane | MB/s for each node | Catch-up p50, s | Depot excess p99 in most windows, ms |
+|---|---|---|---|
+| None | 300 | 40 to 55 | 3,000 to 17,000 |
+| Peer delay over 8 ms, minimum of 2 samples | 20 to 35 | over 130 | 60 to 115 |
+| 25 ms, 2 samples | 45 to 100 | about 120 | 75 to 160 |
+| **20 ms, 5 samples** | 65 to 85 | about 120 | 110 to 190 |
+| That, and 6 ms of scheduling delay | 85 to 110 | 85 to 90 | 130 to 360, later 3,000 |
+| A floor of 176 MB/s | 180 | 70 to 73 | 400 to 1,000, later 20,000 |
+
+The catch-up medians of the slower variants are understated, because many devices had not finished when the run ended.
+The first controller took the tunnels' jitter for congestion and stayed at its floor: with 220 s of load and 120 s to
+drain, the storm did not end in either scope. The chosen variant is about three times as fast for 60 ms more at the
+depot. The run on the 400 Mbit/s token bucket above was not repeated with it.
+
+No variant meets T8 here, and each has a window of 0.6 s or more when the storm starts. In the faster ones the
+generators lagged by 0.1 to 1.5 s, so their depot figures are upper bounds. Equal shares also make every long backlog
+finish late; serving a limited number of devices at full speed would halve the mean. That is not built.
+
+These runs also showed that a device on a quiet store stayed "live" for 40 s after a silent outage. A store with an
+event in the last two minutes now has a heartbeat every 5 s instead of 20.

@@ -22,7 +22,7 @@ type delaySample struct {
 type delayMeter struct {
 	mutex                  sync.Mutex
 	requestTime, probeTime time.Time
-	samples                [2]delaySample // newest first
+	samples                [5]delaySample // newest first
 }
 
 // GetQueueDelay returns the time that live messages have recently spent in network

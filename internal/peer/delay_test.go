@@ -15,7 +15,7 @@ func TestDelayMeter(t *testing.T) {
 	require.True(t, meter.takeProbe(now))
 	require.False(t, meter.takeProbe(now))
 
-	for _, delay := range []time.Duration{90, 1, 30} {
+	for _, delay := range []time.Duration{90, 1, 30, 40, 60, 70} {
 		meter.recordDelay(now, delay)
 	}
 	require.EqualValues(t, 1, meter.getDelay(now))

@@ -14,7 +14,7 @@ const (
 	rateIncrease = 1.02
 	rateDecrease = 0.8
 
-	maxNetworkDelay = 8 * time.Millisecond
+	maxNetworkDelay = 20 * time.Millisecond
 	// The network's delay is known only after some round trips. So the rate falls at
 	// most once in networkHoldTickCount ticks, and only while the queue is not draining.
 	// For networkMemoryTickCount ticks, it then grows slowly beyond the reduced rate.
