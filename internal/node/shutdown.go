@@ -46,15 +46,17 @@ func (n *Node) handOverLeaderships(ctx context.Context) {
 	}
 	n.inbox.add(n.updateLeadershipPolicy)
 	lowestCount := math.MaxInt
-	for progressTime := time.Now(); time.Since(progressTime) < handoverStallTimeout; n.sleep(shutdownPollInterval) {
+	// Counting polls instead of reading the clock excludes the time for which this process was not running.
+	for waited := time.Duration(0); waited < handoverStallTimeout; waited += shutdownPollInterval {
 		// The Leader keeps a partition until it has answered the last appends.
 		count, err := runOnLoop(ctx, n, func(time.Time) int { return max(n.engine.Host.LeaderCount(), len(n.engine.Leader.ListPartitions())) })
 		if err != nil || count == 0 {
 			return
 		}
 		if count < lowestCount {
-			lowestCount, progressTime = count, time.Now()
+			lowestCount, waited = count, 0
 		}
+		n.sleep(shutdownPollInterval)
 	}
 	n.logger.Warn("no other replica took over some partitions", "partition_count", lowestCount)
 }
