@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -53,8 +54,16 @@ func TestRejectionWithoutLiveNotification(t *testing.T) {
 func TestLostAcknowledgement(t *testing.T) {
 	cluster := startCluster(t)
 	var isLossy atomic.Bool
+	// As with TCP, a connection that has lost a message delivers no later one.
+	var lossyConnections sync.Map
 	first := openStore(t, startProxy(t, cluster.URL(0), proxyRules{
-		forwardDown: func(int64, *wire.ServerMessage) bool { return !isLossy.Load() },
+		forwardDown: func(connectionNumber int64, _ *wire.ServerMessage) bool {
+			if isLossy.Load() {
+				lossyConnections.Store(connectionNumber, true)
+			}
+			_, hasLostMessage := lossyConnections.Load(connectionNumber)
+			return !hasLostMessage
+		},
 	}), client.Options{})
 	second := openStore(t, cluster.URLs(), client.Options{})
 	waitForState(t, first, client.StateLive)
