@@ -174,38 +174,13 @@ func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
 	require.EqualValues(t, deviceCount, dialCount.Load())
 }
 
-// discardingConn silently loses all data while isDiscarding is set.
-type discardingConn struct {
-	net.Conn
-	isDiscarding *atomic.Bool
-}
-
-func (c discardingConn) Read(buffer []byte) (int, error) {
-	for {
-		if size, err := c.Conn.Read(buffer); err != nil || !c.isDiscarding.Load() {
-			return size, err
-		}
-	}
-}
-
-func (c discardingConn) Write(data []byte) (int, error) {
-	if c.isDiscarding.Load() {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
 func TestUnansweredPushEndsConnection(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
-	var isDiscarding atomic.Bool
-	server := client.Server{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
-		return discardingConn{connection, &isDiscarding}, err
-	}}
-	store := openStore(t, cluster.URLs(), client.Options{Server: server})
+	var link network
+	store := openStore(t, cluster.URLs(), client.Options{Server: client.Server{Dial: link.dial}})
 	confirm(t, store, newEvent("note", "answered"))
-	isDiscarding.Store(true)
+	link.silenceConnections()
 	commit(t, store, newEvent("note", "lost"))
 	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
 	require.ErrorContains(t, status.LastError, "after a push")
