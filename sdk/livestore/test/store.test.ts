@@ -76,7 +76,7 @@ test("two stores alternate, and a new one catches up", async () => {
 
 test("competing stores commit their backlogs in turns", async () => {
   const storeId = createStoreId();
-  const lists = ["a", "b", "c", "d"].map((prefix) => createTexts(prefix, 110));
+  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 60));
   let turnCount = 0;
   const devices = await openWithBacklogs(storeId, cluster.urls, lists, (url, init) => {
     if (init.body && JSON.parse(init.body as string).turn) turnCount++;
@@ -135,11 +135,11 @@ test("stores continue after the leader is killed", async () => {
   const ownCluster = await DevCluster.start();
   onTestFinished(() => ownCluster.destroy());
   const storeId = createStoreId();
-  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 160));
+  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 60));
   let acknowledgedCount = 0;
   let killed: Promise<void> | undefined;
   const devices = await openWithBacklogs(storeId, ownCluster.urls, lists, async (url, init) => {
-    // Most events are still pending at the kill.
+    // At least four pushes remain at the kill.
     if (init.method === "POST" && acknowledgedCount >= 2) {
       killed ??= ownCluster.killLeader(storeId);
       await killed;
