@@ -37,6 +37,18 @@ var faultScripts = []string{
 	"copy:0 sleep kill:0 rollback:0 start:0 sleep pause:1 sleep resume:1 heal",
 }
 
+// moveScripts need a spare node. They fail nodes while replicas move.
+var moveScripts = []string{
+	"copy:0 drain:0 sleep sleep sleep sleep sleep activate:0 kill:0 rollback:0 start:0 heal",
+	"drain:0 sleep kill:1 sleep start:1 sleep kill:012 start:012 sleep activate:0",
+	"drain:1 sleep sleep kill:0 wipe:0 start:0 heal activate:1",
+	"drain:0 sleep pause:1 sleep sleep resume:1 pause:0 sleep resume:0 activate:0",
+}
+
+// finalFaultScript runs last, because a node finds this damage only when it
+// reads the data. Until then, no other replica may lose any.
+const finalFaultScript = "kill:0 corrupt:0 start:0 supervise:0 sleep kill:1 start:1 sleep supervise:0"
+
 // lossyFaultScript is outside the fault model: every replica loses data.
 const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012 start:012 heal"
 
@@ -49,11 +61,14 @@ func injectFaults(ctx context.Context, c *cluster, random *rand.Rand, scripts []
 	}
 	for {
 		for _, index := range random.Perm(len(scripts)) {
-			if sleep(ctx, drawDuration(random, 2*time.Second)); ctx.Err() != nil || time.Now().After(endTime) {
+			if sleep(ctx, drawDuration(random, 2*time.Second)); ctx.Err() != nil {
 				return ctx.Err()
 			}
+			if time.Now().After(endTime) {
+				return runFaultScript(ctx, c, random, finalFaultScript)
+			}
 			if err := runFaultScript(ctx, c, random, scripts[index]); err != nil {
-				return fmt.Errorf("faults %q: %w", scripts[index], err)
+				return err
 			}
 		}
 	}
@@ -75,7 +90,7 @@ func runFaultScript(ctx context.Context, c *cluster, random *rand.Rand, script s
 			err = errors.Join(err, applyFault(ctx, c, c.Nodes[permutation[digit-'0']], action))
 		}
 		if err != nil {
-			return fmt.Errorf("step %s: %w", step, err)
+			return fmt.Errorf("faults %q, step %s: %w", script, step, err)
 		}
 	}
 	return nil
@@ -106,6 +121,15 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 		return os.RemoveAll(n.DataDirectory)
 	case "truncate":
 		return truncateLargestFile(filepath.Join(n.DataDirectory, "db"))
+	case "corrupt":
+		return corruptTables(filepath.Join(n.DataDirectory, "db"))
+	case "drain", "activate":
+		nodeID := n.Command[slices.Index(n.Command, "--node-id")+1]
+		arguments := []string{"admin", action, nodeID}
+		if action == "drain" {
+			arguments = append(arguments, "--no-wait")
+		}
+		return runLineal(ctx, n.Command[0], c.urls, arguments...)
 	case "supervise": // a node with a damaged file may exit, and its supervisor restarts it
 		return waitUntil(ctx, func() error {
 			if !n.isRunning() {
@@ -122,6 +146,25 @@ func replaceDirectory(destination, source string) error {
 		return err
 	}
 	return os.CopyFS(destination, os.DirFS(source))
+}
+
+// corruptTables inverts one byte in each table and write-ahead log.
+func corruptTables(directory string) error {
+	paths, err := filepath.Glob(filepath.Join(directory, "[0-9]*.*"))
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err == nil && len(content) > 0 {
+			content[len(content)/3] ^= 0xff
+			err = os.WriteFile(path, content, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func truncateLargestFile(directory string) error {

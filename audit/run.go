@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,6 +95,9 @@ func (r *run) runPhases(parentContext context.Context) error {
 	})
 
 	scripts := faultScripts
+	if r.nodeCount > 3 {
+		scripts = slices.Concat(faultScripts, moveScripts, moveScripts)
+	}
 	if r.rollsBackAllDisks {
 		scripts = []string{lossyFaultScript}
 	}
