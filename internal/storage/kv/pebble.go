@@ -101,7 +101,7 @@ func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor) *pebble.
 	memTableSize := cmp.Or(options.MemTableSize, defaultMemTableSize)
 	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize) + 2*int64(memTableSize)
 	result := &pebble.Options{
-		FS: haltingFS{cmp.Or(options.FS, vfs.Default), monitor},
+		FS: haltingFS{checksumFS{cmp.Or(options.FS, vfs.Default)}, monitor},
 		// This format tells a damaged write-ahead log from one that a crash cut short.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{monitor},
