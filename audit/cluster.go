@@ -31,7 +31,7 @@ type node struct {
 	Command       []string `json:"command"`
 	// process is a handle, which a reuse of the PID does not redirect.
 	process    *os.Process
-	isStopping atomic.Bool
+	isStopping *atomic.Bool // of this process
 }
 
 type cluster struct {
@@ -63,6 +63,7 @@ func startCluster(ctx context.Context, binary, directory string, nodeCount int) 
 	for _, node := range c.Nodes {
 		c.urls = append(c.urls, node.URL)
 		node.process, _ = os.FindProcess(node.PID) // never fails on Unix
+		node.isStopping = &atomic.Bool{}
 	}
 	return c, nil
 }
@@ -108,10 +109,10 @@ func (n *node) start() error {
 	if err != nil {
 		return err
 	}
-	n.process = process.Process
-	n.isStopping.Store(false)
+	isStopping := &atomic.Bool{}
+	n.process, n.isStopping = process.Process, isStopping
 	go func() {
-		if err := process.Wait(); err != nil && !n.isStopping.Load() {
+		if err := process.Wait(); err != nil && !isStopping.Load() {
 			log.Printf("node %s exited: %v", n.URL, err)
 		}
 	}()

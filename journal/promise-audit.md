@@ -1,0 +1,66 @@
+# Black-box audit of the promises
+
+The harness and the simulator share their checker, and drive mostly in-memory SDK devices. Nothing checked HTTP writers, SSE, SQLite devices or the commands against one history under faults. [`audit/`](../audit/main.go) does, written from the documents alone, without the product's internal packages.
+
+## What is promised, and how it is checked
+
+| Promise | Source | Check |
+|---|---|---|
+| An acknowledged event keeps its position and bytes | P1, P5 | Every HTTP 200 and confirmed outcome equals the final log. No record names a position beyond it. Three replicas hold it (`local=true`). |
+| One order, no gap or repeat | P2, P4 | Pages, long polls, SSE with `Last-Event-ID` (also filtered), `Reader` streams and `OnConfirmed` equal the log, event by event, and reach its end. |
+| A retry applies once | P3, http.md | No identity is in the log twice or new twice. A repeat is a duplicate; changed content is `event_id_conflict` with the right `seq`. |
+| A push commits as a whole; a 4xx commits nothing | http.md | A batch is consecutive. Each logged version was sent in an accepted or unanswered push. |
+| A read has everything acknowledged before it began, or fails with 503 | http.md, go-sdk.md | Each page and each stream's `caught_up` covers all that any client had seen before. One probe per node keeps a read waiting at paused nodes. |
+| No blind write, no edit | P6 | A payload carries a digest of its scope's earlier events as its author saw them. The checker recomputes it from the log. Each drop needs a recorded replay on a prefix of the log, in commit order. |
+| One outcome, in commit order | P7 | Along each chain of device processes that inherit one file, through kills, restores and clones. Writers finish within 2 minutes of the last fault. |
+| A crash loses no commit and skips no callback; the view matches the cursor | go-sdk.md | A process starts at or before the last delivery, with the log's view at that position. |
+| Pending streams roll back exactly, and resume from any cursor | P4, streams.md | One consumer state runs through streams, pages and processes. Each shown event ends once. |
+| A killed export resumes exactly | cli.md | The file equals the log. |
+| A backup has all that was acknowledged before it began | backup.md | It is taken under faults, restored into a new cluster and judged as a read. |
+| One replica at a time may lose its disk | replication.md, operations.md | Wipes, rollbacks and damage, also while the only other current replica is away, and during a drain. A node that exits by itself fails the run. |
+| Status codes, fields, limits, `cluster.json` | http.md, limits.md, operations.md | `TestDocumentedInterface` |
+
+Checked once with curl and scripts, and found as documented: `serve` without flags, pushes without a `Content-Type`, about 50 malformed requests, files with a byte order mark, CRLF or UTF-16, export and import byte for byte, store deletion, `stale` on SSE (2.6 s after the majority paused), `assert-disk-current`, and two or three wiped disks.
+
+Not covered: network partitions, power loss and slow disks (the harness and the simulator have them), authentication, overload, the TypeScript SDK, and starvation on slow links.
+
+## Runs
+
+On a machine that was shared with other tests, at load averages of 70 to 210.
+
+| Seed | Nodes | Stores | Duration | Events | Device processes | Reads | Result |
+|---|---|---|---|---|---|---|---|
+| 2 | 3 | 3 | 100 s | 35,557 | 488 | 47,384 | No violation |
+| 5 | 5 | 3 | 100 s | 37,175 | 442 | 77,281 | No violation |
+| 6 | 5 | 3 | 130 s | 56,889 | 694 | 121,845 | No violation. From here on with inverted bytes, and with drains above 3 nodes |
+| 7 | 3 | 2 | 40 s | 12,906 | 174 | 17,589 | No violation |
+| 9 | 4 | 2 | 200 s | 51,144 | 656 | 88,083 | No violation |
+| 8 | 3 | 4 | 200 s | | | | Failed: a damaged node did not start within 2 minutes (finding 1) |
+
+## The checks can fail
+
+- `-roll-back-all-disks` leaves the fault model: 260 violations in a 6 s run, P1 first.
+- The Go test changes its own passing history in twelve ways and requires the matching promise to fail.
+- Six [planted bugs](../docs/simulator.md#planted-bugs), one run each: `commit_under_stale_offer` (P6, P7), `ignore_conflict_key` (P6) and `omit_rollback` (P4) gave violations. With `no_deduplication_after_failover` the backup failed, and with `vote_with_old_disk` the cluster never recovered from a rollback. **`vote_with_wiped_disk` passed.** It needs a running replica that lags, and a paused one probably catches up from its socket buffers. The audit has no network faults, so only the simulator and the node tests cover this.
+
+## Findings
+
+1. **One damaged byte in a large value kept a node from starting for minutes.** A goroutine dump showed Pebble's search for a flipped bit: after a checksum mismatch it computes the block's checksum up to 327,680 times, on every read. For a block with a 1 MiB event, that took 46 to 60 s each time on the loaded machine, and the start read the block repeatedly. Remembering damaged blocks would still cost one search for each. `checksumFS` now verifies blocks from 16 KiB before Pebble does, at the cost of a second CRC for each such read from a file. The same directory now starts in under a second and marks the replica for a rebuild. Test: `TestDamagedLargeBlockFailsBeforePebbleSearchesIt`.
+2. **`lineal dev` left `cluster.json` behind.** A script that started `dev` again on the same directory read the old ports and process IDs before the new `dev` had removed the file. It now removes the file when it stops; `TestDocumentedInterface` failed before that.
+3. **A drop's `Reason` can come from a later replay than the one that committed**, without any crash: the server's answer is lost with the connection, the device replays again, and the server confirms the first tombstone. The first check took the replay's state from the reason, and flagged 5 of 494 dropped outcomes. The drops themselves were right. The server stores no reason, so the device cannot know which attempt won; go-sdk.md now says so. The new check records every replay that drops. It also covers drops with a general reason, and their order among the device's events.
+4. **limits.md promised a wait of 5 s for a leader.** A request fails 3 s after the node lost the leader, so a later one in the same outage fails at once. The page now says so.
+5. **One node vanished without a log line**, around a SIGSTOP, in the first run of seed 2. The cause is unknown, because `dev` discarded the exit status. Every exit path of `serve` prints something, so a signal from outside is the likely cause: process IDs on that machine wrapped every few minutes. `dev` and the audit now print the status, and the audit signals through process handles. It did not recur.
+
+A mistake of the audit itself: the new drop check at first applied to confirmed events too, which failed three runs.
+
+## Review of changed fault tests
+
+`TestShutdownHandsOverEveryLeadership` and `TestLeadershipTransfersFailNoAppend` got longer peer and disk timeouts, and `TestDeletionEndsADownloadOfCachedBlocks` a smaller log. Their assertions are unchanged, and each still fails when the code that it guards is removed:
+
+| Removed | Result |
+|---|---|
+| The wait for a closing term's last entries | Both handover tests fail, 2 of 2 runs |
+| The handover at shutdown | The shutdown test fails, 3 of 3 |
+| The eviction of a deleted store's blocks | The deletion test fails, 3 of 3 |
+
+The two handover tests no longer run with the default timeouts, so they would miss a default that causes needless elections.
