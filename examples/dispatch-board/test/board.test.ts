@@ -151,8 +151,12 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
 
     await page.reload();
     await expectEqualBoards(8, listExpectedJobs("On site · Alice", "On site · Bob"));
-    await expect.poll(alice.readTimeline).toHaveLength(8);
-    await expect.poll(bob.readTimeline).toEqual(await alice.readTimeline());
+    // If the reload preceded a device's checkpoint, its last event was pending again and may be rolled back.
+    const readTimelineWithout = async (panel: Panel, lastChange: string) =>
+      (await panel.readTimeline()).filter((row) => row !== `${lastChange} to On site Rolled back`);
+    const readAliceTimeline = () => readTimelineWithout(alice, `Alice set “${BOILER}”`);
+    await expect.poll(readAliceTimeline).toHaveLength(8);
+    await expect.poll(() => readTimelineWithout(bob, `Bob set “${METER}”`)).toEqual(await readAliceTimeline());
   });
 
   test("undo appends a compensating event, and a second tab is told when it loses a conflict", async () => {
