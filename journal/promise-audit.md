@@ -36,6 +36,9 @@ On a machine that was shared with other tests, at load averages of 70 to 210.
 | 7 | 3 | 2 | 40 s | 12,906 | 174 | 17,589 | No violation |
 | 9 | 4 | 2 | 200 s | 51,144 | 656 | 88,083 | No violation |
 | 8 | 3 | 4 | 200 s | | | | Failed: a damaged node did not start within 2 minutes (finding 1) |
+| 8 | 3 | 4 | 200 s | 85,723 | 1,344 | 94,914 | No violation, after the fix |
+| 10 | 3 | 3 | 90 s | 26,776 | 506 | 31,875 | No violation, after the fix |
+| 11 | 5 | 3 | 90 s | 25,957 | 462 | 49,761 | No violation, after the fix |
 
 ## The checks can fail
 
