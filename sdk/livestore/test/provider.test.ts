@@ -3,7 +3,7 @@
 import { SyncBackend } from "@livestore/common";
 import { Chunk, Effect, Fiber, Option, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { findUnusedUrl, TestNode } from "../../client/test/support/server.js";
+import { TestNode } from "../../client/test/support/server.js";
 import type { StoreEvent } from "../src/encoding.js";
 import type { Fetch } from "../src/request.js";
 import { createEvent, createStoreId, openProvider, readServerNotes } from "./support/device.js";
@@ -175,9 +175,9 @@ test("a push without a live pull asks for no turn", async () => {
 test("the pull of its events completes a push whose acknowledgement never arrives", async () => {
   let pushCount = 0;
   const lossyFetch: Fetch = async (url, init) => {
-    const response = await fetch(url, init);
-    if (init.method !== "POST") return response;
+    if (init.method !== "POST") return fetch(url, init);
     pushCount++;
+    await fetch(url, init);
     return new Promise((_, reject) => init.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
   };
   const provider = await openProvider(createStoreId(), "a", { urls, fetch: lossyFetch });
@@ -202,13 +202,13 @@ test("a push without a response is repeated", async () => {
 
 test("only a replaced history is a backend ID mismatch, and only on request", async () => {
   const start = Option.some({ eventSequenceNumber: createEvent(3, "a").seqNum, metadata: Option.none() });
-  const getPullFailure = async (pullUrls: string[], reportsBackendIdMismatch: boolean) => {
-    const provider = await openProvider(createStoreId(), "a", { urls: pullUrls, reportsBackendIdMismatch });
+  const getPullFailure = async (reportsBackendIdMismatch: boolean, send: Fetch = fetch) => {
+    const provider = await openProvider(createStoreId(), "a", { urls, fetch: send, reportsBackendIdMismatch });
     return (await getFailure(Stream.runDrain(provider.pull(start))))._tag;
   };
-  expect(await getPullFailure(urls, false)).toBe("UnknownError");
-  expect(await getPullFailure(urls, true)).toBe("BackendIdMismatchError");
-  expect(await getPullFailure([await findUnusedUrl()], true)).toBe("IsOfflineError");
+  expect(await getPullFailure(false)).toBe("UnknownError");
+  expect(await getPullFailure(true)).toBe("BackendIdMismatchError");
+  expect(await getPullFailure(true, () => Promise.reject(new Error("the node is down")))).toBe("IsOfflineError");
 });
 
 test("a success response that is not a node's does not acknowledge a push", async () => {

@@ -100,7 +100,7 @@ test("events are applied once when requests and acknowledgements are lost", asyn
     return sleep(2 ** 30, response, { signal: init.signal ?? undefined });
   });
   await expectConvergence(storeId, cluster.urls, devices, lists);
-  expect(lostCount).toBeGreaterThanOrEqual(6);
+  await expect.poll(() => lostCount).toBeGreaterThanOrEqual(6);
 });
 
 test("a confirmed event is not pushed again while a client-only event is pending", async () => {
