@@ -1,6 +1,6 @@
 // Real nodes from bin/lineal, which `make build` writes, and a TCP proxy for link faults.
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
@@ -26,11 +26,24 @@ export async function listenOnLoopback(server: Server): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+const usedPorts = new Set<number>();
+
+/** Chooses a port below the ephemeral range, so that the kernel gives it to nobody before it is bound. */
 export async function findUnusedUrl(): Promise<string> {
-  const server = createServer();
-  const url = await listenOnLoopback(server);
-  await once(server.close(), "close");
-  return url;
+  for (;;) {
+    const port = randomInt(20_000, 32_000);
+    if (usedPorts.has(port)) continue;
+    usedPorts.add(port);
+    const server = createServer();
+    try {
+      await once(server.listen(port, "127.0.0.1"), "listening");
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") continue;
+      throw error;
+    }
+    await once(server.close(), "close");
+    return `http://127.0.0.1:${port}`;
+  }
 }
 
 export class TestNode {
