@@ -27,9 +27,44 @@ The systems do different work:
 - The harness also reads every replica's log. The NATS driver does not.
 - NATS runs without compression, over TCP. Lineal uses zstd over WebSocket.
 
-## Runs on a busy machine
+## Results
 
-A 32-vCPU AMD EPYC virtual machine that also ran builds and tests, partly on the same cores (load average 48 to 140). The generator had only four cores. These runs show the order of the systems, the bytes and the CPU time per delivery. **Their latencies measure the machine**, as the generator's lag shows. All passed their checks.
+Commit 8c89fbd on a 32-vCPU AMD EPYC virtual machine: `scripts/compare-nats.sh TARGET 12-17 18-31`, with the durations below and a warm-up of 2 s (4 s for `catch-up`). The machine was not idle. Other work shared its disk and was asked to keep to cores 0-11; the load average, this benchmark included, was 21 to 28. Every run is listed, and all passed their checks. Only `latency` has three runs, and the reference machine was faster for NATS (p99 21 ms, limits of 5,700 and 13,500 events/s), so repeat these on an idle machine.
+
+| `latency`, 2,000 events/s, 8 s | p50 ms | p99 ms | Server cores | Peak MiB | B per delivery | Generator cores |
+|---|---|---|---|---|---|---|
+| Lineal | 8.4, 7.7, 7.3 | 16.6, 16.1, 15.1 | 3.8, 3.8, 3.6 | 276 to 308 | 118 | 5.4 to 5.7 |
+| NATS | 15.6, 9.4, 14.9 | 34, 27, 46 | 5.0, 4.7, 4.9 | 215 to 224 | 516 | 6.4 to 6.6 |
+
+| Search, 6 s | System | Events/s | p99 ms | Server cores | Generator cores of 14 | Generator lag p99 ms |
+|---|---|---|---|---|---|---|
+| `rate` | Lineal | 10,000 | 44 | 4.6 | 8.8 | 2 |
+| | | **15,000** | 80, 59 | 4.3, 4.5 | 11.2, 10.5 | 8, 4 |
+| | | 20,000 | 122, 179 | 4.5, 4.3 | 11.8, 10.7 | 19, 37 |
+| | NATS | **3,000** | 55, 55 | 5.3, 5.2 | 7.5, 6.3 | 1, 14 |
+| | | 4,000 | 390 | 5.8 | 9.4 | 3 |
+| | | 4,500 | 195 | 5.8 | 9.1 | 1 |
+| `small-stores` | Lineal | **8,000** | 30 | 5.0 | 4.1 | 1 |
+| | | 12,000 | 125 | 5.3 | 4.9 | 1 |
+| | | 20,000 | 580 | 5.7 | 5.8 | 7 |
+| | NATS | **8,000** | 32, 107 | 4.8, 5.2 | 3.6, 4.1 | 1, 4 |
+| | | 12,000 | 161 | 5.4 | 5.0 | 1 |
+
+| `catch-up`, 12 s, one run | Last of 200 caught up | Live p50 / p99 ms | Server cores | CPU s per million deliveries | MB per million | Generator cores |
+|---|---|---|---|---|---|---|
+| Lineal | 3.0 s | 11 / 84 | 3.9 | 1.07 | 114 | 8.9 |
+| NATS | 38.6 s | 426 / 716 | 5.8 | 6.0 | 488 | 8.1 |
+
+The figures per million cover the measured interval and include the live deliveries. Lineal's catch-up filled 3 s of its 8 s, so most of that CPU time is the live load's, and the generator's mean understates its peak.
+
+- With one busy store, Lineal has half the p99 on three quarters of the CPU, and sustains at least five times the rate. At 20,000 events/s its servers had idle cores and the generator lagged, so 15,000 is a lower bound. NATS's servers were saturated.
+- **With many small stores, Lineal is no faster than NATS.** Both saturate their six cores, at the same CPU time per delivery: 127 µs against 122 and 131 at 8,000 events/s, and 90 µs for both at 12,000. No profile was taken. The likely cause is that a store with 10 events/s has nothing to batch, so each delivery is a socket write in either system.
+- These runs miss the targets for `lan.json` (p99 of 10 ms on 2.4 cores), for small stores (40,000 events/s) and for the live p99 during catch-up (30 ms). They do not show 30,000 events/s for one store, or 0.3 CPU s per million in catch-up.
+- `failover` ran only on the busy machine below. Lineal's longest gap was 46, 64 and 782 ms, the last while the machine starved both servers and generator. NATS's was 4.3 to 5.1 s.
+
+## Earlier runs on a busy machine
+
+The same machine while it also ran builds and tests, partly on the same cores (load average 48 to 140). The generator had only four cores. These runs show the order of the systems, the bytes and the CPU time per delivery. **Their latencies measure the machine**, as the generator's lag shows. All passed their checks.
 
 | Run | System | p50 ms | p99 ms | Server cores | B per delivery | Longest gap ms | Generator lag p99 ms |
 |---|---|---|---|---|---|---|---|
