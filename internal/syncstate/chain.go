@@ -154,8 +154,12 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
 	changed, err := m.replayChain(queue.Entries, offer.GetFirstIndex(), hasUnsent)
 	if err != nil {
-		// The offer stays open, and the chain keeps its position, until the queue changes.
 		m.pushError = err
+		if errors.Is(err, errCircularWait) {
+			// A replay covers the whole chain, so only a new chain can replace the outdated version.
+			m.endChain()
+		}
+		// Otherwise the offer stays open, and the chain keeps its position, until the queue changes.
 		return false
 	}
 	if c.offer = nil; c.size > wire.MaxChainSize {

@@ -2,12 +2,17 @@ package syncstate
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
 )
+
+// errCircularWait reports a reducer failure on another author's event that is behind an
+// outdated version of this device. That author may be waiting for the version's replay.
+var errCircularWait = errors.New("an earlier queued version of this device is outdated")
 
 // version is the result of replaying a pending event: itself, a replacement or a tombstone.
 type version struct {
@@ -85,6 +90,8 @@ type chainReplay struct {
 	changes    []versionChange
 	// failures lists the queued events and sent versions so far that the reducer failed on.
 	failures []queueFailure
+	// hasOutdatedVersion is set once a sent version has changed or failed in the reducer.
+	hasOutdatedVersion bool
 	// err is set once an event was replayed without a queued event that it depends on.
 	err error
 }
@@ -97,6 +104,8 @@ type versionChange struct {
 type queueFailure struct {
 	event *eventlog.Event
 	err   error
+	// isCircular marks another author's event that is behind an outdated sent version.
+	isCircular bool
 }
 
 // replayChain applies the sent events, each at its position in queue or else at
@@ -126,7 +135,7 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 			continue
 		}
 		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event); err != nil {
-			r.failures = append(r.failures, queueFailure{&entry.Event, err})
+			r.failures = append(r.failures, queueFailure{&entry.Event, err, r.hasOutdatedVersion})
 			continue
 		}
 		m.scratch.endStep(entry.Record, false)
@@ -144,10 +153,17 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 }
 
 func (r *chainReplay) checkDependencies(own *pendingEvent) {
+	if errors.Is(r.err, errCircularWait) {
+		return
+	}
 	for _, failure := range r.failures {
 		failed := failure.event
 		if own.chainIndex >= r.firstIndex && own.original.ConflictKeys.Union(own.sent.record.ConflictKeys).DependsOn(failed.ConflictKeys) {
 			r.err = fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)
+			if failure.isCircular {
+				r.err = fmt.Errorf("%w: %w", errCircularWait, r.err)
+				return
+			}
 		}
 	}
 }
@@ -167,13 +183,15 @@ func (r *chainReplay) applyThrough(position int) {
 		case !needsReplay:
 			// The version is outdated, or was replayed on queued events that this view lacks.
 			if err := m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event); err != nil {
-				r.failures = append(r.failures, queueFailure{&pending.sent.record.Event, err})
+				r.hasOutdatedVersion = true
+				r.failures = append(r.failures, queueFailure{&pending.sent.record.Event, err, false})
 			} else {
 				m.scratch.endStep(&pending.sent.record, false)
 			}
 		default:
 			result := m.replayStep(pending)
 			if !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes) {
+				r.hasOutdatedVersion = true
 				r.changes = append(r.changes, versionChange{pending, pending.sent})
 			}
 			m.setSentVersion(pending, result)

@@ -141,7 +141,7 @@ export class Chain {
       return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
     const versions = this.#replayChain(queue.entries, Number(offer.firstIndex), hasUnsent);
-    // The offer stays open, and the chain keeps its position, until the queue changes.
+    // Unless the chain has ended, the offer stays open and the chain keeps its position until the queue changes.
     if (!versions) return false;
     this.#offer = undefined;
     if (this.#size > MAX_PUSH_SIZE) {
@@ -212,12 +212,16 @@ export class Chain {
    *
    * An entry or kept version that the reducer fails on is passed over: usually it is outdated. If a
    * replayed event behind it in entries depends on it, no version changes and the result is undefined.
+   * If it is another author's and behind an outdated sent version, that author may be waiting for this
+   * chain too. A replay covers the whole chain, so the chain ends and a new one replaces the version.
    */
   #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
     const { app, scratch, pending: list } = this.#context;
     const remaining = this.#listSentEvents().reverse();
     const previousVersions = new Map<PendingEvent, Version>();
-    const failures: { record: LogRecord; cause: unknown }[] = [];
+    const failures: { record: LogRecord; cause: unknown; isCircular: boolean }[] = [];
+    let hasKeptVersionFailure = false;
+    let isWaitCircular = false;
     let blockingFailure: (typeof failures)[number] | undefined;
     const applyRecord = (record: LogRecord, isOwn: boolean) => {
       try {
@@ -225,7 +229,8 @@ export class Chain {
         else reduceForeign(app, scratch.beginStep(), record);
         scratch.endStep(record, false);
       } catch (cause) {
-        failures.push({ record, cause });
+        hasKeptVersionFailure ||= isOwn;
+        failures.push({ record, cause, isCircular: !isOwn && (hasKeptVersionFailure || previousVersions.size > 0) });
       }
     };
     const applyThrough = (position: number) => {
@@ -253,9 +258,11 @@ export class Chain {
         applyThrough(own.position);
         if (own.chainIndex < firstIndex) continue;
         const scopes = [own.original.conflictKeys, own.sent.record.conflictKeys];
-        blockingFailure ??= failures.find((failure) =>
+        const dependencies = failures.filter((failure) =>
           scopes.some((scope) => dependsOnScope(scope, failure.record.conflictKeys)),
         );
+        blockingFailure ??= dependencies[0];
+        isWaitCircular ||= dependencies.some((failure) => failure.isCircular);
       }
     }
     applyThrough(Infinity);
@@ -263,6 +270,7 @@ export class Chain {
     if (!blockingFailure)
       return [...previousVersions.keys()].map((pending) => encodeVersion(pending, pending.sent as Version));
     for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
+    if (isWaitCircular) this.end();
     const { record, cause } = blockingFailure;
     const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
     this.#context.reportError(new LinealError("reducer", message, { cause }));
