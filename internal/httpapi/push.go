@@ -21,10 +21,12 @@ const pushMemoryFactor = 4
 
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
-	storeID string
-	request sequencer.AppendRequest
-	records [][]byte
-	results []apiwire.PushResult
+	// freshHead is read at the first rejection.
+	freshHead *eventlog.Cursor
+	storeID   string
+	request   sequencer.AppendRequest
+	records   [][]byte
+	results   []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
 }
@@ -97,7 +99,7 @@ func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, s
 	return pending, size
 }
 
-// appendNewEvents submits the events without a result. Unless it fails, at least one gets a result.
+// appendNewEvents submits the events without a result. The caller repeats it while some have none.
 func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	request := push.request
 	for _, index := range push.newIndexes {
@@ -116,8 +118,28 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		return nil
 	case sequencer.AppendDuplicate:
 		return s.resolveDuplicates(ctx, push, result.Duplicates)
+	case sequencer.AppendServerAhead:
+		if isCurrent, err := s.checkRejection(ctx, push, result); err != nil || !isCurrent {
+			return err
+		}
 	}
 	return s.describeRejection(ctx, push.storeID, request.BaseSeq, result)
+}
+
+// checkRejection reports whether result comes from a leader that had every event
+// acknowledged before the push began. A deposed leader would reject the retry of a
+// committed event, and its author would take that event for uncommitted.
+func (s *Server) checkRejection(ctx context.Context, push *pendingPush, result sequencer.AppendResult) (isCurrent bool, err error) {
+	if push.freshHead == nil {
+		head, err := s.config.Backend.ReadHead(ctx, push.storeID)
+		if err != nil {
+			return false, fmt.Errorf("push to store %q: %w", push.storeID, err)
+		}
+		push.freshHead = &head
+	} else if result.HeadSeq < push.freshHead.Seq {
+		return false, fmt.Errorf("leader of store %q was at seq %d, before seq %d: %w", push.storeID, result.HeadSeq, push.freshHead.Seq, backend.ErrUnavailable)
+	}
+	return result.HeadSeq >= push.freshHead.Seq, nil
 }
 
 // describeRejection converts a result that is neither committed nor a duplicate.
