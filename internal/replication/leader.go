@@ -33,6 +33,8 @@ type leaderState struct {
 	// transferee, if not 0, is the replica that is to lead by transferDeadline.
 	transferee       replicaID
 	transferDeadline time.Duration
+	// demotedID is the voter that the last proposed change makes a learner, or 0.
+	demotedID replicaID
 	// changeIndex is the index of the last proposed membership change.
 	changeIndex    uint64
 	checkpointTime time.Duration
@@ -70,6 +72,7 @@ func (h *Host) beginLeadership(r *replica) {
 		idleHeartbeatTime: h.alignWithPings(h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    h.now + h.tuning.CheckpointInterval/10 + h.drawJitter(h.tuning.CheckpointInterval),
 	}
+	r.inheritPendingDemotion()
 	h.updateFollowers(r)
 }
 

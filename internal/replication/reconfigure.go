@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/replication/replicationpb"
 )
 
 // SetTarget names the nodes that should hold group. A replica without a leader
@@ -71,11 +73,32 @@ func (r *replica) canRemove(removed *follower) bool {
 	return healthyCount > (len(r.members.voters)-1)/2
 }
 
+// inheritPendingDemotion records a demotion that an earlier leader proposed.
+func (r *replica) inheritPendingDemotion() {
+	for _, id := range r.listPendingMembers() {
+		if r.members.hasVoter(replicaID(id)) {
+			r.leader.demotedID = replicaID(id)
+		}
+	}
+}
+
+// isAcknowledgingOwnDemotion reports whether m would count a voter towards the commit of
+// its own demotion from a group of three. The change could then be on only one of
+// the two remaining voters, and if that disk rolled back, neither could be elected.
+func (r *replica) isAcknowledgingOwnDemotion(m *replicationpb.RaftMessage) bool {
+	l := r.leader
+	return l != nil && l.demotedID == replicaID(m.From) && len(r.members.voters) == 3 && r.members.hasVoter(l.demotedID) &&
+		raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index >= l.changeIndex
+}
+
 // proposeChange must directly follow the processing of Raft's output, so that r.log.last is exact.
 func (h *Host) proposeChange(r *replica, changeType raftpb.ConfChangeType, id replicaID) {
 	change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: new(uint64(id))}}}
 	if r.raft.ProposeConfChange(change) == nil {
-		r.leader.changeIndex = r.log.last.Index + 1
+		r.leader.changeIndex, r.leader.demotedID = r.log.last.Index+1, 0
+		if r.members.hasVoter(id) {
+			r.leader.demotedID = id
+		}
 		h.expectResponses(r)
 		h.markDirty(r)
 	}
