@@ -103,3 +103,14 @@ A device without a recent commit also starts with one aging interval of credit, 
 ## Not tried
 
 Keeping an evicted event's payload at the devices. It is sent again on readmission, which is part of the 110 bytes per event.
+
+## The four policies in the benchmark
+
+35 s of `depot.json`, store scope, with up to 45 s to drain 70,000 events; `--settings '{"Policy":"retry"}'` selects one. Latencies cover only the confirmed events. The same comparison on real processes (`lineal serve --contention-policy`) has not been run.
+
+| Policy | p50 | p99 | Unresolved |
+|---|---|---|---|
+| Retry | 33,536 | 69,120 | 11,408 |
+| Backoff | 1,448 | 17,792 | 61,632 |
+| Turns | 17,536 | 46,336 | 0 |
+| Queue | 314 | 1,304 | 0 |

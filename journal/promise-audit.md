@@ -67,3 +67,9 @@ A mistake of the audit itself: the new drop check at first applied to confirmed 
 | The eviction of a deleted store's blocks | The deletion test fails, 3 of 3 |
 
 The two handover tests no longer run with the default timeouts, so they would miss a default that causes needless elections.
+
+## A repeat on later code
+
+Seed 1 found a wrong answer. A deposed leader, one event behind, answered the retry of a committed event with `server_ahead`, so an HTTP writer could have taken the event for uncommitted. A rejection is now reported only if its head is at least that of a fresh read. That adds one read to every HTTP rejection and turn; the LiveStore figures were measured without it.
+
+Seed 2 on five nodes failed in the tool: the balancer moved a replica while the tool was reading that node's own copy, and the 404 `no_replica` counted as a violation. The tool is unchanged, so that can recur with more than three nodes.

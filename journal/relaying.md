@@ -26,7 +26,7 @@ At 400 events/s, over a window of 5 s. Socket writes and bytes do not depend on 
 
 Steering saves a third of the writes and half of the bytes between nodes. Its gain in CPU is within the spread of the runs, and it gains no latency on loopback. These loads put at most one event into most messages.
 
-On 32 separate two-core machines (`scale_out.json`, key scope, 125,000 devices, 9,600 events/s; one run each, both passed the checker; latencies only from the generators that were not saturated):
+On 32 separate two-core machines (`scale_out.json`, key scope, 123,600 devices, 11,600 events/s; one run each, both passed the checker; latencies only from the generators that were not saturated):
 
 | | Server cores | Crews' excess p50, ms | p99, ms |
 |---|---|---|---|
