@@ -64,22 +64,21 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-type linkTable struct {
-	byClientID map[string]*link
-}
+// linkTable holds the links by client ID.
+type linkTable map[string]*link
 
-func (t *linkTable) getLink(now time.Time, clientID string) *link {
-	found := t.byClientID[clientID]
+func (t linkTable) getLink(now time.Time, clientID string) *link {
+	found := t[clientID]
 	if found == nil {
 		found = &link{clientID: strings.Clone(clientID), roundTrip: defaultRoundTrip}
-		t.byClientID[found.clientID] = found
+		t[found.clientID] = found
 	}
 	found.activeTime = now
 	return found
 }
 
-func (t *linkTable) removeIdleLinks(cutoff time.Time) {
-	maps.DeleteFunc(t.byClientID, func(_ string, l *link) bool {
+func (t linkTable) removeIdleLinks(cutoff time.Time) {
+	maps.DeleteFunc(t, func(_ string, l *link) bool {
 		return l.activeTime.Before(cutoff) && l.admissionTime.Before(cutoff)
 	})
 }

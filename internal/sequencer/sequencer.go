@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
@@ -78,7 +79,7 @@ func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequenc
 		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
 		chains:     map[Origin]*chain{},
 		unproposed: map[eventlog.EventKey]*item{},
-		links:      linkTable{byClientID: map[string]*link{}},
+		links:      linkTable{},
 	}
 }
 
@@ -145,11 +146,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (s *Sequencer) Deadline() time.Time { return s.deadline }
 
-func (s *Sequencer) setDeadline(deadline time.Time) {
-	if s.deadline.IsZero() || deadline.Before(s.deadline) {
-		s.deadline = deadline
-	}
-}
+func (s *Sequencer) setDeadline(at time.Time) { s.deadline = deadline.Earliest(s.deadline, at) }
 
 // Snapshot returns the reset for a new subscriber. No input may come between the
 // last Flush and this call.
@@ -165,7 +162,7 @@ func (s *Sequencer) Snapshot() *wire.Update {
 
 // IsIdle reports whether, after a Flush, the Sequencer can be discarded.
 func (s *Sequencer) IsIdle() bool {
-	return len(s.links.byClientID) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && len(s.turns) == 0 && len(s.deferred) == 0
+	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && len(s.turns) == 0 && len(s.deferred) == 0
 }
 
 func (s *Sequencer) sweepIdleState(now time.Time) {
@@ -178,7 +175,7 @@ func (s *Sequencer) sweepIdleState(now time.Time) {
 		}
 		s.links.removeIdleLinks(cutoff)
 	}
-	if len(s.links.byClientID) > 0 {
+	if len(s.links) > 0 {
 		s.setDeadline(s.sweepTime)
 	}
 }

@@ -19,7 +19,7 @@ const (
 // also follows the current delays of the fastest quarter of the links: if they
 // are late too, the cause is common to all, and evictions would only add work.
 func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
-	linkCount := len(s.links.byClientID)
+	linkCount := len(s.links)
 	if now.Sub(s.slowThresholdTime) < thresholdLifetime || linkCount == 0 {
 		return s.slowThreshold
 	}
@@ -27,7 +27,7 @@ func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
 	for _, c := range s.active {
 		c.link.delay = max(c.link.delay, c.estimateDelay(now))
 	}
-	for _, l := range s.links.byClientID {
+	for _, l := range s.links {
 		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
 		l.delay = 0
 	}
@@ -58,10 +58,10 @@ func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
 // of c. It grows with the age of the first event of c, so that no writer starves
 // and a backlog that has waited once drains without waiting again.
 func (s *Sequencer) getDelayLimit(now time.Time, c *chain) time.Duration {
-	// The square keeps the limit low for the many devices that recover by themselves.
 	age := float64(now.Sub(c.items[0].pushTime)) / float64(s.config.AgingInterval)
 	// A device that returns from catch-up has waited too, and may soon be gone again.
 	age = max(age, min(float64(now.Sub(c.link.progressTime))/float64(s.config.AgingInterval), 1))
+	// The square keeps the limit low for the many devices that recover by themselves.
 	doublingCount := min(age*age, 16)
 	if planted.IsActive(planted.StarveSlowWriter) {
 		doublingCount = 0

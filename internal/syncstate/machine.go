@@ -12,6 +12,7 @@ package syncstate
 import (
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
@@ -113,11 +114,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (m *Machine) Deadline() time.Time { return m.deadline }
 
-func (m *Machine) setDeadline(deadline time.Time) {
-	if m.deadline.IsZero() || deadline.Before(m.deadline) {
-		m.deadline = deadline
-	}
-}
+func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.deadline, at) }
 
 func (m *Machine) takeCheckpoint() *Checkpoint {
 	outcomes, deferred := m.pending.takeOutcomes(m.cursor.Seq)
