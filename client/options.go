@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"github.com/wistera/lineal/internal/decoding"
 )
 
 const (
@@ -68,6 +70,8 @@ type Options struct {
 	RetainedSize int
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
+	// DecodeCache lets the devices of lineal-harness share decoded messages. Apps leave it nil.
+	DecodeCache *decoding.Cache
 }
 
 // Snapshot is a state from which a Store can start without reading the log up to it.

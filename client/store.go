@@ -114,7 +114,7 @@ func openStore(options Options) (*Store, error) {
 	}
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: options.StoreID, ClientID: options.ClientID,
-		Reduce: options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent,
+		Reduce: options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.DecodeCache,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/deadline"
+	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
@@ -47,7 +48,7 @@ type Machine struct {
 // connection is the state that ends with a connection.
 type connection struct {
 	isWelcomed, isCurrent bool
-	decoder               wire.FrameDecoder
+	decoder               decoding.Decoder
 	queue                 tentative.Queue
 	// waitStartTime is when the device began to wait for announced data, or zero.
 	waitStartTime time.Time
@@ -82,6 +83,7 @@ func (m *Machine) Commit(event eventlog.Event) { m.addPending(Pending{Event: eve
 // Connect starts a new connection and queues its Hello.
 func (m *Machine) Connect(_ time.Time, token string) {
 	m.Disconnect()
+	m.connection.decoder.Cache = m.config.DecodeCache
 	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
 		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: m.cursor.Seq, CursorHash: m.cursor.Hash, Token: token,
 	}}})

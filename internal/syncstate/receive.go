@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/planted"
 	"github.com/wistera/lineal/internal/tentative"
@@ -56,18 +57,11 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 func (m *Machine) receiveBlock(block eventlog.Block) error {
 	m.connection.queue, m.connection.waitStartTime = tentative.Queue{}, time.Time{}
 	if block.End.Seq > m.cursor.Seq {
-		rest, err := block.SliceAfter(m.cursor.Seq)
-		if err != nil {
-			return fmt.Errorf("read block at cursor seq %d: %w", m.cursor.Seq, err)
-		}
-		if rest.Start != m.cursor {
-			return fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", rest.Start.Hash, m.cursor.Seq, m.cursor.Hash, eventlog.ErrHistoryMismatch)
-		}
-		records, err := rest.AppendRecords(m.reserveConfirmed(min(rest.EventCount(), rest.PlainSize)), m.cursor.Seq)
+		records, err := m.decodeBlock(block)
 		if err != nil {
 			return err
 		}
-		if err := m.applyConfirmed(records, rest.End); err != nil {
+		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), block.End); err != nil {
 			return err
 		}
 	}
@@ -75,8 +69,27 @@ func (m *Machine) receiveBlock(block eventlog.Block) error {
 	return nil
 }
 
+// decodeBlock returns the records that follow the cursor, which precedes block.End.
+func (m *Machine) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
+	if block.Start.Seq > m.cursor.Seq {
+		return nil, fmt.Errorf("block starts after seq %d, but the cursor is at seq %d: %w", block.Start.Seq, m.cursor.Seq, eventlog.ErrInvalid)
+	}
+	records, err := m.connection.decoder.DecodeBlock(block)
+	if err != nil {
+		return nil, fmt.Errorf("read block at cursor seq %d: %w", m.cursor.Seq, err)
+	}
+	start := block.Start
+	for ; start.Seq < m.cursor.Seq; records = records[1:] {
+		start = start.Advance(records[0].Bytes, 1)
+	}
+	if start != m.cursor {
+		return nil, fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", start.Hash, m.cursor.Seq, m.cursor.Hash, eventlog.ErrHistoryMismatch)
+	}
+	return records, nil
+}
+
 func (m *Machine) receiveFrame(frame *wire.Frame) error {
-	update, err := m.connection.decoder.Decode(frame)
+	update, err := m.connection.decoder.DecodeFrame(frame)
 	if err != nil {
 		return err
 	}
@@ -88,17 +101,12 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 	if count := len(m.effects.Confirmed); planted.IsActive(planted.SkipEventAtLiveSwitch) && count > 1 && !m.connection.isInStep() {
 		m.effects.Confirmed = slices.Delete(m.effects.Confirmed, count-2, count-1)
 	}
-	records, err := m.connection.queue.Apply(update, m.reserveConfirmed(m.lastBatchSize))
+	records, err := update.Apply(&m.connection.queue, m.effects.Confirmed, m.lastBatchSize)
 	if err != nil {
 		return err
 	}
 	m.connection.waitStartTime = time.Time{}
 	return m.applyConfirmed(records, update.Head())
-}
-
-// reserveConfirmed returns Effects.Confirmed with room for eventCount more.
-func (m *Machine) reserveConfirmed(eventCount int) []eventlog.Record {
-	return slices.Grow(m.effects.Confirmed, eventCount)
 }
 
 // applyConfirmed applies the records that extend Effects.Confirmed. They are
@@ -113,7 +121,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 			for _, applied := range records[firstIndex:index] {
 				m.cursor = m.cursor.Advance(applied.Bytes, 1)
 			}
-			m.effects.Confirmed, m.connection.queue = records[:index], tentative.Queue{}
+			m.effects.Confirmed, m.connection.queue = records[:index:index], tentative.Queue{}
 			return &ReducerError{Seq: event.Seq, Err: err}
 		}
 		m.scratch.confirm(&records[index])

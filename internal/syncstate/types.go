@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -103,7 +104,7 @@ type Checkpoint struct {
 type Effects struct {
 	// Messages go to the node in order. They need not wait for the checkpoint.
 	Messages []*wire.ClientMessage
-	// Confirmed lists the newly confirmed events in order.
+	// Confirmed lists the newly confirmed events in order. It must not be modified.
 	Confirmed []eventlog.Record
 	// Checkpoint is nil if the stored state is unchanged.
 	Checkpoint *Checkpoint
@@ -121,6 +122,8 @@ type Config struct {
 	// SkipEvent, if not nil, is asked whether to pass a confirmed event that Reduce
 	// failed on. Otherwise the cursor stops before that event.
 	SkipEvent func(event *eventlog.Event, err error) bool
+	// DecodeCache may be nil.
+	DecodeCache *decoding.Cache
 }
 
 // Status describes the progress of a Machine.
