@@ -33,8 +33,6 @@ type leaderState struct {
 	// transferee, if not 0, is the replica that is to lead by transferDeadline.
 	transferee       replicaID
 	transferDeadline time.Duration
-	// demotedID is the voter that the last proposed change makes a learner, or 0.
-	demotedID replicaID
 	// changeIndex is the index of the last proposed membership change.
 	changeIndex    uint64
 	checkpointTime time.Duration
@@ -72,7 +70,6 @@ func (h *Host) beginLeadership(r *replica) {
 		idleHeartbeatTime: h.alignWithPings(h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    h.now + h.tuning.CheckpointInterval/10 + h.drawJitter(h.tuning.CheckpointInterval),
 	}
-	r.inheritPendingDemotion()
 	h.updateFollowers(r)
 }
 
@@ -157,13 +154,18 @@ func (h *Host) HasMajorityContact(group uint64) bool {
 }
 
 func (r *replica) hasMajorityContact() bool {
-	contactCount := 1
-	for _, f := range r.leader.followers {
-		if f.isVoter && f.isResponsive {
+	return r.hasContactWithMajorityOf(r.log.confState.GetVoters()) && r.hasContactWithMajorityOf(r.log.confState.GetVotersOutgoing())
+}
+
+// hasContactWithMajorityOf is true for no voters, as the outgoing ones are outside a joint configuration.
+func (r *replica) hasContactWithMajorityOf(voters []uint64) bool {
+	contactCount := 0
+	for _, id := range voters {
+		if f := r.leader.findFollower(replicaID(id).nodeID()); replicaID(id) == r.id || (f != nil && f.isResponsive) {
 			contactCount++
 		}
 	}
-	return contactCount > len(r.members.voters)/2
+	return len(voters) == 0 || contactCount > len(voters)/2
 }
 
 // checkFollowerResponse records a response and reports whether r may step it.
@@ -202,9 +204,7 @@ func (h *Host) advanceLeader(r *replica) {
 	}
 	h.evictEntries(r, 0)
 	h.finishReads(r)
-	if r.shouldReconcile {
-		h.reconcileMembers(r)
-	}
+	h.reconcileMembers(r)
 }
 
 // resetFollower handles a change in the liveness of a node, which may have lost messages.

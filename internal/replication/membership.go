@@ -34,13 +34,16 @@ func (id replicaID) creationIndex() uint64 { return uint64(id) >> nodeIDBitCount
 
 // membership is a group's configuration as of a committed entry. Its slices are immutable.
 type membership struct {
-	entry    storage.EntryID
+	entry storage.EntryID
+	// voters holds, in a joint configuration, both the old and the new voters.
 	voters   []uint64
 	learners []uint64
 }
 
 func makeMembership(entry storage.EntryID, state *raftpb.ConfState) membership {
-	return membership{entry: entry, voters: state.GetVoters(), learners: state.GetLearners()}
+	voters := slices.Concat(state.GetVoters(), state.GetVotersOutgoing())
+	slices.Sort(voters)
+	return membership{entry: entry, voters: slices.Compact(voters), learners: state.GetLearners()}
 }
 
 func decodeMembership(m *replicationpb.Membership) membership {

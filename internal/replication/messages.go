@@ -80,7 +80,7 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		isAccepted = h.checkLeaderMessage(r, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		isAccepted = h.checkFollowerResponse(r, m) && !r.isAcknowledgingOwnDemotion(m)
+		isAccepted = h.checkFollowerResponse(r, m)
 	case raftpb.MsgPreVote:
 		isAccepted = h.checkPreVote(r, p) && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
 	case raftpb.MsgVote:

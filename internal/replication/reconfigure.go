@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/wistera/lineal/internal/replication/replicationpb"
 )
 
 // SetTarget names the nodes that should hold group. A replica without a leader
@@ -22,7 +20,14 @@ func (h *Host) SetTarget(group uint64, nodeIDs []uint64, shouldReconcile bool) {
 // A voter leaves only once its replacement has caught up.
 func (h *Host) reconcileMembers(r *replica) {
 	l := r.leader
-	if !l.isReady || r.applied.Index < l.changeIndex {
+	switch {
+	case !l.isReady || r.applied.Index < l.changeIndex:
+		return
+	case len(r.log.confState.GetVotersOutgoing()) > 0:
+		// The empty change ends the joint configuration.
+		h.proposeChange(r, &raftpb.ConfChangeV2{})
+		return
+	case !r.shouldReconcile:
 		return
 	}
 	var surplusVoter, readyLearner *follower
@@ -31,7 +36,7 @@ func (h *Host) reconcileMembers(r *replica) {
 		isTarget := slices.Contains(r.target, f.peer.nodeID)
 		switch {
 		case !isTarget && !f.isVoter:
-			h.proposeChange(r, raftpb.ConfChangeRemoveNode, f.id)
+			h.proposeLearnerChange(r, raftpb.ConfChangeRemoveNode, f.id)
 			return
 		case !isTarget && (surplusVoter == nil || !f.isResponsive):
 			surplusVoter = f
@@ -42,22 +47,17 @@ func (h *Host) reconcileMembers(r *replica) {
 	}
 	for _, nodeID := range r.target {
 		if nodeID != h.nodeID && l.findFollower(nodeID) == nil {
-			h.proposeChange(r, raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
+			h.proposeLearnerChange(r, raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
 			return
 		}
 	}
-	hasExtraVoter := len(r.members.voters) > len(r.target)
 	switch {
-	case surplusVoter != nil && (hasExtraVoter || (readyLearner != nil && !surplusVoter.isResponsive)) && r.canRemove(surplusVoter):
-		// A failed voter leaves before the promotion: in a group of four it would
-		// raise the majority to all three of the others.
-		// It becomes a learner first, which recovering replicas still ask: until one more
-		// entry commits, it can be elected by voters that have not applied this one.
-		h.proposeChange(r, raftpb.ConfChangeAddLearnerNode, surplusVoter.id)
+	case surplusVoter != nil && len(r.members.voters) > len(r.target) && r.canRemove(surplusVoter):
+		h.proposeVoterChange(r, nil, surplusVoter)
 	case readyLearner != nil:
-		h.proposeChange(r, raftpb.ConfChangeAddNode, readyLearner.id)
+		h.proposeVoterChange(r, readyLearner, surplusVoter)
 	case isComplete && !slices.Contains(r.target, h.nodeID):
-		// A leader never removes itself; its successor does.
+		// A leader never proposes its own demotion; its successor does.
 		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID, anyDiskDelay) })
 	}
 }
@@ -73,32 +73,38 @@ func (r *replica) canRemove(removed *follower) bool {
 	return healthyCount > (len(r.members.voters)-1)/2
 }
 
-// inheritPendingDemotion records a demotion that an earlier leader proposed.
-func (r *replica) inheritPendingDemotion() {
-	for _, id := range r.listPendingMembers() {
-		if r.members.hasVoter(replicaID(id)) {
-			r.leader.demotedID = replicaID(id)
-		}
-	}
+func buildChange(changeType raftpb.ConfChangeType, id replicaID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(uint64(id))}
 }
 
-// isAcknowledgingOwnDemotion reports whether m would count a voter towards the commit of
-// its own demotion from a group of three. The change could then be on only one of
-// the two remaining voters, and if that disk rolled back, neither could be elected.
-func (r *replica) isAcknowledgingOwnDemotion(m *replicationpb.RaftMessage) bool {
-	l := r.leader
-	return l != nil && l.demotedID == replicaID(m.From) && len(r.members.voters) == 3 && r.members.hasVoter(l.demotedID) &&
-		raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index >= l.changeIndex
+// proposeLearnerChange adds or removes a learner, which no majority depends on.
+func (h *Host) proposeLearnerChange(r *replica, changeType raftpb.ConfChangeType, id replicaID) {
+	h.proposeChange(r, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{buildChange(changeType, id)}})
+}
+
+// proposeVoterChange enters a joint configuration, in which commits and elections need a
+// majority of the old and of the new voters. One of promoted and demoted may be nil.
+//
+// Recovery needs a committed entry on a majority of replicas that know themselves to be
+// voters. A change of one voter in one step, though safe in plain Raft, breaks that: the
+// entry may be on a demoted replica, or on a promoted one that has not seen the commit.
+func (h *Host) proposeVoterChange(r *replica, promoted, demoted *follower) {
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	if promoted != nil {
+		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddNode, promoted.id))
+	}
+	if demoted != nil {
+		// It becomes a learner first, which recovering replicas still ask: until one more
+		// entry commits, it can be elected by voters that have not applied its demotion.
+		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddLearnerNode, demoted.id))
+	}
+	h.proposeChange(r, change)
 }
 
 // proposeChange must directly follow the processing of Raft's output, so that r.log.last is exact.
-func (h *Host) proposeChange(r *replica, changeType raftpb.ConfChangeType, id replicaID) {
-	change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: new(uint64(id))}}}
+func (h *Host) proposeChange(r *replica, change *raftpb.ConfChangeV2) {
 	if r.raft.ProposeConfChange(change) == nil {
-		r.leader.changeIndex, r.leader.demotedID = r.log.last.Index+1, 0
-		if r.members.hasVoter(id) {
-			r.leader.demotedID = id
-		}
+		r.leader.changeIndex = r.log.last.Index + 1
 		h.expectResponses(r)
 		h.markDirty(r)
 	}

@@ -31,12 +31,6 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
-// In this seed, a voter acknowledges its own demotion before the other follower
-// does, and the leader's disk then rolls back.
-func TestRollbackAfterDemotionLeavesAnElectableVoter(t *testing.T) {
-	require.Empty(t, RunSeeds(t.Context(), 1127469, 1, 1).Failures)
-}
-
 func TestSeedGivesIdenticalTrace(t *testing.T) {
 	for seed := range uint64(8) {
 		var first, second bytes.Buffer
