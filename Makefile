@@ -9,7 +9,7 @@ LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build build-nats build-typescript build-livestore sqlite-addon demo generate clean
+.PHONY: build build-nats build-typescript build-livestore sqlite-addon bench-interfaces demo generate clean
 .PHONY: test test-go test-typescript test-install simulate lint lint-go lint-shell lint-typescript
 
 build:
@@ -25,6 +25,11 @@ build-typescript: $(NODE_MODULES)
 
 build-livestore: build-typescript $(LIVESTORE_MODULES)
 	cd sdk/livestore && npm run build
+
+# Flags go into BENCH_FLAGS, such as --scale=10; see docs/benchmarks.md.
+bench-interfaces: build build-typescript $(SQLITE_ADDON)
+	npm run build:bench -w sdk/client
+	go run ./bench/interfaces $(BENCH_FLAGS)
 
 demo: build build-typescript
 	scripts/demo.sh

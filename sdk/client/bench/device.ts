@@ -1,8 +1,10 @@
 // The measured device. It runs in the page and on Node.js.
-import { drop, keep, openStore, type Reducer, type StorageBackend } from "@lineal/client";
+import { createReader, drop, keep, openStore, type Reducer, type StorageBackend, type Store } from "@lineal/client";
+import { encodeText } from "../src/eventlog/bytes.js";
+import { hashBytes } from "../src/eventlog/cursor.js";
 
-/** The fields of the harness's payloads that the app reads. */
-type Events = Record<string, { id: string; job_id?: string; expected_revision?: string | null }>;
+/** The fields that the apps read in the payloads of the harness and of bench/interfaces. */
+type Events = Record<string, { id: string; job_id?: string; expected_revision?: string | null; entity?: string }>;
 type Values = Record<string, unknown>;
 
 export const REDUCERS = {
@@ -22,6 +24,8 @@ export const REDUCERS = {
   },
   /** The worst case: each payload under its own key. */
   rows: (transaction, { data }) => transaction.set(data.id, data),
+  /** The app of bench/interfaces: the last payload of each entity. */
+  entities: (transaction, { data }) => transaction.set(data.entity as string, data),
 } satisfies Record<string, Reducer<Events, Values>>;
 
 export interface DeviceOptions {
@@ -45,8 +49,31 @@ function watchEventLoop(): () => number {
   };
 }
 
+/** Returns the sum of the CRC-32Cs of each key and its value. */
+function hashView(store: Store<Events, Values>): number {
+  const entries = store.query((view) => view.scan(""));
+  return entries.reduce(
+    (sum, [key, value]) => (sum + hashBytes(encodeText(key + JSON.stringify(value))).high) >>> 0,
+    0,
+  );
+}
+
+export function getQuantile(samples: number[], share: number): number | undefined {
+  return samples.toSorted((first, second) => first - second)[Math.floor(share * (samples.length - 1))];
+}
+
+/** Estimates from one page the time that JSON.parse alone needs for eventCount payloads. */
+async function estimateParseMs(options: DeviceOptions, eventCount: number): Promise<number> {
+  const { messages } = await createReader(options.storeId, options).readPage({ limit: 1000 });
+  const payloads = messages.flatMap((message) => (message.kind === "confirmed" ? [message.event.dataJson] : []));
+  const [startTime, passCount] = [performance.now(), 20];
+  for (let pass = 0; pass < passCount; pass++) for (const payload of payloads) JSON.parse(payload);
+  return ((performance.now() - startTime) * eventCount) / (passCount * payloads.length);
+}
+
 /** Times a catch-up into an empty storage, up to the end of the last write, and checks the stored result. */
-export async function measureCatchUp({ urls, storeId, reducer }: DeviceOptions, storage: StorageBackend) {
+export async function measureCatchUp(options: DeviceOptions, storage: StorageBackend) {
+  const { urls, storeId, reducer } = options;
   const stopWatching = watchEventLoop();
   const startTime = performance.now();
   const store = await openStore<Events, Values>({ storeId, storage, server: { urls }, reduce: REDUCERS[reducer] });
@@ -54,21 +81,66 @@ export async function measureCatchUp({ urls, storeId, reducer }: DeviceOptions, 
   await store.close();
   const [endTime, longestGapMs] = [performance.now(), stopWatching()];
   const reopened = await openStore<Events, Values>({ storeId, storage });
-  const reopenMs = Math.round(performance.now() - endTime);
-  const entries = store.query((view) => view.scan(""));
-  const isEqual = reopened.query((view) =>
-    entries.every(([key, value]) => JSON.stringify(view.get(key)) === JSON.stringify(value)),
-  );
+  const reopenMs = performance.now() - endTime;
+  const viewChecksum = hashView(reopened);
   const { seq, cursor } = reopened.getStatus();
   await reopened.close();
-  if (!isEqual) throw new Error("the stored view differs from the one in memory");
+  if (viewChecksum !== hashView(store)) throw new Error("the stored view differs from the one in memory");
   return {
     eventsPerSecond: Math.round((1000 * seq) / (endTime - startTime)),
+    durationMs: endTime - startTime,
+    reducerMs: await estimateParseMs(options, seq),
     longestGapMs,
     reopenMs,
-    keyCount: entries.length,
+    viewChecksum,
     seq,
     cursor,
+  };
+}
+
+export interface CommitOptions extends DeviceOptions {
+  /** Events in the format of lineal export. */
+  lines: string[];
+  singleCount: number;
+}
+
+const BACKLOG_COMMIT_COUNT = 100;
+
+/** Commits singleCount events one at a time and then the rest in bulk, while a second device follows. */
+export async function measureCommits(options: CommitOptions, createStorage: (name: string) => StorageBackend) {
+  const { urls, storeId, reducer, lines, singleCount } = options;
+  const events = lines.map((line) => {
+    const { type, data, conflict_keys: conflictKeys } = JSON.parse(line);
+    return { type, data, conflictKeys };
+  });
+  const openDevice = (name: string) =>
+    openStore<Events, Values>({ storeId, storage: createStorage(name), server: { urls }, reduce: REDUCERS[reducer] });
+  const [writer, follower] = [await openDevice("writer"), await openDevice("follower")];
+  await Promise.all([writer.waitUntilSynced(), follower.waitUntilSynced()]);
+  let onChange = () => {};
+  follower.subscribe(() => onChange());
+  const waitForDelivery = async (seq: number) => {
+    while (follower.getStatus().seq < seq) await new Promise<void>((resolve) => (onChange = resolve));
+  };
+  const [commitMs, visibleMs]: [number[], number[]] = [[], []];
+  for (const [index, event] of events.slice(0, singleCount).entries()) {
+    const startTime = performance.now();
+    await writer.commit(event);
+    commitMs.push(performance.now() - startTime);
+    await waitForDelivery(index + 1);
+    visibleMs.push(performance.now() - startTime);
+  }
+  const startTime = performance.now();
+  for (let index = singleCount; index < events.length; index += BACKLOG_COMMIT_COUNT)
+    await writer.commitAll(events.slice(index, index + BACKLOG_COMMIT_COUNT));
+  await waitForDelivery(events.length);
+  const backlogMs = performance.now() - startTime;
+  await Promise.all([writer.close(), follower.close()]);
+  return {
+    commitMs: getQuantile(commitMs, 0.5),
+    visibleMs: getQuantile(visibleMs, 0.5),
+    backlogMs,
+    viewChecksum: hashView(follower),
   };
 }
 

@@ -1,13 +1,14 @@
 // Measures one device against a running cluster. docs/typescript-sdk.md has the commands.
-import { rmSync } from "node:fs";
+import { createReadStream, rmSync } from "node:fs";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
 import { createReader, HEAD } from "@lineal/client";
 import { sqliteFileStorage } from "@lineal/client/node";
 import type { Page } from "playwright-core";
 import { launchChromium, servePage } from "../test/support/browser.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/server.js";
-import { type DeviceOptions, measureCatchUp } from "./device.js";
+import { type DeviceOptions, getQuantile, measureCatchUp, measureCommits } from "./device.js";
 
 const { values: flags, positionals } = parseArgs({
   allowPositionals: true,
@@ -16,6 +17,9 @@ const { values: flags, positionals } = parseArgs({
     store: { type: "string", default: "depot-0" },
     reducer: { type: "string", default: "jobs" },
     sqlite: { type: "boolean", default: false },
+    file: { type: "string", default: "" },
+    "event-count": { type: "string", default: "10000" },
+    "single-count": { type: "string", default: "100" },
     seconds: { type: "string", default: "20" },
     "commit-rate": { type: "string", default: "0" },
     "conflict-scope": { type: "string", default: "store" },
@@ -47,10 +51,19 @@ async function runCatchUp() {
   return result;
 }
 
+async function runCommits() {
+  const options = { ...device, lines: [] as string[], singleCount: Number(flags["single-count"]) };
+  const input = createReadStream(flags.file);
+  for await (const line of createInterface(input)) if (options.lines.push(line) >= Number(flags["event-count"])) break;
+  input.destroy();
+  return flags.sqlite
+    ? measureCommits(options, (name) => sqliteFileStorage(join(directory, `${name}.db`)))
+    : runInChromium((page) => page.evaluate((commitOptions) => bench.measureCommits(commitOptions), options));
+}
+
 function summarize(samples: number[]) {
-  const sorted = samples.toSorted((first, second) => first - second);
-  const getQuantile = (share: number) => sorted[Math.floor(share * (sorted.length - 1))]?.toFixed(1);
-  return `p50=${getQuantile(0.5)} p99=${getQuantile(0.99)} max=${getQuantile(1)} count=${sorted.length}`;
+  const format = (share: number) => getQuantile(samples, share)?.toFixed(1);
+  return `p50=${format(0.5)} p99=${format(0.99)} max=${format(1)} count=${samples.length}`;
 }
 
 /** The lag is relative to an event stream of this process, which has no reducer and no storage. */
@@ -96,9 +109,9 @@ async function runLive(page: Page) {
 }
 
 try {
-  if (positionals[0] !== "catch-up" && positionals[0] !== "live")
-    throw new Error("the first argument must be catch-up or live");
-  console.log(JSON.stringify(await (positionals[0] === "live" ? runInChromium(runLive) : runCatchUp())));
+  const run = { "catch-up": runCatchUp, commit: runCommits, live: () => runInChromium(runLive) }[positionals[0] ?? ""];
+  if (!run) throw new Error("the first argument must be catch-up, commit or live");
+  console.log(JSON.stringify(await run()));
 } finally {
   rmSync(directory, { recursive: true, force: true });
 }

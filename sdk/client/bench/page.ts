@@ -1,8 +1,16 @@
 import { indexedDbStorage } from "@lineal/client";
-import { type DeviceOptions, type LiveOptions, measureCatchUp, measureLive } from "./device.js";
+import {
+  type CommitOptions,
+  type DeviceOptions,
+  type LiveOptions,
+  measureCatchUp,
+  measureCommits,
+  measureLive,
+} from "./device.js";
 
 const functions = {
   measureCatchUp: (options: DeviceOptions) => measureCatchUp(options, indexedDbStorage("bench")),
+  measureCommits: (options: CommitOptions) => measureCommits(options, indexedDbStorage),
   measureLive: (options: LiveOptions) => measureLive(options, indexedDbStorage("bench"), () => reportLive()),
 };
 
