@@ -21,12 +21,10 @@ const pushMemoryFactor = 4
 
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
-	// freshHead is read at the first rejection.
-	freshHead *eventlog.Cursor
-	storeID   string
-	request   sequencer.AppendRequest
-	records   [][]byte
-	results   []apiwire.PushResult
+	storeID string
+	request sequencer.AppendRequest
+	records [][]byte
+	results []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
 }
@@ -99,7 +97,7 @@ func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, s
 	return pending, size
 }
 
-// appendNewEvents submits the events without a result. The caller repeats it while some have none.
+// appendNewEvents submits the events without a result. Unless it fails, at least one gets a result.
 func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	request := push.request
 	for _, index := range push.newIndexes {
@@ -118,28 +116,8 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		return nil
 	case sequencer.AppendDuplicate:
 		return s.resolveDuplicates(ctx, push, result.Duplicates)
-	case sequencer.AppendServerAhead:
-		if isCurrent, err := s.checkRejection(ctx, push, result); err != nil || !isCurrent {
-			return err
-		}
 	}
 	return s.describeRejection(ctx, push.storeID, request.BaseSeq, result)
-}
-
-// checkRejection reports whether result comes from a leader that had every event
-// acknowledged before the push began. A deposed leader would reject the retry of a
-// committed event, and its author would take that event for uncommitted.
-func (s *Server) checkRejection(ctx context.Context, push *pendingPush, result sequencer.AppendResult) (isCurrent bool, err error) {
-	if push.freshHead == nil {
-		head, err := s.config.Backend.ReadHead(ctx, push.storeID)
-		if err != nil {
-			return false, fmt.Errorf("push to store %q: %w", push.storeID, err)
-		}
-		push.freshHead = &head
-	} else if result.HeadSeq < push.freshHead.Seq {
-		return false, fmt.Errorf("leader of store %q was at seq %d, before seq %d: %w", push.storeID, result.HeadSeq, push.freshHead.Seq, backend.ErrUnavailable)
-	}
-	return result.HeadSeq >= push.freshHead.Seq, nil
 }
 
 // describeRejection converts a result that is neither committed nor a duplicate.
@@ -151,7 +129,7 @@ func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq 
 			Message: fmt.Sprintf("store %q has committed or queued events after base seq %d; its head is %d", storeID, baseSeq, result.HeadSeq),
 		}
 	case sequencer.AppendBaseUnknown:
-		// A deposed leader gives this answer too.
+		// The author may have read an event from a follower that applied it before the leader.
 		if _, err := s.clusterLog.Resolve(ctx, storeID, baseSeq, eventlog.Cursor{}); err != nil {
 			return err
 		}

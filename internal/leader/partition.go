@@ -35,6 +35,9 @@ type partition struct {
 	// finishedIndex is the last entry whose results have all arrived. A replica that is
 	// rebuilt while its term closes applies entries again, which must confirm nothing.
 	finishedIndex uint64
+	// confirmedID is the precedingID of the last applied entry. Its commit shows that
+	// no later term had committed anything when the appends up to that ID arrived.
+	confirmedID uint64
 
 	stores      map[string]*store
 	attachments []*attachment
@@ -59,6 +62,8 @@ type entry struct {
 	dueTime time.Time
 	// resultCount counts the commits and deletions that are not applied yet.
 	resultCount int
+	// precedingID is the last ID that the Leader issued before it proposed the entry.
+	precedingID uint64
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
@@ -183,7 +188,7 @@ func (l *Leader) flushPartitions(now time.Time) {
 				l.retryTime = deadline.Earliest(l.retryTime, now.Add(proposalRetryDelay))
 				return false
 			}
-			next.command = storage.Command{}
+			next.command, next.precedingID = storage.Command{}, l.lastID
 		}
 		target.isDirty = false
 		return true
@@ -216,6 +221,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	}
 	owner.appliedIndex = result.Entry.Index
 	oldest := owner.entries[0]
+	owner.confirmedID = oldest.precedingID
 	if oldest.resultCount--; oldest.resultCount == 0 {
 		owner.entries = slices.Delete(owner.entries, 0, 1)
 		owner.proposedCount--

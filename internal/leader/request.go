@@ -19,6 +19,8 @@ type request struct {
 	// origin identifies an append to its Sequencer. Its NodeID is 0, so that the end
 	// of a node's subscription does not withdraw that node's appends.
 	origin sequencer.Origin
+	// heldResponse is the answer to an append that waits among the reads.
+	heldResponse *peerwire.Response
 }
 
 func (r *request) isPending() bool { return r.attachment.requests[r.id] == r }
@@ -46,8 +48,7 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 	case *peerwire.Request_Append:
 		l.executeAppend(now, added, body.Append)
 	case *peerwire.Request_ReadHead:
-		owner.unstartedReads = append(owner.unstartedReads, added)
-		l.markPartitionDirty(owner)
+		l.queueRead(added)
 	case *peerwire.Request_DeleteStore:
 		l.queueDeletion(now, owner, added.storeID)
 	}
@@ -64,6 +65,20 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		added.origin.ID = l.newID()
 		target.partition.appends[added.origin.ID] = added
 		target.sequencer.Append(now, added.origin, message.Decode())
+	}
+}
+
+// answerAppend holds an answer that rests on what the log lacks until a majority has
+// confirmed the term after the request arrived. A deposed leader lacks its successor's
+// events and tombstones, and would reject the retry of a committed event.
+func (l *Leader) answerAppend(answered *request, result sequencer.AppendResult) {
+	response := &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)}
+	isReadOfLog := result.Status == sequencer.AppendServerAhead || result.Status == sequencer.AppendBaseUnknown || result.Status == sequencer.AppendDuplicate
+	if isReadOfLog && answered.origin.ID > answered.attachment.partition.confirmedID {
+		answered.heldResponse = response
+		l.queueRead(answered)
+	} else {
+		l.answerRequest(answered, response)
 	}
 }
 
@@ -97,6 +112,13 @@ func (l *Leader) refuseRequests(owner *partition, storeID string) {
 	}
 }
 
+// queueRead leaves read unanswered in a closing term, so that its relay repeats it.
+func (l *Leader) queueRead(read *request) {
+	owner := read.attachment.partition
+	owner.unstartedReads = append(owner.unstartedReads, read)
+	l.markPartitionDirty(owner)
+}
+
 func (l *Leader) startReads(owner *partition) {
 	if len(owner.unstartedReads) > 0 {
 		batch := readBatch{id: l.newID(), requests: owner.unstartedReads}
@@ -118,7 +140,9 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 			if !read.isPending() {
 				continue
 			}
-			if head, isUsable := l.readHead(owner, read.storeID); isUsable {
+			if read.heldResponse != nil {
+				l.answerRequest(read, read.heldResponse)
+			} else if head, isUsable := l.readHead(owner, read.storeID); isUsable {
 				l.answerRequest(read, &peerwire.Response{HeadSeq: head.Seq, HeadHash: head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
 			}
 		}

@@ -194,7 +194,7 @@ func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer
 	}
 	for _, reply := range effects.Replies {
 		if answered := target.partition.appends[reply.To.ID]; answered != nil {
-			l.answerRequest(answered, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(reply.Result)})
+			l.answerAppend(answered, reply.Result)
 		}
 	}
 }

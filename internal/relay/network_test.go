@@ -36,10 +36,10 @@ type network struct {
 	relay   *relay.Relay
 	leaders map[uint64]*leader.Leader
 
-	leaderID, term, lastIndex uint64
-	unapplied                 []*raftpb.Entry
-	isLogStalled              bool
-	entryCount, batchCount    int
+	leaderID, term, lastIndex         uint64
+	unapplied                         []*raftpb.Entry
+	isLogStalled                      bool
+	entryCount, batchCount, readCount int
 
 	// lossRate, copyRate and delayRate apply to each message.
 	lossRate, copyRate, delayRate float64
@@ -61,11 +61,15 @@ func newNetwork(t *testing.T, seed uint64) *network {
 
 // elect loses the unapplied entries of the previous term.
 func (n *network) elect(nodeID uint64) {
-	previous := n.leaders[n.leaderID]
-	n.leaderID, n.term, n.unapplied = nodeID, n.term+1, nil
-	if previous != nil {
+	if previous := n.leaders[n.leaderID]; previous != nil {
 		previous.CloseTerm(n.now, testPartition)
 	}
+	n.electWithoutNotice(nodeID)
+}
+
+// electWithoutNotice leaves the previous leader unaware that it is deposed.
+func (n *network) electWithoutNotice(nodeID uint64) {
+	n.leaderID, n.term, n.unapplied = nodeID, n.term+1, nil
 	n.leaders[nodeID].StartTerm(testPartition, n.term)
 }
 
@@ -145,7 +149,9 @@ func (s leaderSide) Propose(_, term uint64, command []byte) bool {
 }
 
 func (s leaderSide) StartRead(partition, readID uint64) {
-	s.inTransit = append(s.inTransit, func() { s.leaders[s.nodeID].CompleteRead(partition, readID) })
+	if s.readCount++; s.nodeID == s.leaderID {
+		s.inTransit = append(s.inTransit, func() { s.leaders[s.nodeID].CompleteRead(partition, readID) })
+	}
 }
 
 func (s leaderSide) IsCongested(uint64) bool { return false }

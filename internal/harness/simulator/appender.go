@@ -181,7 +181,11 @@ func (a *appender) push(target *nodeProcess) {
 	a.turn = ""
 	w.log("%s pushes %d events from %s to %s at seq %d, turn %q", a.name, len(versions), versions[0].ID, target.name, a.cursor.Seq, request.Turn)
 	target.schedule(a.roundTrip/2, func() {
+		confirmedSeq := a.store.getHeadSeq()
 		requestID := target.submit(peerwire.NewAppendRequest(a.store.id, request), func(response *peerwire.Response, err error) {
+			if result := response.GetAppendResult().Decode(); result.Status == sequencer.AppendServerAhead && result.HeadSeq < confirmedSeq {
+				w.fail(checker.P5, a.store, a.name, "a push was rejected at head %d, but seq %d was confirmed before it began", result.HeadSeq, confirmedSeq)
+			}
 			attempt.schedule(a.roundTrip/2, func() {
 				if err != nil {
 					a.retry()
