@@ -16,6 +16,7 @@ import (
 type commandLine struct {
 	Run       runCommand       `cmd:"" help:"Run a workload against a cluster and check the history."`
 	Check     checkCommand     `cmd:"" help:"Check recorded histories, from any number of machines."`
+	Merge     mergeCommand     `cmd:"" help:"Merge the reports of the generator processes of one run."`
 	Simulate  simulateCommand  `cmd:"" help:"Run the deterministic simulator."`
 	Download  downloadCommand  `cmd:"" help:"Read whole logs over many connections, to measure catch-up and memory."`
 	Generator generatorCommand `cmd:"" hidden:"" help:"Run one share of a workload for a parent process."`

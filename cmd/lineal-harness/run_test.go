@@ -93,7 +93,7 @@ func TestSmokePassesWithKeysTLSAndSeveralGenerators(t *testing.T) {
 	t.Parallel()
 	result := runExpectingPass(t, "run", smokePath, "--conflict-scope", "keys", "--secure", "--generator-count", "3")
 	requireSmokeResults(t, result)
-	require.Equal(t, []int{0, 1, 2}, result.Generator.Indexes)
+	require.Len(t, result.Generator.Shares, 3)
 }
 
 func TestShortChaosPasses(t *testing.T) {

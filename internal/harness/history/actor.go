@@ -77,9 +77,22 @@ func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eve
 
 // RecordDelivery records one confirmed event that a device or a stream received.
 func (a *ActorRecorder) RecordDelivery(now time.Duration, event *eventlog.Event) {
-	digest := DigestEvent(event.Seq, event)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.addDelivery(now, event)
+}
+
+// RecordDeliveries is RecordDelivery for each of records.
+func (a *ActorRecorder) RecordDeliveries(now time.Duration, records []eventlog.Record) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range records {
+		a.addDelivery(now, &records[index].Event)
+	}
+}
+
+func (a *ActorRecorder) addDelivery(now time.Duration, event *eventlog.Event) {
+	digest := DigestEvent(event.Seq, event)
 	if count := len(a.actor.Steps); count > 0 {
 		run := &a.actor.Steps[count-1]
 		isFull := event.Seq > a.witness.PreloadCount && event.Seq-run.FirstSeq >= maxRunLength

@@ -18,7 +18,9 @@ const (
 var minBucket, maxBucket = findBucket(minValue), findBucket(maxValue)
 
 func findBucket(value float64) int {
-	return int(math.Float64bits(min(max(value, minValue), maxValue)) >> bucketShift)
+	// The bits of positive numbers have their order, and those of negative ones are negative.
+	bits := int64(math.Float64bits(value))
+	return int(min(max(bits, int64(math.Float64bits(minValue))), int64(math.Float64bits(maxValue))) >> bucketShift)
 }
 
 // Distribution is a mergeable histogram. Its JSON form has the fields p50, p99,
@@ -30,13 +32,32 @@ type Distribution struct {
 	maximum     float64
 }
 
-// Add adds one sample. A negative value counts as 0.
+// Sample is a value with its bucket, for adding it to several distributions.
+type Sample struct {
+	value  float64
+	bucket int
+}
+
+// NewSample returns the sample for value. A negative value counts as 0.
+func NewSample(value float64) Sample { return Sample{value, findBucket(value)} }
+
+// Add adds one sample.
 func (d *Distribution) Add(value float64) { d.AddRepeated(value, 1) }
 
 // AddRepeated adds sampleCount samples of value.
 func (d *Distribution) AddRepeated(value float64, sampleCount uint64) {
 	d.addToBucket(findBucket(value), sampleCount)
 	d.maximum = max(d.maximum, value)
+}
+
+// AddSample is Add for a hot path.
+func (d *Distribution) AddSample(sample Sample) {
+	if index := uint(sample.bucket - d.firstBucket); index < uint(len(d.counts)) && sample.value <= d.maximum {
+		d.counts[index]++
+		d.count++
+		return
+	}
+	d.Add(sample.value)
 }
 
 func (d *Distribution) addToBucket(bucket int, sampleCount uint64) {
@@ -91,10 +112,11 @@ type distributionJSON struct {
 	Buckets []byte `json:"buckets,omitempty"`
 }
 
+func roundFigure(value float64) float64 { return math.Round(value*100) / 100 }
+
 // MarshalJSON implements json.Marshaler.
 func (d Distribution) MarshalJSON() ([]byte, error) {
-	round := func(value float64) float64 { return math.Round(value*100) / 100 }
-	encoded := distributionJSON{P50: round(d.Quantile(0.5)), P99: round(d.Quantile(0.99)), Max: round(d.maximum), Count: d.count}
+	encoded := distributionJSON{P50: roundFigure(d.Quantile(0.5)), P99: roundFigure(d.Quantile(0.99)), Max: roundFigure(d.maximum), Count: d.count}
 	previous := 0
 	for index, sampleCount := range d.counts {
 		if bucket := d.firstBucket + index; sampleCount != 0 {

@@ -39,6 +39,8 @@ type Window struct {
 	// AcknowledgedCount counts the outcomes that arrived in the window, whenever
 	// their events were scheduled.
 	AcknowledgedCount int64 `json:"acknowledged_count"`
+	// MaxLagMs is the generator's highest lag for the events of the window.
+	MaxLagMs float64 `json:"max_lag_ms"`
 }
 
 // AckGap is an interval in which a store confirmed nothing, although an event had
@@ -71,13 +73,16 @@ func (r *Readers) Merge(other *Readers) {
 }
 
 // Group holds the statistics of one group of stores. Except for Windows, they
-// exclude the warm-up. Report.Finish computes the first four fields.
+// exclude the warm-up. Report.Finish computes the first six fields.
 type Group struct {
 	ScheduledPerS float64 `json:"scheduled_per_s"`
 	ConfirmedPerS float64 `json:"confirmed_per_s"`
 	// ResolvedPerS counts confirmed and dropped events.
-	ResolvedPerS     float64 `json:"resolved_per_s"`
-	BytesPerDelivery float64 `json:"bytes_per_delivery"`
+	ResolvedPerS     float64     `json:"resolved_per_s"`
+	BytesPerDelivery float64     `json:"bytes_per_delivery"`
+	WorstWindow      WorstWindow `json:"worst_window"`
+	// SteadyExcessMs covers the windows without a fault and without catch-up in any group.
+	SteadyExcessMs Distribution `json:"steady_excess_ms"`
 
 	StarvedWriterCount int     `json:"starved_writer_count"`
 	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
@@ -90,7 +95,11 @@ type Group struct {
 	// Latencies and those of Windows cover only pairs on Run.ReportNetworks.
 	Latencies
 	CatchUpS Distribution `json:"catch_up_s"`
-	Readers  Readers      `json:"readers"`
+	// CatchUpPeriod runs from the first return of a device to the end of the last catch-up.
+	CatchUpPeriod Period `json:"catch_up_period,omitzero"`
+	// LagMs is the generator's lag for the events of the group.
+	LagMs   Distribution `json:"lag_ms"`
+	Readers Readers      `json:"readers"`
 	// Networks covers all pairs, by "<writer network>><receiver network>".
 	Networks map[string]*Latencies `json:"networks,omitempty"`
 	Windows  []*Window             `json:"windows,omitempty"`
@@ -119,6 +128,8 @@ func (g *Group) Merge(other *Group) {
 	g.DeliveryCount += other.DeliveryCount
 	g.Latencies.Merge(&other.Latencies)
 	g.CatchUpS.Merge(&other.CatchUpS)
+	g.CatchUpPeriod.Extend(other.CatchUpPeriod)
+	g.LagMs.Merge(&other.LagMs)
 	g.Readers.Merge(&other.Readers)
 	for pair, latencies := range other.Networks {
 		getOrCreate(&g.Networks, pair).Merge(latencies)
@@ -128,6 +139,7 @@ func (g *Group) Merge(other *Group) {
 		total.Counts.Merge(window.Counts)
 		total.Latencies.Merge(&window.Latencies)
 		total.AcknowledgedCount += window.AcknowledgedCount
+		total.MaxLagMs = max(total.MaxLagMs, window.MaxLagMs)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	// FormatVersion is the version of the JSON form.
-	FormatVersion = 1
+	FormatVersion = 2
 	// WindowDuration is the length of a Window.
 	WindowDuration = 5 * time.Second
 )
@@ -54,6 +54,8 @@ type Run struct {
 	ServerCount int     `json:"server_count"`
 	StoreCount  int     `json:"store_count"`
 	DeviceCount int     `json:"device_count"`
+	// WorkloadStoreCount exceeds StoreCount if the report lacks some shares.
+	WorkloadStoreCount int `json:"workload_store_count"`
 }
 
 // Generator describes the load generator itself.
@@ -63,9 +65,8 @@ type Generator struct {
 	// IsBottleneck means that a process lacked CPU time, so that the latencies
 	// overstate the cluster's. A note gives the figures.
 	IsBottleneck bool `json:"is_bottleneck"`
-	// Indexes lists the processes, of ProcessCount, that the report covers.
-	Indexes      []int `json:"indexes,omitempty"`
-	ProcessCount int   `json:"process_count,omitempty"`
+	// Shares lists the processes that the report covers.
+	Shares []Share `json:"shares,omitempty"`
 }
 
 // Server holds sums over the nodes, for the measured interval.
@@ -88,6 +89,8 @@ type Fault struct {
 	// Targets lists the roles, and Nodes the indexes that they resolved to.
 	Targets []string `json:"targets"`
 	Nodes   []int    `json:"nodes"`
+	// IsExternal means that an operator was to inject the fault, at the stated time.
+	IsExternal bool `json:"is_external,omitempty"`
 	// LongestAckGapMs is the longest interval without an acknowledgement that
 	// overlaps the fault, in the store for which the targets were resolved.
 	LongestAckGapMs float64 `json:"longest_ack_gap_ms"`
@@ -109,8 +112,7 @@ func (r *Report) Merge(other *Report) {
 	r.Generator.LagMs.Merge(&other.Generator.LagMs)
 	r.Generator.CPUCores += other.Generator.CPUCores
 	r.Generator.IsBottleneck = r.Generator.IsBottleneck || other.Generator.IsBottleneck
-	r.Generator.Indexes = append(r.Generator.Indexes, other.Generator.Indexes...)
-	r.Generator.ProcessCount = max(r.Generator.ProcessCount, other.Generator.ProcessCount)
+	r.Generator.Shares = append(r.Generator.Shares, other.Generator.Shares...)
 	r.Server.CPUCores += other.Server.CPUCores
 	r.Server.CPUSeconds += other.Server.CPUSeconds
 	r.Server.PeakRSSBytes += other.Server.PeakRSSBytes
@@ -127,14 +129,17 @@ func (r *Report) Merge(other *Report) {
 	}
 }
 
-// Finish computes OK and the rates from the counts. It may be called repeatedly.
+// Finish computes OK and the figures that derive from others. It may be called repeatedly.
 func (r *Report) Finish() {
 	r.FormatVersion, r.OK = FormatVersion, r.IsOK()
 	if r.Violations == nil {
 		r.Violations = []checker.Violation{}
 	}
+	r.updatePartialNote()
+	disturbances := r.listDisturbances()
 	for _, group := range r.Groups {
 		group.computeRates(r.Run.DurationS - r.Run.WarmupS)
+		group.summarizeWindows(r.Run.WarmupS, disturbances)
 	}
 	for index, fault := range r.Faults {
 		if group := r.Groups[fault.Group]; group != nil {

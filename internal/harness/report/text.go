@@ -46,13 +46,21 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 	}
 	fmt.Fprintln(text)
 	for _, fault := range r.Faults {
-		fmt.Fprintf(text, "Fault at %.1f s for %.1f s: %s of %v (node indexes %v); longest acknowledgement gap %.0f ms\n",
-			fault.AtS, fault.ForS, fault.Action, fault.Targets, fault.Nodes, fault.LongestAckGapMs)
+		nodes := fmt.Sprintf("node indexes %v", fault.Nodes)
+		if fault.IsExternal {
+			nodes = "left to the operator"
+		}
+		fmt.Fprintf(text, "Fault at %.1f s for %.1f s: %s of %v (%s); longest acknowledgement gap %.0f ms\n",
+			fault.AtS, fault.ForS, fault.Action, fault.Targets, nodes, fault.LongestAckGapMs)
 	}
 	fmt.Fprintf(text, "Servers: %.2f cores, %d MiB peak memory (largest node %d MiB), %d MiB on disk\n",
 		r.Server.CPUCores, r.Server.PeakRSSBytes/mebibyte, r.Server.MaxNodeRSSBytes/mebibyte, r.Server.DiskBytes/mebibyte)
-	fmt.Fprintf(text, "Generator: %.2f cores, lag p99 %.1f ms, maximum %.1f ms; preload took %.1f s\n",
-		r.Generator.CPUCores, r.Generator.LagMs.Quantile(0.99), r.Generator.LagMs.Max(), run.PreloadS)
+	var peakSize int64
+	for _, share := range r.Generator.Shares {
+		peakSize = max(peakSize, share.PeakRSSBytes)
+	}
+	fmt.Fprintf(text, "Generator: %.2f cores, %d MiB in the largest process, lag p99 %.1f ms, maximum %.1f ms; preload took %.1f s\n",
+		r.Generator.CPUCores, peakSize/mebibyte, r.Generator.LagMs.Quantile(0.99), r.Generator.LagMs.Max(), run.PreloadS)
 }
 
 func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks []string) {
@@ -60,6 +68,13 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 		name, g.ScheduledPerS, g.ConfirmedPerS, g.ResolvedPerS, g.DroppedCount, g.RewrittenCount)
 	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, %.0f B per delivery\n",
 		g.StarvedWriterCount, g.LongestAckGapMs, g.BytesPerDelivery)
+	if worst := g.WorstWindow; worst.ExcessP99Ms > 0 {
+		fmt.Fprintf(text, "  worst window: excess p99 %.1f ms from %.0f s, where the generator's lag reached %.1f ms (p99 %.1f ms in the run)\n",
+			worst.ExcessP99Ms, worst.StartS, worst.MaxLagMs, g.LagMs.Quantile(0.99))
+	}
+	if steady := &g.SteadyExcessMs; steady.Count() > 0 {
+		fmt.Fprintf(text, "  windows without faults and catch-up: excess p99 %.1f ms in %d samples\n", steady.Quantile(0.99), steady.Count())
+	}
 	if catchUp := &g.CatchUpS; catchUp.Count() > 0 {
 		fmt.Fprintf(text, "  catch-up of %d devices: p50 %.2f s, p99 %.2f s, maximum %.2f s\n",
 			catchUp.Count(), catchUp.Quantile(0.5), catchUp.Quantile(0.99), catchUp.Max())

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +20,7 @@ import (
 // ChildCommandName is the subcommand of this program that must call RunChild.
 //
 // The parent writes a Config to the child's input. The child writes one byte when it
-// is ready, reads the start time, runs its share, writes its history and exits.
+// is ready, reads the start time, runs and checks its share, writes its report and exits.
 const ChildCommandName = "generator"
 
 // childGroup runs all shares of a workload in child processes, since one process
@@ -33,9 +32,9 @@ type childGroup struct {
 
 type child struct {
 	*exec.Cmd
-	input       *json.Encoder
-	output      io.Reader
-	historyPath string
+	input  *json.Encoder
+	output io.Reader
+	report report.Report
 }
 
 func (g *childGroup) prepare(ctx context.Context) error {
@@ -58,13 +57,12 @@ func (g *childGroup) startChild(index int) error {
 		return err
 	}
 	config := *g.parent.config
-	config.GeneratorIndex, config.ExtraFaults = &index, nil
-	if config.HistoryPath == "" {
-		config.HistoryPath = filepath.Join(g.parent.directory, "history")
+	config.GeneratorIndex = &index
+	if config.HistoryPath != "" {
+		config.HistoryPath += fmt.Sprintf(".%d", index)
 	}
-	config.HistoryPath += fmt.Sprintf(".%d", index)
 
-	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName), historyPath: config.HistoryPath}
+	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName)}
 	input, inputErr := c.StdinPipe()
 	output, outputErr := c.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
@@ -95,19 +93,16 @@ func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) erro
 }
 
 func (g *childGroup) run(ctx context.Context, startTime time.Time) error {
-	return g.waitForChildren(ctx, func(c *child) error { return errors.Join(c.input.Encode(startTime), c.Wait()) })
+	return g.waitForChildren(ctx, func(c *child) error {
+		return errors.Join(c.input.Encode(startTime), json.NewDecoder(c.output).Decode(&c.report), c.Wait())
+	})
 }
 
 func (g *childGroup) finish(server *report.Report) (*report.Report, error) {
-	var paths []string
 	for _, c := range g.children {
-		paths = append(paths, c.historyPath)
+		server.Merge(&c.report)
 	}
-	result, err := Check(paths)
-	if err == nil {
-		result.Merge(server)
-	}
-	return result, err
+	return server, nil
 }
 
 func (g *childGroup) killChildren() {
@@ -138,7 +133,7 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		return err
 	}
 	g := newGenerator(r)
-	g.logger = logger.With("generator_index", g.index)
+	g.logger = logger.With("generator_index", g.share.Index)
 	defer g.close()
 	if err := g.prepare(ctx); err != nil {
 		return err
@@ -153,5 +148,9 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 	if err := g.run(ctx, startTime); err != nil {
 		return context.Cause(ctx)
 	}
-	return g.writeHistory()
+	result, err := g.check()
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(result)
 }

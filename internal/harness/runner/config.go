@@ -3,6 +3,7 @@ package runner
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/app"
@@ -11,11 +12,12 @@ import (
 
 // Config holds the parameters of a run. Its tags define the flags of "run".
 type Config struct {
-	WorkloadPath   string            `arg:"" name:"workload" help:"Workload file, in the format of workloads/README.md."`
-	Scale          float64           `default:"1" help:"Factor for the store counts and the server count."`
-	ConflictScope  app.ConflictScope `default:"store" enum:"store,keys" help:"With keys, a conditional event names its job and the others an empty list."`
-	ReportNetworks []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
-	HistoryPath    string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
+	WorkloadPath       string            `arg:"" name:"workload" help:"Workload file, in the format of workloads/README.md."`
+	Scale              float64           `default:"1" help:"Factor for the store counts and the server count."`
+	ConflictScope      app.ConflictScope `default:"store" enum:"store,keys" help:"With keys, a conditional event names its job and the others an empty list."`
+	ReportNetworks     []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
+	HistoryPath        string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
+	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 
 	Overrides    `embed:"" group:"Overrides of the workload"`
 	LocalCluster `embed:"" group:"Local cluster"`
@@ -48,7 +50,7 @@ type LocalCluster struct {
 
 // Target says how to reach a cluster.
 type Target struct {
-	URLs            []string `name:"urls" placeholder:"URL" help:"Use this cluster, given by all its nodes. The workload's faults are skipped."`
+	URLs            []string `name:"urls" placeholder:"URL" help:"Use this cluster, given by all its nodes. Faults are left to the operator."`
 	StorePrefix     string   `placeholder:"TEXT" help:"Prefix of the store IDs. Each run on one cluster needs its own."`
 	AuthSecret      string   `name:"jwt-secret" env:"LINEAL_JWT_SECRET" placeholder:"SECRET" help:"The cluster's secret, to sign tokens with."`
 	CertificatePath string   `name:"tls-ca" placeholder:"FILE" help:"PEM file with the root certificates for https URLs."`
@@ -56,6 +58,7 @@ type Target struct {
 
 // Share selects the stores of one generator process.
 type Share struct {
+	GroupNames     []string  `name:"groups" placeholder:"NAME" help:"Run only these groups, so that other processes can run the rest. Default: all."`
 	GeneratorCount int       `default:"1" help:"Number of processes. Without --generator-index, all are started on this machine."`
 	GeneratorIndex *int      `help:"Run only this share of the stores, from 0. Requires --urls."`
 	StartTime      time.Time `placeholder:"TIME" help:"Time 0, in RFC 3339. Default: as soon as this process is ready."`
@@ -76,6 +79,11 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 			return nil, fmt.Errorf("--report-networks names %q, which workload %q does not define", name, w.Name)
 		}
 	}
+	for _, name := range c.GroupNames {
+		if !slices.ContainsFunc(w.Groups, func(group *workload.Group) bool { return group.Name == name }) {
+			return nil, fmt.Errorf("--groups names %q, which workload %q does not define", name, w.Name)
+		}
+	}
 	switch index := c.GeneratorIndex; {
 	case c.GeneratorCount < 1:
 		return nil, fmt.Errorf("--generator-count is %d, expected at least 1", c.GeneratorCount)
@@ -83,8 +91,6 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 		return nil, fmt.Errorf("--generator-index is %d, expected 0 to %d", *index, c.GeneratorCount-1)
 	case index != nil && len(c.URLs) == 0:
 		return nil, errors.New("--generator-index requires --urls")
-	case len(c.ExtraFaults) > 0 && len(c.URLs) > 0:
-		return nil, errors.New("--fault requires a local cluster, but --urls is set")
 	}
 	return w, nil
 }

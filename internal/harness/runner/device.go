@@ -28,7 +28,6 @@ type device struct {
 	link  *link.Link
 	app   *app.SharedDevice
 	actor *history.ActorRecorder
-	shard *statisticsShard
 	sdk   *client.Store
 
 	mutex sync.Mutex
@@ -41,8 +40,10 @@ type device struct {
 	deliveryCount   int64
 	floors          link.FloorCache
 	catchUps        []catchUp
-	// hasWaited and hasOutcome describe the measured interval.
-	hasWaited, hasOutcome bool
+	// firstWaitTime is when the first event of the measured interval could reach the cluster.
+	firstWaitTime time.Duration
+	// hasOutcome describes the measured interval.
+	hasOutcome bool
 }
 
 // catchUp tracks the return of a device from one offline period.
@@ -56,7 +57,7 @@ type catchUp struct {
 }
 
 func newDevice(store *storeRun, index int) *device {
-	d := &device{Device: store.GetDevice(index), store: store, shard: store.statistics.getShard(store.Index + index)}
+	d := &device{Device: store.GetDevice(index), store: store, firstWaitTime: link.Forever}
 	d.model = link.NewModel(store.Store.Store, &d.Device)
 	d.link, d.floors, d.deliveredSeq = link.New(d.model, store.clock), link.NewFloorCache(d.model), uint64(d.StartSeq)
 	d.actor = store.recorder.AddDevice("device "+strconv.Itoa(index), d.ID, d.deliveredSeq)
@@ -72,7 +73,7 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 	options := client.Options{
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
-		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
+		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline, DecodeCache: d.store.decodeCache,
 	}
 	if !hasReader {
 		options.RetainedSize = -1
@@ -122,9 +123,7 @@ func (d *device) updateCatchUps(now time.Duration) {
 		isResolved := len(d.unresolvedTimes) == 0 || d.unresolvedTimes[0] >= c.period.End
 		if c.hasStarted && c.endTime == link.Forever && d.deliveredSeq >= c.headSeq && isResolved {
 			c.endTime = now
-			d.shard.Lock()
-			d.shard.CatchUpS.Add((now - c.period.End).Seconds())
-			d.shard.Unlock()
+			d.store.statistics.addCatchUp(c.period.End, now)
 		}
 	}
 }
@@ -150,6 +149,7 @@ func (d *device) commitDueEvents() {
 			return
 		}
 		for index := range events {
+			d.store.statistics.addScheduledEvent(events[index].Time, d.store.clock.Now()-events[index].Time)
 			if err := d.commit(&events[index]); err != nil {
 				d.store.abort(err)
 				return
@@ -165,13 +165,15 @@ func (d *device) commit(source *workload.Event) error {
 	} else {
 		event = d.app.NewEvent(nil, source)
 	}
-	w, readyTime := d.store.Workload, max(0, source.Time)
+	readyTime := max(0, source.Time)
 	d.mutex.Lock()
 	timed := timedEvent{
 		scheduledTime: source.Time, serverTime: d.floors.GetFloor(readyTime), writer: int32(d.Index), network: int16(d.Network.Index),
 		isSampled: source.Time >= 0 && !d.floors.IsDown(readyTime),
 	}
-	d.hasWaited = d.hasWaited || (source.Time >= w.Warmup && timed.serverTime+starvationTimeout < w.Duration)
+	if source.Time >= d.store.Workload.Warmup {
+		d.firstWaitTime = min(d.firstWaitTime, timed.serverTime)
+	}
 	d.mutex.Unlock()
 	d.store.timeline.addCommit(event.Data, timed)
 
@@ -205,13 +207,19 @@ func (d *device) recordOutcome(outcome client.Outcome) {
 	d.unresolvedTimes = d.unresolvedTimes[1:]
 	d.hasOutcome = d.hasOutcome || (now >= d.store.Workload.Warmup && now < d.store.Workload.Duration)
 	d.updateCatchUps(now)
+	d.store.statistics.addOutcome(now, scheduledTime, counts)
+}
 
-	d.shard.Lock()
-	defer d.shard.Unlock()
-	d.shard.GetWindow(max(0, now)).AcknowledgedCount++
-	if scheduledTime >= 0 {
-		d.shard.addCounts(scheduledTime, counts)
+// isStarved requires that the device has stopped. A writer's wait counts from the end of
+// its catch-up, which has its own statistic.
+func (d *device) isStarved() bool {
+	waitTime := d.firstWaitTime
+	for _, c := range d.catchUps {
+		if c.period.Start <= waitTime {
+			waitTime = max(waitTime, c.endTime)
+		}
 	}
+	return !d.hasOutcome && waitTime < d.store.Workload.Duration-starvationTimeout
 }
 
 // recordDeliveries is the hot path of a run: it sees every event on every device.
@@ -221,9 +229,7 @@ func (d *device) recordDeliveries(records []client.Record) {
 	}
 	now := d.store.clock.Now()
 	events := d.store.timeline.addDelivery(now, records)
-	for index := range records {
-		d.actor.RecordDelivery(now, &records[index].Event)
-	}
+	d.actor.RecordDeliveries(now, records)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.deliveredSeq = records[len(records)-1].Seq; d.deliveredSeq > d.store.timeline.preloadCount {
@@ -235,9 +241,9 @@ func (d *device) recordDeliveries(records []client.Record) {
 
 // addLatencies requires the mutex.
 func (d *device) addLatencies(now time.Duration, records []client.Record, events []timedEvent) {
-	pairs, firstSeq := d.shard.pairs[d.Network.Index], d.store.timeline.preloadCount+1
-	d.shard.Lock()
-	defer d.shard.Unlock()
+	shard := d.store.statistics.lockShard()
+	defer d.store.statistics.unlockShard(shard)
+	pairs, firstSeq := shard.pairs[d.Network.Index], d.store.timeline.preloadCount+1
 	for index := range records {
 		// The offset of a preloaded event wraps around.
 		offset := records[index].Seq - firstSeq
@@ -245,7 +251,7 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, events
 			continue
 		}
 		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
-			d.shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
+			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
 		}
 	}
 }

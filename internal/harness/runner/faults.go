@@ -13,9 +13,32 @@ import (
 	"github.com/wistera/lineal/internal/harness/workload"
 )
 
+// listFaults returns the faults that start during the load.
+func (r *run) listFaults() []workload.Fault {
+	return slices.DeleteFunc(slices.Clone(r.workload.Faults), func(fault workload.Fault) bool { return fault.Start >= r.workload.Duration })
+}
+
+func (r *run) describeFault(fault *workload.Fault) report.Fault {
+	result := report.Fault{Action: string(fault.Action), Group: r.workload.Groups[fault.GroupIndex].Name}
+	for _, role := range fault.Targets {
+		result.Targets = append(result.Targets, string(role))
+	}
+	return result
+}
+
+// listExternalFaults returns the faults as an operator is to inject them.
+func (r *run) listExternalFaults() (results []report.Fault) {
+	for _, fault := range r.listFaults() {
+		result := r.describeFault(&fault)
+		result.AtS, result.ForS, result.IsExternal = fault.Start.Seconds(), (min(fault.End, r.workload.Duration) - fault.Start).Seconds(), true
+		results = append(results, result)
+	}
+	return results
+}
+
 // injectFaults runs the workload's faults and returns when the last has ended.
 func (r *run) injectFaults(ctx context.Context, clock *link.Clock) []report.Fault {
-	faults := slices.DeleteFunc(slices.Clone(r.workload.Faults), func(fault workload.Fault) bool { return fault.Start >= r.workload.Duration })
+	faults := r.listFaults()
 	results := make([]report.Fault, len(faults))
 	injector := &faultInjector{run: r, clock: clock, lastStatuses: map[string]storeStatus{}}
 	var group sync.WaitGroup
@@ -46,10 +69,7 @@ func (f *faultInjector) getStoreID(fault *workload.Fault) string {
 }
 
 func (f *faultInjector) runFault(ctx context.Context, fault *workload.Fault) (result report.Fault, err error) {
-	result = report.Fault{Action: string(fault.Action), Group: f.workload.Groups[fault.GroupIndex].Name}
-	for _, role := range fault.Targets {
-		result.Targets = append(result.Targets, string(role))
-	}
+	result = f.describeFault(fault)
 	if !f.clock.SleepUntil(ctx, fault.ResolveTime) {
 		return result, ctx.Err()
 	}

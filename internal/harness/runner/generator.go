@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -38,7 +37,7 @@ const (
 // generator runs one share of a workload's stores in this process.
 type generator struct {
 	config   *Config
-	index    int
+	share    report.Share
 	source   *workload.Generator
 	endpoint *endpoint
 	logger   *slog.Logger
@@ -62,8 +61,8 @@ func newGenerator(r *run) *generator {
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
 		clock: link.NewClock(), report: r.newReport(),
 	}
-	override(&g.index, r.config.GeneratorIndex)
-	g.report.Generator.Indexes, g.report.Generator.ProcessCount = []int{g.index}, r.config.GeneratorCount
+	g.share = report.Share{Groups: r.config.listGroups(r.workload), Count: r.config.GeneratorCount, CoreCount: runtime.GOMAXPROCS(0)}
+	override(&g.share.Index, r.config.GeneratorIndex)
 	for range r.workload.Groups {
 		g.statistics = append(g.statistics, newGroupStatistics(r.workload, r.config.ReportNetworks))
 	}
@@ -72,7 +71,7 @@ func newGenerator(r *run) *generator {
 
 // prepare preloads the stores and connects their devices.
 func (g *generator) prepare(ctx context.Context) error {
-	sources := selectStores(g.source, g.index, g.config.GeneratorCount)
+	sources := selectStores(g.source, &g.share)
 	if err := checkDescriptorLimit(sources, g.config.GeneratorCount); err != nil && !g.config.IsPreloadOnly {
 		return err
 	}
@@ -132,7 +131,7 @@ func (g *generator) preloadStores(ctx context.Context, sources []*workload.Store
 
 // selectNode spreads the requests of all processes over the nodes.
 func (g *generator) selectNode(storeIndex int) *apiclient.Client {
-	return g.endpoint.anyNodes[(g.index+storeIndex)%len(g.endpoint.anyNodes)]
+	return g.endpoint.anyNodes[(g.share.Index+storeIndex)%len(g.endpoint.anyNodes)]
 }
 
 // run applies the load from startTime, drains it and records the final logs.
@@ -209,24 +208,32 @@ func (g *generator) addResults() {
 	for _, s := range g.stores {
 		s.addResults(g.report.GetGroup(s.Group.Name))
 	}
-	var groups []*report.Group
-	for index, group := range w.Groups {
-		groups = append(groups, g.report.GetGroup(group.Name))
-		g.statistics[index].addTo(groups[index], &generator.LagMs, w.Networks)
+	isLagging := false
+	for index, description := range w.Groups {
+		if group := g.report.Groups[description.Name]; group != nil {
+			g.statistics[index].addTo(group, w.Networks)
+			generator.LagMs.Merge(&group.LagMs)
+			lagLimitMs := min(max(maxLagShare*group.ExcessMs.Quantile(0.99), minLagLimitMs), maxLagLimitMs)
+			isLagging = isLagging || (group.ExcessMs.Count() > 0 && group.LagMs.Quantile(0.99) > lagLimitMs)
+		}
 	}
-	lagMs, coreCount := generator.LagMs.Quantile(0.99), runtime.GOMAXPROCS(0)
-	isLagging := slices.ContainsFunc(groups, func(group *report.Group) bool {
-		return group.ExcessMs.Count() > 0 && lagMs > min(max(maxLagShare*group.ExcessMs.Quantile(0.99), minLagLimitMs), maxLagLimitMs)
-	})
-	if generator.IsBottleneck = isLagging || generator.CPUCores > maxCoreShare*float64(coreCount); generator.IsBottleneck {
-		g.report.Notes = append(g.report.Notes, fmt.Sprintf("Generator %d was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",
-			g.index, generator.CPUCores, coreCount, lagMs))
+	share := &g.share
+	share.StoreCount, share.DeviceCount, share.PeakRSSBytes = g.report.Run.StoreCount, g.report.Run.DeviceCount, readPeakResidentSize()
+	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)
+	generator.Shares = []report.Share{*share}
+	if generator.IsBottleneck = isLagging || share.CPUCores > maxCoreShare*float64(share.CoreCount); generator.IsBottleneck {
+		g.report.Notes = append(g.report.Notes, fmt.Sprintf("The %v was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",
+			share, share.CPUCores, share.CoreCount, share.LagP99Ms))
 	}
 }
 
-// finish adds the server's measurements, writes the history and checks it.
 func (g *generator) finish(server *report.Report) (*report.Report, error) {
 	g.report.Merge(server)
+	return g.check()
+}
+
+// check writes the history and adds the checker's result to the report.
+func (g *generator) check() (*report.Report, error) {
 	if g.config.HistoryPath != "" {
 		if err := g.writeHistory(); err != nil {
 			return nil, err

@@ -15,3 +15,9 @@ func getMachineMemorySize() int64 {
 func requestHugePages(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without them the generator is only slower.
 }
+
+func readPeakResidentSize() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return int64(usage.Maxrss) << 10             //nolint:unconvert // Its type depends on the architecture.
+}

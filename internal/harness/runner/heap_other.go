@@ -6,3 +6,5 @@ package runner
 func getMachineMemorySize() int64 { return 0 }
 
 func requestHugePages([]byte) {}
+
+func readPeakResidentSize() int64 { return 0 }

@@ -3,7 +3,7 @@
 //
 // A generator owns whole stores: their devices, readers, statistics and history. A
 // run has one generator in this process, or several in child processes; runs on
-// several machines each take one share, and Check merges their histories. Beside
+// several machines each take one share, and MergeReports merges their reports. Beside
 // the generators, one process injects the faults and measures the servers.
 package runner
 
@@ -108,11 +108,14 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 
 	var supervisors sync.WaitGroup
 	var usageErr error
-	if index := r.config.GeneratorIndex; index == nil || *index == 0 {
+	isFirst := r.config.isFirst(r.workload)
+	if isFirst || r.cluster != nil {
 		supervisors.Go(func() { server.Server, usageErr = r.measureServers(ctx, clock) })
 	}
 	if r.cluster != nil {
 		supervisors.Go(func() { server.Faults = r.injectFaults(ctx, clock) })
+	} else if isFirst {
+		server.Faults = r.listExternalFaults()
 	}
 	err := load.run(ctx, startTime)
 	if err != nil {
@@ -135,7 +138,7 @@ func (r *run) listNotes(usageErr error) (notes []string) {
 		notes = append(notes, fmt.Sprintf("The server figures are incomplete: %v.", usageErr))
 	}
 	if r.cluster == nil && len(r.workload.Faults) > 0 {
-		notes = append(notes, "The workload's faults were skipped, because the harness did not start the cluster.")
+		notes = append(notes, "The harness did not start the cluster and injected no fault. The report assumes that an operator did, at the stated times.")
 	} else if r.hasFault(workload.PowerLoss) {
 		notes = append(notes, "power_loss ran as kill: unsynced writes were not discarded.")
 	}
@@ -144,16 +147,18 @@ func (r *run) listNotes(usageErr error) (notes []string) {
 
 // hasFault reports whether a fault with one of actions starts during the load.
 func (r *run) hasFault(actions ...workload.Action) bool {
-	return slices.ContainsFunc(r.workload.Faults, func(fault workload.Fault) bool {
-		return fault.Start < r.workload.Duration && slices.Contains(actions, fault.Action)
-	})
+	return slices.ContainsFunc(r.listFaults(), func(fault workload.Fault) bool { return slices.Contains(actions, fault.Action) })
 }
 
 func (r *run) newReport() *report.Report {
 	w, config := r.workload, r.config
+	storeCount := 0
+	for _, group := range w.Groups {
+		storeCount += group.StoreCount
+	}
 	return &report.Report{Run: report.Run{
 		Workload: w.Name, Seed: w.Seed, Scale: config.Scale, ConflictScope: string(config.ConflictScope), ReportNetworks: config.ReportNetworks,
-		DurationS: w.Duration.Seconds(), WarmupS: w.Warmup.Seconds(), ServerCount: len(config.URLs),
+		DurationS: w.Duration.Seconds(), WarmupS: w.Warmup.Seconds(), ServerCount: len(config.URLs), WorkloadStoreCount: storeCount,
 	}}
 }
 

@@ -44,7 +44,7 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 	generator, names := workload.NewGenerator(w), map[string]int{}
 	for index := range generatorCount {
 		deviceCount, depotCount := 0, 0
-		for _, store := range selectStores(generator, index, generatorCount) {
+		for _, store := range selectStores(generator, &report.Share{Groups: new(Share).listGroups(w), Index: index, Count: generatorCount}) {
 			names[store.Name()]++
 			require.Equal(t, 1, names[store.Name()])
 			if deviceCount += store.Group.DeviceCount; store.GroupIndex == 0 {
@@ -100,7 +100,7 @@ func TestLatenciesExcludeOnlyWhatTheFormatExcludes(t *testing.T) {
 		}
 	}
 	var group report.Group
-	s.statistics.addTo(&group, new(report.Distribution), s.Workload.Networks)
+	s.statistics.addTo(&group, s.Workload.Networks)
 	require.EqualValues(t, 4+2, group.LatencyMs.Count())
 	require.EqualValues(t, 2, group.Windows[0].LatencyMs.Count())
 	require.InDelta(t, 50, group.LatencyMs.Max(), 1e-6)

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/report"
@@ -11,12 +12,15 @@ import (
 )
 
 // maxShardCount bounds the memory of the histograms.
-const maxShardCount = 16
+const maxShardCount = 32
 
-// groupStatistics collects the statistics of one group. Each device writes to one
-// shard, and locks it once for a whole batch of deliveries.
+// groupStatistics collects the statistics of one group. A device locks one shard for a
+// whole batch of deliveries.
 type groupStatistics struct {
 	shards []*statisticsShard
+	// localShards tends to give each core the same shard, which then stays in its cache.
+	localShards sync.Pool
+	nextIndex   atomic.Uint64
 }
 
 type statisticsShard struct {
@@ -25,7 +29,6 @@ type statisticsShard struct {
 	warmup time.Duration
 	// pairs is indexed by the receiver's network and then by the writer's.
 	pairs [][]networkPair
-	lagMs report.Distribution
 }
 
 type networkPair struct {
@@ -38,7 +41,7 @@ func newGroupStatistics(w *workload.Workload, reportNetworks []string) *groupSta
 		return len(reportNetworks) == 0 || slices.Contains(reportNetworks, network.Name)
 	}
 	statistics := &groupStatistics{}
-	for range min(2*runtime.GOMAXPROCS(0), maxShardCount) {
+	for range min(runtime.GOMAXPROCS(0), maxShardCount) {
 		shard := &statisticsShard{warmup: w.Warmup}
 		for _, receiver := range w.Networks {
 			pairs := make([]networkPair, len(w.Networks))
@@ -52,21 +55,35 @@ func newGroupStatistics(w *workload.Workload, reportNetworks []string) *groupSta
 	return statistics
 }
 
-func (g *groupStatistics) getShard(index int) *statisticsShard { return g.shards[index%len(g.shards)] }
+func (g *groupStatistics) lockShard() *statisticsShard {
+	shard, isFound := g.localShards.Get().(*statisticsShard)
+	for attempt := 0; !isFound || !shard.TryLock(); attempt++ {
+		if shard, isFound = g.shards[g.nextIndex.Add(1)%uint64(len(g.shards))], true; attempt == len(g.shards) {
+			shard.Lock()
+			break
+		}
+	}
+	return shard
+}
+
+func (g *groupStatistics) unlockShard(shard *statisticsShard) {
+	shard.Unlock()
+	g.localShards.Put(shard)
+}
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration) * 1e-6 }
 
 // addLatency requires the lock.
 func (s *statisticsShard) addLatency(pair *networkPair, scheduledTime, latency, excess time.Duration) {
-	latencyMs, excessMs := toMilliseconds(latency), toMilliseconds(excess)
+	latencyMs, excessMs := report.NewSample(toMilliseconds(latency)), report.NewSample(toMilliseconds(excess))
 	if scheduledTime >= s.warmup {
-		pair.LatencyMs.Add(latencyMs)
-		pair.ExcessMs.Add(excessMs)
+		pair.LatencyMs.AddSample(latencyMs)
+		pair.ExcessMs.AddSample(excessMs)
 	}
 	if pair.isReported {
 		window := s.GetWindow(scheduledTime)
-		window.LatencyMs.Add(latencyMs)
-		window.ExcessMs.Add(excessMs)
+		window.LatencyMs.AddSample(latencyMs)
+		window.ExcessMs.AddSample(excessMs)
 	}
 }
 
@@ -78,11 +95,38 @@ func (s *statisticsShard) addCounts(scheduledTime time.Duration, counts report.C
 	}
 }
 
+// addScheduledEvent records an event that the generator started lag after its time.
+func (g *groupStatistics) addScheduledEvent(scheduledTime, lag time.Duration) {
+	shard := g.lockShard()
+	defer g.unlockShard(shard)
+	shard.addCounts(scheduledTime, report.Counts{ScheduledCount: 1})
+	window := shard.GetWindow(scheduledTime)
+	window.MaxLagMs = max(window.MaxLagMs, float64(lag.Microseconds())/1000)
+	if scheduledTime >= shard.warmup {
+		shard.LagMs.Add(toMilliseconds(lag))
+	}
+}
+
+func (g *groupStatistics) addOutcome(now, scheduledTime time.Duration, counts report.Counts) {
+	shard := g.lockShard()
+	defer g.unlockShard(shard)
+	shard.GetWindow(max(0, now)).AcknowledgedCount++
+	if scheduledTime >= 0 {
+		shard.addCounts(scheduledTime, counts)
+	}
+}
+
+func (g *groupStatistics) addCatchUp(start, end time.Duration) {
+	shard := g.lockShard()
+	defer g.unlockShard(shard)
+	shard.CatchUpS.Add((end - start).Seconds())
+	shard.CatchUpPeriod.Extend(report.Period{StartS: start.Seconds(), EndS: end.Seconds()})
+}
+
 // addTo requires that all devices have stopped.
-func (g *groupStatistics) addTo(total *report.Group, lagMs *report.Distribution, networks []*workload.Network) {
+func (g *groupStatistics) addTo(total *report.Group, networks []*workload.Network) {
 	for _, shard := range g.shards {
 		total.Merge(&shard.Group)
-		lagMs.Merge(&shard.lagMs)
 		for receiver, pairs := range shard.pairs {
 			for writer, pair := range pairs {
 				if pair.LatencyMs.Count() > 0 {

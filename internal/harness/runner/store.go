@@ -9,12 +9,22 @@ import (
 	"strconv"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/httpapi/apiclient"
+)
+
+const (
+	// minSharingDeviceCount is the size from which a store's devices share decoded messages.
+	minSharingDeviceCount = 16
+	// maxCachedBlocksSize covers a backlog of about 200,000 events.
+	maxCachedBlocksSize = 128 << 20
+	// The cached frames cover about 10 s of three nodes' streams, for the slowest links.
+	minCachedFramesSize, cachedFramesSizePerRate, maxCachedFramesSize = 4 << 20, 24 << 10, 256 << 20
 )
 
 // storeRun is one store of a run, with its devices and readers.
@@ -24,9 +34,11 @@ type storeRun struct {
 	statistics *groupStatistics
 	recorder   *history.StoreRecorder
 	cursors    map[int]client.Cursor
-	timeline   timeline
-	devices    []*device
-	readers    []*reader
+	// decodeCache is nil if each device decodes for itself.
+	decodeCache *decoding.Cache
+	timeline    timeline
+	devices     []*device
+	readers     []*reader
 }
 
 // preloadStore generates the preloaded events and imports those that the store lacks.
@@ -52,6 +64,9 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	s := &storeRun{
 		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
+	}
+	if source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders {
+		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))
 	}
 	for index := range source.Group.DeviceCount {
 		s.devices = append(s.devices, newDevice(s, index))
@@ -98,14 +113,7 @@ func (s *storeRun) scheduleEvents(ctx context.Context) {
 		if !s.clock.SleepUntil(ctx, event.Time) {
 			return
 		}
-		d, lag := s.devices[event.Writer], s.clock.Now()-event.Time
-		d.schedule(event)
-		d.shard.Lock()
-		d.shard.addCounts(event.Time, report.Counts{ScheduledCount: 1})
-		if event.Time >= s.Workload.Warmup {
-			d.shard.lagMs.Add(toMilliseconds(lag))
-		}
-		d.shard.Unlock()
+		s.devices[event.Writer].schedule(event)
 	}
 }
 
@@ -166,7 +174,7 @@ func (s *storeRun) addTraffic(group *report.Group, sign int64) {
 // addResults requires that the devices have stopped.
 func (s *storeRun) addResults(group *report.Group) {
 	for _, d := range s.devices {
-		if d.hasWaited && !d.hasOutcome {
+		if d.isStarved() {
 			group.StarvedWriterCount++
 			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)
 		}

@@ -1,0 +1,63 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const partialNotePrefix = "The report covers only "
+
+// Share describes one generator process.
+type Share struct {
+	// The process ran share Index, of Count, of the stores of Groups.
+	Groups      []string `json:"groups"`
+	Index       int      `json:"index"`
+	Count       int      `json:"count"`
+	StoreCount  int      `json:"store_count"`
+	DeviceCount int      `json:"device_count"`
+	// CPUCores is the mean use of CoreCount cores in the measured interval.
+	CPUCores  float64 `json:"cpu_cores"`
+	CoreCount int     `json:"core_count"`
+	LagP99Ms  float64 `json:"lag_p99_ms"`
+	// PeakRSSBytes covers the process up to the end of the final read.
+	PeakRSSBytes int64 `json:"peak_rss_bytes"`
+}
+
+func (s Share) String() string {
+	return fmt.Sprintf("generator %d of %d for %s", s.Index, s.Count, strings.Join(s.Groups, ","))
+}
+
+// overlaps reports whether s and other may have a store in common.
+func (s Share) overlaps(other Share) bool {
+	if slices.Equal(s.Groups, other.Groups) && s.Count == other.Count {
+		return s.Index == other.Index
+	}
+	return slices.ContainsFunc(s.Groups, func(name string) bool { return slices.Contains(other.Groups, name) })
+}
+
+// MergeShares is Merge for a report that must cover other stores of the same run.
+func (r *Report) MergeShares(other *Report) error {
+	describeRun := func(run *Run) string {
+		return fmt.Sprintf("workload %q, seed %d, scale %v, scope %s, %v s, warm-up %v s, report networks %v",
+			run.Workload, run.Seed, run.Scale, run.ConflictScope, run.DurationS, run.WarmupS, run.ReportNetworks)
+	}
+	if len(r.Generator.Shares) > 0 && describeRun(&r.Run) != describeRun(&other.Run) {
+		return fmt.Errorf("its run has %s, but an earlier file has %s", describeRun(&other.Run), describeRun(&r.Run))
+	}
+	for _, share := range other.Generator.Shares {
+		if index := slices.IndexFunc(r.Generator.Shares, share.overlaps); index >= 0 {
+			return fmt.Errorf("it is from %v, but an earlier file is also from %v", share, r.Generator.Shares[index])
+		}
+	}
+	r.Merge(other)
+	return nil
+}
+
+// updatePartialNote replaces the note, since a merge may have completed the report.
+func (r *Report) updatePartialNote() {
+	r.Notes = slices.DeleteFunc(r.Notes, func(note string) bool { return strings.HasPrefix(note, partialNotePrefix) })
+	if run := &r.Run; run.StoreCount < run.WorkloadStoreCount {
+		r.Notes = append(r.Notes, fmt.Sprintf("%s%d of the workload's %d stores.", partialNotePrefix, run.StoreCount, run.WorkloadStoreCount))
+	}
+}

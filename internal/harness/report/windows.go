@@ -1,0 +1,56 @@
+package report
+
+import "slices"
+
+// Events that are scheduled up to leadS before a fault or a return of devices are
+// still in flight. Restarted nodes get recoveryS to catch up.
+const leadS, recoveryS = 1, 5
+
+// Period is a part of a run, in seconds from time 0.
+type Period struct {
+	StartS float64 `json:"start_s"`
+	EndS   float64 `json:"end_s"`
+}
+
+// Extend makes p, which is empty if it is zero, cover other too.
+func (p *Period) Extend(other Period) {
+	if *p == (Period{}) {
+		*p = other
+	} else if other != (Period{}) {
+		*p = Period{min(p.StartS, other.StartS), max(p.EndS, other.EndS)}
+	}
+}
+
+// WorstWindow describes the window with the highest p99 excess after the warm-up.
+type WorstWindow struct {
+	StartS      float64 `json:"start_s"`
+	ExcessP99Ms float64 `json:"excess_p99_ms"`
+	MaxLagMs    float64 `json:"max_lag_ms"`
+}
+
+// listDisturbances returns the periods of the faults and of the groups' catch-up.
+func (r *Report) listDisturbances() (periods []Period) {
+	for _, fault := range r.Faults {
+		periods = append(periods, Period{fault.AtS - leadS, fault.AtS + fault.ForS + recoveryS})
+	}
+	for _, group := range r.Groups {
+		if period := group.CatchUpPeriod; period != (Period{}) {
+			periods = append(periods, Period{period.StartS - leadS, period.EndS})
+		}
+	}
+	return periods
+}
+
+func (g *Group) summarizeWindows(warmupS float64, disturbances []Period) {
+	g.WorstWindow, g.SteadyExcessMs = WorstWindow{}, Distribution{}
+	for _, window := range g.Windows {
+		endS := window.StartS + WindowDuration.Seconds()
+		if excessMs := roundFigure(window.ExcessMs.Quantile(0.99)); endS > warmupS && excessMs > g.WorstWindow.ExcessP99Ms {
+			g.WorstWindow = WorstWindow{window.StartS, excessMs, window.MaxLagMs}
+		}
+		isDisturbed := slices.ContainsFunc(disturbances, func(period Period) bool { return period.StartS < endS && window.StartS < period.EndS })
+		if window.StartS >= warmupS && !isDisturbed {
+			g.SteadyExcessMs.Merge(&window.ExcessMs)
+		}
+	}
+}
