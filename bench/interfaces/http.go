@@ -34,10 +34,10 @@ func (s *session) readPage(parameters url.Values, body *bytes.Buffer, events *di
 	if err != nil {
 		return end, err
 	}
-	const eventEnd = `"]}`
 	list := bytes.TrimPrefix(body.Bytes(), []byte(`{"events":[`))
-	for bytes.HasPrefix(list, []byte("{")) {
-		size := bytes.Index(list, []byte(eventEnd)) + len(eventEnd)
+	for bytes.HasPrefix(list, []byte("{")) && bytes.IndexByte(list, '}') > 0 {
+		size := max(0, bytes.Index(list, []byte(`_keys":["`)))
+		size += bytes.IndexByte(list[size:], '}') + 1
 		events.addLine(list[:size])
 		list = bytes.TrimPrefix(list[size:], []byte(","))
 	}
