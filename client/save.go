@@ -56,6 +56,16 @@ func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
 	maps.Copy(s.checkpoint.ViewChanges, checkpoint.ViewChanges)
 	s.checkpoint.Outcomes = append(s.checkpoint.Outcomes, checkpoint.Outcomes...)
 	s.checkpoint.DeferredOutcomes = append(s.checkpoint.DeferredOutcomes, checkpoint.DeferredOutcomes...)
+	s.saveCheckpointIfDisconnected()
+}
+
+// saveCheckpointIfDisconnected stores the view no later than the next commit that is made
+// on it. After a crash, no node might be reachable to supply the unsaved events again.
+func (s *Store) saveCheckpointIfDisconnected() {
+	if s.connection == nil && s.checkpoint != nil && !s.isClosed {
+		s.isCheckpointDue = true
+		s.startSaver()
+	}
 }
 
 func (s *Store) requestCheckpoint() {

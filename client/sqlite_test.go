@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/testcluster"
 )
 
 const childVariable = "LINEAL_TEST_CHILD"
@@ -111,6 +112,29 @@ func TestSQLiteSurvivesKill(t *testing.T) {
 	for _, id := range commitIDs {
 		require.Greater(t, outcomeIndexByID[id], previousIndex, "outcome of %s is missing or out of order", id)
 		previousIndex = outcomeIndexByID[id]
+	}
+}
+
+func TestCommitWithoutConnectionIsDurableWithItsView(t *testing.T) {
+	for name, disconnect := range map[string]func(*client.Store, *testcluster.Cluster){
+		"GoOffline":       func(store *client.Store, _ *testcluster.Cluster) { store.GoOffline() },
+		"lost connection": func(_ *client.Store, cluster *testcluster.Cluster) { cluster.Stop(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, path := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}), newPath(t)
+			store := openStore(t, cluster.URLs(), client.Options{Storage: client.SQLite(path)})
+			confirm(t, store, newNotes(3)...)
+			disconnect(store, cluster)
+			waitForStatus(t, store, func(status client.Status) bool { return status.State != client.StateLive })
+			commit(t, store, newClaim(42, "bob"))
+
+			// A copy of the open files is what a crash leaves.
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
+			reopened := openStore(t, nil, client.Options{Storage: client.SQLite(filepath.Join(directory, filepath.Base(path)))})
+			require.EqualValues(t, 3, reopened.Status().Cursor.Seq)
+			require.Equal(t, 1, reopened.Status().PendingCount)
+		})
 	}
 }
 

@@ -96,6 +96,7 @@ func (s *Store) disconnect() {
 		stopTimer(&s.refreshTimer)
 		s.machine.Disconnect()
 		s.flush()
+		s.saveCheckpointIfDisconnected()
 	}
 	s.notifyChange()
 }
