@@ -41,6 +41,7 @@ type item struct {
 	minRevision, minSeq uint64
 	isProposed          bool
 	isRemoved           bool
+	isBlocking          bool // as of the last markBlockingItems
 }
 
 // chain is a sequence of pushes from one connection, each replayed on the ones

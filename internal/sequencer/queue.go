@@ -58,22 +58,32 @@ func (s *Sequencer) releaseWindow(queued *item) {
 
 // dequeueItems moves the queued items of c, from offset on, back beyond the window.
 func (s *Sequencer) dequeueItems(c *chain, offset int) {
-	removed := c.items[offset:c.queuedCount]
-	if len(removed) == 0 {
-		return
-	}
-	for _, queued := range removed {
+	s.releaseItems(c, offset)
+	s.removeReleasedItems()
+}
+
+// releaseItems is the part of dequeueItems that does not visit the whole queue, so
+// that one call of removeReleasedItems can follow it for many chains.
+func (s *Sequencer) releaseItems(c *chain, offset int) {
+	for _, queued := range c.items[offset:c.queuedCount] {
 		s.changes.AddRemove(queued.ref)
 		s.releaseWindow(queued)
 		queued.isRemoved = true
+		s.released = append(s.released, queued)
+	}
+}
+
+func (s *Sequencer) removeReleasedItems() {
+	if len(s.released) == 0 {
+		return
 	}
 	s.incrementRevision()
-	s.invalidateDependents(c, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
+	s.invalidateDependents(nil, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
 	s.compactQueue()
-	for _, queued := range removed {
+	for _, queued := range s.released {
 		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved = 0, 0, false, false
 	}
-	s.isQueueDirty = true
+	s.released, s.isQueueDirty = nil, true
 }
 
 // invalidateDependents requires a new replay for every item outside chain author
@@ -90,8 +100,9 @@ func (s *Sequencer) invalidateDependents(author *chain, isChanged func(*item) bo
 }
 
 func (s *Sequencer) invalidateItem(queued *item) {
-	if queued.turn == nil && !queued.isProposed {
+	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
 		queued.isValid, queued.minRevision, queued.minSeq = false, s.revision, s.reorderedSeq
+		s.needsSearch = true
 		s.requestOffer(queued.chain)
 	}
 }

@@ -55,6 +55,7 @@ type Sequencer struct {
 	entryCount   int // of the unproposed items in queue
 	queuedSize   int
 	window       window
+	released     []*item  // see releaseItems
 	isQueueDirty bool     // an item may have become ready
 	waiting      []*chain // chains with items beyond the window, oldest first
 	active       []*chain // chains that need or await a replay
@@ -64,6 +65,10 @@ type Sequencer struct {
 
 	slowThreshold                                             time.Duration
 	slowThresholdTime, slowAdmissionTime, sweepTime, deadline time.Time
+
+	// needsSearch reports a change to the queue since the last search for blocking chains.
+	needsSearch bool
+	searchTime  time.Time
 
 	changes    tentative.ChangeList
 	needsReset bool
@@ -131,6 +136,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.admitWaitingChains(now)
 	s.advanceTurns(now)
 	s.sendOffers(now)
+	s.scheduleEvictions(now)
 	s.closeBatch()
 
 	effects := s.effects
@@ -186,6 +192,7 @@ func (s *Sequencer) incrementRevision() uint64 {
 		s.revision = counters.highestRevision
 	}
 	s.revision++
+	s.needsSearch = true
 	counters.highestRevision = max(counters.highestRevision, s.revision)
 	return s.revision
 }

@@ -80,7 +80,7 @@ func (s *Sequencer) enqueueTurn(now time.Time) {
 		copy(s.turns[1:], s.turns[:index])
 		s.turns[0] = next
 		next.position = &item{turn: next}
-		s.queue = append(s.queue, next.position)
+		s.queue, s.needsSearch = append(s.queue, next.position), true
 		return
 	}
 }

@@ -1,0 +1,125 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+)
+
+// getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
+// queued items. A search visits the whole queue, and a device that blocks nobody
+// may stay overdue for its whole catch-up.
+func (s *Sequencer) getNextSearchTime() time.Time {
+	return s.searchTime.Add(time.Duration(len(s.queue)/100) * time.Millisecond)
+}
+
+func (s *Sequencer) getOfferDeadline(c *chain, minTimeout time.Duration) time.Time {
+	timeout := min(max(c.timeout, minTimeout), s.config.MaxTimeout)
+	// A probe that is still outstanding on admission counts from the admission.
+	if c.offers[0].sendTime.Before(c.entryTime) {
+		return c.entryTime.Add(timeout)
+	}
+	return c.offers[0].sendTime.Add(timeout)
+}
+
+func (s *Sequencer) getMinTimeout(now time.Time) time.Duration {
+	return scaleDuration(s.getSlowThreshold(now), s.config.TimeoutFactor)
+}
+
+func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 && !c.isEvicted }
+
+// evictOverdueChains evicts the overdue chains that another device waits for. If
+// none does, a timeout has no reason to evict.
+func (s *Sequencer) evictOverdueChains(now time.Time) {
+	if len(s.active) == 0 || now.Before(s.getNextSearchTime()) {
+		return
+	}
+	var overdue []*chain
+	minTimeout := s.getMinTimeout(now)
+	for _, c := range s.active {
+		if c.canTimeOut() && !s.getOfferDeadline(c, minTimeout).After(now) && c.findInvalidOffset() < c.queuedCount {
+			overdue = append(overdue, c)
+		}
+	}
+	if len(overdue) == 0 {
+		return
+	}
+	s.searchTime, s.needsSearch = now, false
+	if !s.isWindowContended() {
+		s.markBlockingItems()
+		overdue = slices.DeleteFunc(overdue, func(c *chain) bool {
+			return !slices.ContainsFunc(c.items[c.findInvalidOffset():c.queuedCount], func(queued *item) bool { return queued.isBlocking })
+		})
+	}
+	for _, c := range overdue {
+		s.config.Counters.EvictionCount++
+		// From the second miss on, a device stays out for several times the delay
+		// that it caused, which bounds its share of the store's time.
+		if c.link.missCount > 0 {
+			c.link.admissionTime = now.Add(4 * c.timeout)
+		}
+		c.link.missCount++
+		c.isEvicted = true
+		s.releaseItems(c, c.findInvalidOffset())
+		s.markWaiting(c)
+	}
+	s.removeReleasedItems()
+}
+
+func (s *Sequencer) isWindowContended() bool { return !s.hasWindowRoom() && len(s.waiting) > 0 }
+
+// scheduleEvictions sets the deadline for the next timeout, and for another search
+// if the queue may have given an overdue chain a device to block.
+func (s *Sequencer) scheduleEvictions(now time.Time) {
+	if len(s.active) == 0 {
+		return
+	}
+	minTimeout, needsSearch := s.getMinTimeout(now), s.needsSearch || s.isWindowContended()
+	for _, c := range s.active {
+		if !c.canTimeOut() {
+			continue
+		}
+		deadline := s.getOfferDeadline(c, minTimeout)
+		if deadline.After(now) || ((needsSearch || deadline.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
+			s.setDeadline(slices.MaxFunc([]time.Time{now, deadline, s.getNextSearchTime()}, time.Time.Compare))
+		}
+	}
+}
+
+// authorSet holds enough to tell whether a set of chains has any but a given one.
+type authorSet struct {
+	first            *chain // nil for a turn
+	hasAny, hasOther bool
+}
+
+func (a authorSet) add(author *chain) authorSet {
+	if !a.hasAny {
+		return authorSet{first: author, hasAny: true}
+	}
+	a.hasOther = a.hasOther || author != a.first
+	return a
+}
+
+func (a authorSet) hasOtherThan(author *chain) bool {
+	return a.hasOther || (a.hasAny && a.first != author)
+}
+
+// markBlockingItems sets isBlocking on the items that another chain's item may not pass.
+func (s *Sequencer) markBlockingItems() {
+	var anyScope, wholeStore authorSet
+	byKey := map[string]authorSet{}
+	for _, queued := range slices.Backward(s.queue) {
+		if queued.isProposed {
+			continue
+		}
+		author := queued.chain
+		queued.isBlocking = wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
+		for _, key := range queued.scope {
+			authors := byKey[key]
+			queued.isBlocking = queued.isBlocking || authors.hasOtherThan(author)
+			byKey[key] = authors.add(author)
+		}
+		if anyScope = anyScope.add(author); queued.scope.IsWholeStore() {
+			wholeStore = wholeStore.add(author)
+		}
+	}
+}
