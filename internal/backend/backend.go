@@ -42,6 +42,8 @@ type Connection struct {
 	ClientID string
 	// RoundTrip is the latest measurement by heartbeat, or 0.
 	RoundTrip time.Duration
+	// FlushInterval is the time between two writes to the store's connections on this node, or 0.
+	FlushInterval time.Duration
 }
 
 // Backend is the cluster as one node sees it.

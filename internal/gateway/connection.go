@@ -199,7 +199,9 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 		}
 	}
 	c.hasForwarded = true
-	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip}, message)
+	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
+		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
+	}, message)
 	return nil
 }
 

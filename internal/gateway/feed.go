@@ -30,17 +30,22 @@ type feed struct {
 	unsubscribe    func()
 	// roundTrip is the moving average over the feed's connections, in nanoseconds.
 	roundTrip atomic.Int64
+	// interval is the latest choice of policy, in nanoseconds.
+	interval atomic.Int64
 
 	// inbox has its own mutex, so that the backend never waits for a flush.
 	inbox struct {
 		mutex sync.Mutex
 		input delivery.Input
 		err   error
-		// isScheduled means that a flush will look at the inbox without further action.
-		isScheduled bool
-		notBefore   time.Time
-		timer       *time.Timer
-		timerDue    time.Time
+		// headSeq is the head after the latest update. hasCommit means that input moves it.
+		headSeq   uint64
+		hasCommit bool
+		// isFlushing means that a flush will look at the inbox without further action.
+		isFlushing bool
+		schedule   delivery.FlushSchedule
+		timer      *time.Timer
+		timerDue   time.Time
 	}
 
 	mutex  sync.Mutex
@@ -100,6 +105,9 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
+	if update.GetHeadSeq() != f.inbox.headSeq {
+		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
+	}
 	f.scheduleFlush()
 }
 
@@ -128,15 +136,20 @@ func (f *feed) scheduleFlush() {
 	if len(inbox.input.Updates)+len(inbox.input.Messages) > maxInboxCount {
 		inbox.input, inbox.err = delivery.Input{}, &refusal{code: wire.CodeOverloaded, reason: "the node fell behind the store's updates"}
 	}
-	if inbox.isScheduled {
-		return
-	}
-	inbox.isScheduled = true
-	if inbox.notBefore.IsZero() || !time.Now().Before(inbox.notBefore) {
+	if !inbox.isFlushing && f.claimDueInput() {
 		go f.flush()
-	} else {
-		f.setTimer(inbox.notBefore)
 	}
+}
+
+// claimDueInput reports whether the caller must flush now, and otherwise sets the
+// timer. It requires f.inbox.mutex.
+func (f *feed) claimDueInput() bool {
+	inbox := &f.inbox
+	dueTime := inbox.schedule.GetDueTime(inbox.hasCommit)
+	if inbox.isFlushing = time.Until(dueTime) <= 0; !inbox.isFlushing {
+		f.setTimer(dueTime)
+	}
+	return inbox.isFlushing
 }
 
 // setTimer requires f.inbox.mutex.
@@ -163,7 +176,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox := &f.inbox
 	inbox.mutex.Lock()
 	input, err := inbox.input, inbox.err
-	inbox.input, inbox.isScheduled = delivery.Input{IsStale: input.IsStale}, true
+	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
 	inbox.mutex.Unlock()
 
 	start := time.Now()
@@ -190,18 +203,15 @@ func (f *feed) flushOnce() (isDue bool) {
 
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	if inbox.notBefore = (time.Time{}); interval > duration {
-		inbox.notBefore = start.Add(interval)
+	if len(input.Updates) > 0 {
+		f.interval.Store(int64(interval))
+		inbox.schedule.RecordFlush(start, interval)
 	}
-	inbox.isScheduled = len(inbox.input.Updates)+len(inbox.input.Messages) > 0 || inbox.input.IsStale != input.IsStale || inbox.err != nil
-	switch {
-	case !inbox.isScheduled:
-		f.setTimer(f.state.Deadline())
-	case inbox.notBefore.IsZero():
-		return true
-	default:
-		f.setTimer(inbox.notBefore)
+	if len(inbox.input.Updates)+len(inbox.input.Messages) > 0 || inbox.input.IsStale != input.IsStale || inbox.err != nil {
+		return f.claimDueInput()
 	}
+	inbox.isFlushing = false
+	f.setTimer(f.state.Deadline())
 	return false
 }
 

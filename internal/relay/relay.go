@@ -178,7 +178,8 @@ func (s *subscription) forgetLeader() {
 func (r *Relay) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
 	if current := r.subscriptions[storeID]; current != nil && current.isEstablished {
 		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
-			ConnectionId: connection.ID, ClientId: connection.ClientID, RoundTripNs: int64(connection.RoundTrip), Message: message,
+			ConnectionId: connection.ID, ClientId: connection.ClientID, Message: message,
+			RoundTripNs: int64(connection.RoundTrip), FlushIntervalNs: int64(connection.FlushInterval),
 		}}})
 	}
 }
