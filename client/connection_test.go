@@ -80,7 +80,9 @@ func TestRedirect(t *testing.T) {
 	}
 	broken := startServer(t, http.NotFoundHandler())
 	target, fallback := startServer(t, newRedirectingNode(broken)), startServer(t, newRedirectingNode(broken))
-	store := openStore(t, []string{startServer(t, newRedirectingNode(target))}, client.Options{})
+	// The device follows two redirects in a row, and declines a third.
+	second := startServer(t, newRedirectingNode(target))
+	store := openStore(t, []string{startServer(t, newRedirectingNode(second))}, client.Options{})
 	require.Equal(t, target, waitForState(t, store, client.StateCatchingUp).URL)
 
 	store = openStore(t, []string{fallback}, client.Options{})
@@ -92,6 +94,27 @@ func TestRedirect(t *testing.T) {
 	server := client.Server{TLSConfig: secure.Client().Transport.(*http.Transport).TLSClientConfig}
 	store = openStore(t, []string{secure.URL}, client.Options{Server: server})
 	require.Equal(t, secure.URL, waitForState(t, store, client.StateCatchingUp).URL)
+}
+
+func TestShedRedirectIsFollowedAgain(t *testing.T) {
+	t.Parallel()
+	var attemptCount atomic.Int32
+	target := startServer(t, newFakeNode(t, func(device socket, hello *wire.Hello) {
+		if attemptCount.Add(1) == 1 {
+			device.send(newError(&wire.Error{Code: wire.CodeOverloaded}))
+		} else {
+			welcomeDevice(device, hello)
+		}
+	}))
+	entry := startServer(t, newFakeNode(t, func(device socket, hello *wire.Hello) {
+		if hello.GetAcceptsRedirect() {
+			device.send(newError(&wire.Error{Code: wire.CodeRedirect, RedirectUrl: target}))
+		} else {
+			welcomeDevice(device, hello)
+		}
+	}))
+	store := openStore(t, []string{entry}, client.Options{})
+	require.Equal(t, target, waitForState(t, store, client.StateCatchingUp).URL)
 }
 
 func TestFailoverAndOfflineSwitch(t *testing.T) {

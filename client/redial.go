@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"github.com/wistera/lineal/internal/wire"
 )
 
 const (
@@ -42,38 +44,40 @@ type redialer struct {
 	index        int
 	failureCount int
 	redirectURL  string
-	// hasRedirectFailed reports that the last redirect led nowhere, perhaps to an
+	// hasRedirectFailed reports that the last redirect led to another one, or to an
 	// address that this device cannot reach.
 	hasRedirectFailed bool
 }
 
 func (r *redialer) nextTarget() dialTarget {
-	target := dialTarget{timeout: min(minDialTimeout<<min(r.failureCount, 8), maxDialTimeout)}
+	target := dialTarget{timeout: min(minDialTimeout<<min(r.failureCount, 8), maxDialTimeout), acceptsRedirect: !r.hasRedirectFailed}
 	if r.redirectURL != "" {
 		target.url, target.isRedirect, r.redirectURL = r.redirectURL, true, ""
 		return target
 	}
 	r.index = (r.index + 1) % len(r.urls)
-	target.url, target.acceptsRedirect = r.urls[r.index], !r.hasRedirectFailed
+	target.url = r.urls[r.index]
 	return target
 }
 
 // recordEnd takes the result of an attempt, whose uptime is 0 if no node welcomed
 // it. It returns the delay that the node demanded and the backoff that follows it.
 func (r *redialer) recordEnd(target dialTarget, uptime time.Duration, err error) (retryAfter, backoff time.Duration) {
-	if target.isRedirect || uptime > 0 {
+	serverErr, isServerErr := errors.AsType[*ServerError](err)
+	// A node that sheds an attempt is reachable.
+	if isShed := isServerErr && serverErr.Code == wire.CodeOverloaded; target.isRedirect && !isShed || uptime > 0 {
 		r.hasRedirectFailed = uptime == 0
 	}
 	if uptime >= stableDuration {
 		r.failureCount = 0
 	}
-	if serverErr, ok := errors.AsType[*ServerError](err); ok {
+	if isServerErr {
 		// The random part spreads the devices that got the same delay.
 		retryAfter = time.Duration(serverErr.RetryAfterMs) * time.Millisecond
 		retryAfter += rand.N(retryAfter/4 + 1)
 		if serverErr.RedirectURL != "" {
 			r.redirectURL = checkRedirect(target.url, serverErr.RedirectURL)
-			r.hasRedirectFailed = r.redirectURL == ""
+			r.hasRedirectFailed = r.hasRedirectFailed || r.redirectURL == ""
 			if target.acceptsRedirect {
 				return retryAfter, 0
 			}

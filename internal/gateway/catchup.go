@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway/delivery"
+	"github.com/wistera/lineal/internal/wire"
 )
 
 const (
@@ -103,7 +104,10 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 				return ctx.Err()
 			}
 		case delivery.ActionReadLog:
-			var err error
+			err := u.checkMove(cursor.Seq)
+			if err != nil {
+				return err
+			}
 			if block, err = u.readBlock(ctx, cursor.Seq); err != nil {
 				return err
 			}
@@ -139,6 +143,18 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// checkMove returns a redirect if another replica would serve the rest of a long backlog sooner.
+func (u *catchUp) checkMove(afterSeq uint64) error {
+	c, g := u.connection, u.connection.gateway
+	if !c.isSteerable || g.config.Tuning.DisableMoves || afterSeq+maxShortBacklogCount >= c.backlogEndSeq {
+		return nil
+	}
+	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.lane.GetDelay()); url != "" {
+		return &refusal{code: wire.CodeRedirect, reason: "another replica has more capacity for catch-up", redirectURL: url}
+	}
+	return nil
 }
 
 // readBlock retries, so that a connection survives the loss of a replica.

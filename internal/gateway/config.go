@@ -17,13 +17,22 @@ const (
 	DefaultStoreEventRate  = 200_000
 )
 
+// Steering chooses nodes for the devices that accept a redirect. Its methods return
+// "" for this node, and must not block.
+type Steering interface {
+	// FindReplicaURL returns the node that should serve a connecting device.
+	FindReplicaURL(storeID string) string
+	// FindCatchUpURL returns the node from which a device should read the rest of its
+	// backlog, if its next block would wait for laneDelay here.
+	FindCatchUpURL(storeID string, laneDelay time.Duration) string
+}
+
 // Config configures a Gateway. The zero value of each field selects its default.
 type Config struct {
 	// Authenticator checks the tokens of devices. By default none is needed.
 	Authenticator *auth.Authenticator
-	// FindRedirectURL returns the node that should serve a store's devices, or ""
-	// for this one. It must not block. By default no device is redirected.
-	FindRedirectURL func(storeID string) string
+	// Steering redirects devices. By default none is redirected.
+	Steering Steering
 	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
 	// must not block. Without it, catch-up yields only to the demand for processors.
 	GetNetworkDelay func() time.Duration
@@ -59,6 +68,12 @@ type Tuning struct {
 	DisableShedding bool
 	// DisableBlockCache reads every block from storage, which saves its memory.
 	DisableBlockCache bool
+	// DisableMoves keeps a device on its node for the whole catch-up, which saves
+	// reconnecting but lets the busiest node decide when a storm ends.
+	DisableMoves bool
+	// DisableFlushBudget flushes every store at its own interval however many there
+	// are. That lowers their latency until the node is saturated.
+	DisableFlushBudget bool
 	// DisableStreams compresses every frame by itself, which saves the memory of
 	// encoders and decoders but sends more bytes.
 	DisableStreams bool

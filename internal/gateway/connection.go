@@ -51,6 +51,8 @@ type connection struct {
 	catchUp  atomic.Pointer[catchUp]
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
+	// isSteerable means that the device may be redirected.
+	isSteerable bool
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr    error

@@ -179,7 +179,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
 	inbox.mutex.Unlock()
 
-	start := time.Now()
+	start, startSeq := time.Now(), f.state.Head().Seq
 	if err == nil {
 		if err = f.state.Flush(start, input); err != nil {
 			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
@@ -195,10 +195,8 @@ func (f *feed) flushOnce() (isDue bool) {
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
 	var interval time.Duration
 	if len(input.Updates) > 0 {
-		f.policy.RecordFlush(duration)
-		if interval = f.gateway.config.Tuning.FlushInterval; interval == 0 {
-			interval = f.policy.ChooseInterval(time.Duration(f.roundTrip.Load()))
-		}
+		f.policy.RecordFlush(start, duration, int(f.state.Head().Seq-startSeq))
+		interval = f.chooseInterval(start, duration)
 	}
 
 	inbox.mutex.Lock()
@@ -213,6 +211,18 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.isFlushing = false
 	f.setTimer(f.state.Deadline())
 	return false
+}
+
+// chooseInterval returns the least time from the start of a flush to the next.
+func (f *feed) chooseInterval(start time.Time, duration time.Duration) time.Duration {
+	tuning, batchSize := &f.gateway.config.Tuning, 1.0
+	if tuning.FlushInterval > 0 {
+		return tuning.FlushInterval
+	}
+	if !tuning.DisableFlushBudget {
+		batchSize = f.gateway.budget.Charge(start, duration)
+	}
+	return f.policy.ChooseInterval(time.Duration(f.roundTrip.Load()), batchSize)
 }
 
 // fail ends the feed and its connections. It requires f.mutex.

@@ -56,6 +56,7 @@ type Gateway struct {
 	log      *logread.Reader
 	lane     *admission.Lane
 	gate     *admission.Gate
+	budget   *admission.FlushBudget
 	limiter  *admission.PushLimiter
 	streams  delivery.StreamPool
 	// inbound holds the bytes of large messages that are being received.
@@ -86,6 +87,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
 		inbound: semaphore.NewWeighted(max(config.MemoryBudget/inboundDivisor, 2*wire.MaxClientEnvelopeSize)),
 	}
+	g.budget = admission.NewFlushBudget(g.lane)
 	var lane logread.Lane
 	if !config.Tuning.DisableLane {
 		lane = g.lane
@@ -104,6 +106,9 @@ func New(cluster backend.Backend, config Config) *Gateway {
 
 // Log returns the node's reader of confirmed events.
 func (g *Gateway) Log() *logread.Reader { return g.log }
+
+// GetLaneDelay estimates how long a read of history waits on this node.
+func (g *Gateway) GetLaneDelay() time.Duration { return g.lane.GetDelay() }
 
 // AdmitPush charges a push of eventCount events and size bytes to the rate limits
 // of its client and store. It returns 0, or the delay after which to try again.

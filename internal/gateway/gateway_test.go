@@ -265,8 +265,34 @@ func TestSheddingPrecedesSubscription(t *testing.T) {
 	require.Zero(t, f.backend.lastID.Load())
 }
 
+type fixedSteering struct{ replicaURL, catchUpURL string }
+
+func (s fixedSteering) FindReplicaURL(string) string                { return s.replicaURL }
+func (s fixedSteering) FindCatchUpURL(string, time.Duration) string { return s.catchUpURL }
+
+func TestOnlyLongBacklogsMoveWithConsent(t *testing.T) {
+	f := startFixture(t, Config{Steering: fixedSteering{catchUpURL: "http://idle.test"}})
+	f.backend.commit(false, f.backend.newRecords(maxShortBacklogCount+100, 1)...)
+	f.connect(startCursor, "").waitUntilLive()
+	connectSteerable := func(cursor eventlog.Cursor) *testDevice {
+		device, hello := f.dial(), newHello(cursor, "")
+		hello.GetHello().AcceptsRedirect, device.cursor = true, cursor
+		device.send(hello)
+		require.NotNil(t, device.receive().GetWelcome())
+		return device
+	}
+	require.Equal(t, "http://idle.test", connectSteerable(startCursor).expectError(wire.CodeRedirect).GetRedirectUrl())
+	for device := connectSteerable(f.backend.cursors[200]); ; {
+		message := device.receive()
+		require.Nil(t, message.GetError())
+		if message.GetBlock() != nil {
+			break
+		}
+	}
+}
+
 func TestRedirectNeedsConsent(t *testing.T) {
-	f := startFixture(t, Config{FindRedirectURL: func(string) string { return "http://replica.test" }})
+	f := startFixture(t, Config{Steering: fixedSteering{replicaURL: "http://replica.test"}})
 	f.connect(startCursor, "")
 	device, hello := f.dial(), newHello(startCursor, "")
 	hello.GetHello().AcceptsRedirect = true

@@ -63,8 +63,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	if hello.GetAcceptsRedirect() && g.config.FindRedirectURL != nil {
-		if url := g.config.FindRedirectURL(storeID); url != "" {
+	if c.isSteerable = hello.GetAcceptsRedirect() && g.config.Steering != nil; c.isSteerable {
+		if url := g.config.Steering.FindReplicaURL(storeID); url != "" {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}

@@ -47,8 +47,9 @@ func newClientServer(n *Node) (*clientServer, error) {
 	config.Gateway.Registerer, config.Gateway.MemoryBudget = n.metrics.registry, config.MemoryBudget
 	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
 	config.Gateway.GetPeerCount = func() int { return int(n.membership.nodeCount.Load()) }
-	if config.SteersDevices {
-		config.Gateway.FindRedirectURL = n.findRedirectURL
+	// A node answers its peers' steering whether or not it steers itself.
+	if deviceSteering := newSteering(n); config.SteersDevices {
+		config.Gateway.Steering = deviceSteering
 	}
 	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway)}
 	s.stores = httpapi.New(httpapi.Config{

@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,11 +74,10 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 	}
 }
 
-func TestSteeredDevicesMeetOnAReplicaAndOutliveIt(t *testing.T) {
+func TestSteeredDevicesMeetOnReplicasAndOutliveOne(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.SteersDevices = true }})
 	var devices []*client.Store
-	var hostIndex int
 	c.WaitUntil(func(ctx context.Context) error {
 		// Until the nodes have published their URLs, devices stay where they arrive.
 		for _, device := range devices {
@@ -89,15 +90,26 @@ func TestSteeredDevicesMeetOnAReplicaAndOutliveIt(t *testing.T) {
 				return err
 			}
 		}
+		var connectionCount int
 		for _, nodeID := range c.Node(0).DescribeStore(ctx, testStoreID).Replicas {
-			hostIndex = int(nodeID - 1)
-			if status, err := c.Node(hostIndex).DescribeNode(ctx); err != nil || status.ConnectionCount == len(devices) {
-				return err
+			status, err := c.Node(int(nodeID - 1)).DescribeNode(ctx)
+			if err != nil || status.ConnectionCount == 0 {
+				return errors.Join(err, fmt.Errorf("replica on node %d has no device", nodeID))
 			}
+			connectionCount += status.ConnectionCount
 		}
-		return fmt.Errorf("no replica has all %d devices", len(devices))
+		if connectionCount != len(devices) {
+			return fmt.Errorf("the replicas have %d of %d devices", connectionCount, len(devices))
+		}
+		return nil
 	})
-	c.Stop(hostIndex)
-	_, err := commitEvent(t.Context(), devices[(hostIndex+1)%len(devices)])
-	require.NoError(t, err)
+	for index, device := range devices {
+		if hostIndex := slices.Index(c.URLs(), device.Status().URL); hostIndex != index {
+			c.Stop(hostIndex)
+			_, err := commitEvent(t.Context(), device)
+			require.NoError(t, err)
+			return
+		}
+	}
+	t.Fatal("no device was redirected")
 }

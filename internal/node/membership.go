@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/engine"
 	"github.com/wistera/lineal/internal/peer"
@@ -172,26 +170,4 @@ func (n *Node) changeMembership(ctx context.Context, action placement.Action, ta
 		return result, fmt.Errorf("%w: %w", result.Err, backend.ErrUnavailable)
 	}
 	return result, cmp.Or(err, result.Err)
-}
-
-// findRedirectURL chooses the same replica on every node, so that the devices of a
-// store share one subscription. It returns "" for this node.
-func (n *Node) findRedirectURL(storeID string) string {
-	current := n.placement.Load()
-	if n.membership.nodeCount.Load() <= int64(current.ReplicaCount) {
-		// Every node holds every store, and a depot's fan-out is better spread over them.
-		return ""
-	}
-	var best placement.Node
-	var bestHash uint64
-	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
-		member, _ := current.FindNode(nodeID)
-		if hash := xxh3.HashStringSeed(storeID, nodeID); hash >= bestHash && member.State == placement.NodeActive {
-			best, bestHash = member, hash
-		}
-	}
-	if best.ID == n.config.NodeID || best.URL == n.config.URL {
-		return ""
-	}
-	return best.URL
 }

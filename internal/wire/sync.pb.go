@@ -582,8 +582,8 @@ type Hello struct {
 	CursorSeq  uint64 `protobuf:"varint,3,opt,name=cursor_seq,json=cursorSeq,proto3" json:"cursor_seq,omitempty"`
 	CursorHash uint64 `protobuf:"fixed64,4,opt,name=cursor_hash,json=cursorHash,proto3" json:"cursor_hash,omitempty"`
 	Token      string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	// Lets the node answer with the error "redirect". A device clears it when it
-	// follows a redirect, and after a redirect_url was unreachable.
+	// Lets the node send the error "redirect", also after Welcome. A device clears it
+	// after a redirect led to another one or to an unreachable redirect_url.
 	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

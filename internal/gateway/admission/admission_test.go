@@ -57,11 +57,11 @@ func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 func TestControllerFindsSpareCapacity(t *testing.T) {
 	for _, capacity := range []float64{0, 2 << 30, 8 << 30} {
 		controller, total := newRateController(), 0.0
-		const tickCount = 5000
+		const tickCount = 20_000
 		for range tickCount {
 			var delay time.Duration
 			if controller.bytesPerS > capacity {
-				delay = 2 * maxSchedulingDelay
+				delay = 2 * targetSchedulingDelay
 			}
 			controller.update(delay, 0, true)
 			total += controller.bytesPerS
@@ -87,6 +87,53 @@ func TestControllerKeepsNetworkQueueShort(t *testing.T) {
 	}
 	require.Greater(t, sentSize/(tickCount*tickInterval).Seconds(), 0.85*capacity)
 	require.Less(t, slices.Max(delays[tickCount/10:]), 3*maxNetworkDelay)
+}
+
+func TestFlushBudgetHoldsItsShare(t *testing.T) {
+	const flushDuration, eventsPerS = time.Millisecond, 100
+	budget, now := NewFlushBudget(NewLane(nil)), time.Unix(1, 0)
+	// runFlushes returns the share of the processors that storeCount stores end up with.
+	runFlushes := func(storeCount int) (share, batchSize float64) {
+		batchSize = 1
+		for start := now; now.Sub(start) < 10*time.Second; {
+			now = now.Add(time.Duration(batchSize / eventsPerS / float64(storeCount) * float64(time.Second)))
+			batchSize = budget.Charge(now, flushDuration)
+		}
+		return float64(storeCount) * eventsPerS / batchSize * flushDuration.Seconds() / float64(budget.coreCount), batchSize
+	}
+	share, _ := runFlushes(20 * budget.coreCount)
+	require.InEpsilon(t, flushShare, share, 0.05)
+	_, batchSize := runFlushes(budget.coreCount)
+	require.InDelta(t, 1, batchSize, 0, "a node within its budget waits for no batch")
+}
+
+func TestMovesEqualizeLanes(t *testing.T) {
+	const step = 100 * time.Millisecond
+	readsPerS, readerCounts := []float64{2000, 2000, 4000}, []float64{5000, 0, 500}
+	getDelays := func() (delays []time.Duration) {
+		for index, count := range readerCounts {
+			delays = append(delays, time.Duration(count/readsPerS[index]*float64(time.Second)))
+		}
+		return delays
+	}
+	var knownDelays []time.Duration
+	var movedCount float64
+	for stepIndex := range 200 {
+		if stepIndex%10 == 0 {
+			knownDelays = getDelays()
+		}
+		for from, delay := range getDelays() {
+			for to := range readerCounts {
+				if to != from {
+					count := readsPerS[from] * step.Seconds() / 2 * GetMoveProbability(delay, knownDelays[to])
+					readerCounts[from], readerCounts[to], movedCount = readerCounts[from]-count, readerCounts[to]+count, movedCount+count
+				}
+			}
+		}
+	}
+	require.Less(t, slices.Max(getDelays()), 2*slices.Min(getDelays()))
+	require.Less(t, movedCount, 5000.0, "no reader needs to move twice")
+	require.Zero(t, GetMoveProbability(minMoveDelay, 0))
 }
 
 func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {

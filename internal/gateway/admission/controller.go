@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"runtime"
 	"time"
 )
@@ -8,55 +9,67 @@ import (
 const (
 	// minRatePerCore guarantees progress on a saturated node, at about 1% of its processors.
 	minRatePerCore = 4 << 20
-	// maxSchedulingDelay is above the 1 ms by which a timer of an idle process may be late.
-	maxSchedulingDelay = 2500 * time.Microsecond
-	// With these factors, the rate settles where about one tick in 12 is late.
-	rateIncrease = 1.02
-	rateDecrease = 0.8
+	// targetSchedulingDelay is above the 1 ms by which a timer of an idle process may be late.
+	targetSchedulingDelay = 1500 * time.Microsecond
+	// maxSchedulingDelay caps each sample, so that one pause of the process is not taken for load.
+	maxSchedulingDelay = 4 * targetSchedulingDelay
+	// rateGain doubles the rate of an idle node in about six periods.
+	rateGain = 0.2
 
 	maxNetworkDelay = 20 * time.Millisecond
-	// The network's delay is known only after some round trips. So the rate falls at
-	// most once in networkHoldTickCount ticks, and only while the queue is not draining.
-	// For networkMemoryTickCount ticks, it then grows slowly beyond the reduced rate.
-	networkHoldTickCount   = 25
-	networkMemoryTickCount = 2500
-	networkRateIncrease    = 1.002
+	// The network's delay is known only after some round trips. So the rate falls
+	// only while the queue is not draining. For networkMemoryPeriodCount periods, it
+	// then grows slowly beyond the reduced rate.
+	networkRateDecrease      = 0.8
+	networkRateIncrease      = 1.05
+	networkMemoryPeriodCount = 100
+
+	// periodTickCount is the number of ticks whose mean decides one change of the rate.
+	periodTickCount = 25
 )
 
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
 	bytesPerS, minBytesPerS float64
+
+	// Sums over the ticks of the current period.
+	tickCount, exhaustedCount int
+	schedulingDelay           time.Duration
+
 	// safeRate is the rate after the latest reduction for the network's delay.
 	safeRate float64
-	// checkedDelay is the excessive delay of checkTickCount ticks ago, or 0 once it has ended.
-	checkedDelay   time.Duration
-	checkTickCount int
+	// previousNetworkDelay is that of the previous period.
+	previousNetworkDelay time.Duration
+	slowPeriodCount      int
 }
 
 func newRateController() rateController {
 	minBytesPerS := float64(minRatePerCore * runtime.GOMAXPROCS(0))
-	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, checkTickCount: networkMemoryTickCount}
+	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS}
 }
 
 // update takes the observations of one tick. isExhausted means that the rate was the limit.
 func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isExhausted bool) {
-	c.checkTickCount++
-	switch {
-	case schedulingDelay > maxSchedulingDelay:
-		c.bytesPerS *= rateDecrease
-	case networkDelay <= maxNetworkDelay:
-		c.checkedDelay = 0
-		if isExhausted && c.checkTickCount < networkMemoryTickCount && c.bytesPerS >= c.safeRate {
-			c.bytesPerS *= networkRateIncrease
-		} else if isExhausted {
-			c.bytesPerS *= rateIncrease
-		}
-	case c.checkTickCount >= networkHoldTickCount:
-		if networkDelay >= c.checkedDelay {
-			c.bytesPerS *= rateDecrease
-			c.safeRate = c.bytesPerS
-		}
-		c.checkedDelay, c.checkTickCount = networkDelay, 0
+	c.schedulingDelay += min(schedulingDelay, maxSchedulingDelay)
+	if isExhausted {
+		c.exhaustedCount++
 	}
-	c.bytesPerS = max(c.bytesPerS, c.minBytesPerS)
+	if c.tickCount++; c.tickCount < periodTickCount {
+		return
+	}
+
+	load := float64(c.schedulingDelay) / float64(periodTickCount*targetSchedulingDelay)
+	factor := math.Exp2(rateGain * (1 - load))
+	switch {
+	case networkDelay > maxNetworkDelay && networkDelay >= c.previousNetworkDelay:
+		factor = min(factor, networkRateDecrease)
+		c.safeRate, c.slowPeriodCount = c.bytesPerS*factor, networkMemoryPeriodCount
+	case networkDelay > maxNetworkDelay, c.exhaustedCount < periodTickCount/2:
+		factor = min(factor, 1)
+	case c.slowPeriodCount > 0 && c.bytesPerS >= c.safeRate:
+		factor = min(factor, networkRateIncrease)
+	}
+	c.bytesPerS = max(c.bytesPerS*factor, c.minBytesPerS)
+	c.previousNetworkDelay, c.slowPeriodCount = networkDelay, max(c.slowPeriodCount-1, 0)
+	c.tickCount, c.exhaustedCount, c.schedulingDelay = 0, 0, 0
 }

@@ -111,6 +111,12 @@ func (l *Lane) GetState() (bytesPerS float64, waiterCount int) {
 	return l.controller.bytesPerS, l.waiterCount
 }
 
+// GetDelay estimates how long a read that arrived now would wait.
+func (l *Lane) GetDelay() time.Duration {
+	bytesPerS, waiterCount := l.GetState()
+	return time.Duration(float64(waiterCount*estimatedReadSize) / bytesPerS * float64(time.Second))
+}
+
 func (l *Lane) releaseStore(storeID string, store *laneStore) {
 	l.updateTurn(store)
 	if store.activeCount == 0 && store.waiters.Len() == 0 {

@@ -11,6 +11,9 @@ const (
 	maxIdleFactor = 24
 	// roundTripDivisor sets the share of the devices' round trip that coalescing may add.
 	roundTripDivisor = 4
+	// Bounds of the wait for a batch. A feed that takes 1% of a core is not worth delaying.
+	maxBatchInterval = 100 * time.Millisecond
+	maxBatchFactor   = 100
 )
 
 // FlushPolicy chooses the least time between the starts of two flushes of a feed.
@@ -20,18 +23,29 @@ const (
 // and an overloaded node coalesces more. The multiple is larger where the
 // devices' round trips hide the delay. The zero value is ready for use.
 type FlushPolicy struct {
-	duration time.Duration // smoothed
+	start time.Time // of the latest flush
+	// Smoothed over the flushes. spacing is the time between their starts.
+	duration, spacing time.Duration
+	eventCount        float64
 }
 
-// RecordFlush records how long a flush took.
-func (p *FlushPolicy) RecordFlush(duration time.Duration) {
+// RecordFlush records a flush that confirmed eventCount events.
+func (p *FlushPolicy) RecordFlush(start time.Time, duration time.Duration, eventCount int) {
 	// The cap keeps one preemption from delaying the following flushes.
 	p.duration += (min(duration, 2*p.duration+minFlushInterval) - p.duration) / 8
+	if !p.start.IsZero() { // the first flush jumps to the head
+		p.spacing += (min(start.Sub(p.start), time.Second) - p.spacing) / 8
+		p.eventCount += (float64(eventCount) - p.eventCount) / 8
+	}
+	p.start = start
 }
 
-// ChooseInterval returns the interval for devices with a typical roundTrip.
-func (p *FlushPolicy) ChooseInterval(roundTrip time.Duration) time.Duration {
+// ChooseInterval returns the interval for devices with a typical roundTrip, on a
+// node that can afford one flush for batchSize events.
+func (p *FlushPolicy) ChooseInterval(roundTrip time.Duration, batchSize float64) time.Duration {
 	interval := min(max(roundTrip/roundTripDivisor, minIdleFactor*p.duration), maxIdleFactor*p.duration, maxFlushInterval)
+	batchInterval := time.Duration((batchSize - 1) * float64(p.spacing) / max(p.eventCount, 1))
+	interval = max(interval, min(batchInterval, maxBatchFactor*p.duration, maxBatchInterval))
 	if interval < minFlushInterval {
 		return 0
 	}

@@ -37,13 +37,27 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 	}
 }
 
+func newSettledPolicy(flushDuration time.Duration, eventsPerS int) *FlushPolicy {
+	var policy FlushPolicy
+	for index := range 200 {
+		policy.RecordFlush(time.Unix(int64(index), 0), flushDuration, eventsPerS)
+	}
+	return &policy
+}
+
+func TestFlushPolicyWaitsForBatch(t *testing.T) {
+	chooseInterval := func(flushDuration time.Duration, eventsPerS int) time.Duration {
+		return newSettledPolicy(flushDuration, eventsPerS).ChooseInterval(time.Second, 21)
+	}
+	require.Equal(t, maxFlushInterval, chooseInterval(2*time.Millisecond, 5000), "a busy store has its batch already")
+	require.InEpsilon(t, 50*time.Millisecond, chooseInterval(2*time.Millisecond, 400), 0.01)
+	require.Equal(t, maxBatchInterval, chooseInterval(2*time.Millisecond, 10))
+	require.Less(t, chooseInterval(50*time.Microsecond, 10), 6*time.Millisecond, "a small store saves too little")
+}
+
 func TestFlushPolicy(t *testing.T) {
 	chooseInterval := func(flushDuration, roundTrip time.Duration) time.Duration {
-		var policy FlushPolicy
-		for range 200 {
-			policy.RecordFlush(flushDuration)
-		}
-		return policy.ChooseInterval(roundTrip)
+		return newSettledPolicy(flushDuration, 1).ChooseInterval(roundTrip, 1)
 	}
 	require.Zero(t, chooseInterval(10*time.Microsecond, 60*time.Millisecond), "a small store is sent at once")
 	require.Greater(t, chooseInterval(time.Millisecond, 60*time.Millisecond), 2*chooseInterval(time.Millisecond, 0), "distant devices hide the delay")

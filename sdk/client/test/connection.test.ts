@@ -105,18 +105,25 @@ describe("addresses", () => {
     expect([store.getStatus().url, acceptsRedirect]).toEqual([getNode().url, [true]]);
   });
 
+  const redirect = (redirectUrl: string) => new ServerError({ code: "redirect", message: "", redirectUrl });
+
   test.each([
-    ["would leave TLS", "http://b.example", "https://a.example"],
-    ["leads nowhere", "https://b.example", "https://b.example"],
-  ])("after a redirect that %s, the device declines the next", (_, redirectUrl, expectedUrl) => {
+    ["would leave TLS", [redirect("http://b.example")], "https://a.example", false],
+    ["leads nowhere", [redirect("https://b.example"), new Error("refused")], "https://a.example", false],
+    ["leads to another", [redirect("https://b.example"), redirect("https://c.example")], "https://c.example", false],
+    ["is not yet followed", [redirect("https://b.example")], "https://b.example", true],
+    [
+      "is shed",
+      [redirect("https://b.example"), new ServerError({ code: "overloaded", message: "" })],
+      "https://a.example",
+      true,
+    ],
+  ])("the attempt after a redirect that %s", (_, errors, url, acceptsRedirect) => {
     const redialer = new Redialer(["https://a.example"]);
-    redialer.recordEnd(
-      redialer.takeTarget(),
-      undefined,
-      new ServerError({ code: "redirect", message: "", redirectUrl }),
-    );
+    for (const error of errors) redialer.recordEnd(redialer.takeTarget(), undefined, error);
     const target = redialer.takeTarget();
-    expect(target).toMatchObject({ url: expectedUrl, acceptsRedirect: false });
+    expect(target).toMatchObject({ url, acceptsRedirect });
+    if (acceptsRedirect) return;
     redialer.recordEnd(target, undefined, new Error("refused"));
     expect(redialer.takeTarget()).toMatchObject({ url: "https://a.example", acceptsRedirect: false });
   });

@@ -34,7 +34,7 @@ export class Redialer {
   failureCount = 0;
   #index = 0;
   #redirectUrl: string | undefined;
-  /** Whether the last redirect led nowhere, perhaps to an address that this device cannot reach. */
+  /** Whether the last redirect led to another one, or to an address that this device cannot reach. */
   #hasRedirectFailed = false;
 
   constructor(readonly urls: readonly string[]) {}
@@ -44,7 +44,7 @@ export class Redialer {
     const isRedirect = this.#redirectUrl !== undefined;
     const url = this.#redirectUrl ?? (this.urls[this.#index++ % this.urls.length] as string);
     this.#redirectUrl = undefined;
-    return { url, timeoutMs, isRedirect, acceptsRedirect: !isRedirect && !this.#hasRedirectFailed };
+    return { url, timeoutMs, isRedirect, acceptsRedirect: !this.#hasRedirectFailed };
   }
 
   /**
@@ -56,7 +56,9 @@ export class Redialer {
     uptimeMs: number | undefined,
     error: unknown,
   ): { retryAfterMs: number; backoffMs: number } {
-    if (target.isRedirect || uptimeMs !== undefined) this.#hasRedirectFailed = uptimeMs === undefined;
+    // A node that sheds an attempt is reachable.
+    const isShed = error instanceof ServerError && error.code === "overloaded";
+    if ((target.isRedirect && !isShed) || uptimeMs !== undefined) this.#hasRedirectFailed = uptimeMs === undefined;
     if ((uptimeMs ?? 0) >= STABLE_DURATION_MS) this.failureCount = 0;
     // The random part spreads the devices that got the same delay.
     const retryAfterMs = error instanceof ServerError ? error.retryAfterMs * (1 + Math.random() / 4) : 0;
@@ -64,7 +66,7 @@ export class Redialer {
       const url = normalizeUrl(error.redirectUrl);
       // A redirect must not carry the token without TLS.
       this.#redirectUrl = target.url.startsWith("https:") && !url?.startsWith("https:") ? undefined : url;
-      this.#hasRedirectFailed = this.#redirectUrl === undefined;
+      this.#hasRedirectFailed ||= this.#redirectUrl === undefined;
       if (target.acceptsRedirect) return { retryAfterMs, backoffMs: 0 };
     }
     return { retryAfterMs, backoffMs: getBackoffMs(this.failureCount++) };

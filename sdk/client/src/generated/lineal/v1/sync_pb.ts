@@ -86,8 +86,8 @@ export interface Hello {
   cursorHash: bigint;
   token: string;
   /**
-   * Lets the node answer with the error "redirect". A device clears it when it
-   * follows a redirect, and after a redirect_url was unreachable.
+   * Lets the node send the error "redirect", also after Welcome. A device clears it
+   * after a redirect led to another one or to an unreachable redirect_url.
    */
   acceptsRedirect: boolean;
 }
