@@ -15,6 +15,7 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -177,7 +178,8 @@ func (c *connection) expectReply(size int) {
 	})
 }
 
-func (c *connection) receive() ([]*wire.ServerMessage, error) {
+// receive returns messages that must not be modified. cache may be nil.
+func (c *connection) receive(cache *decoding.Cache) ([]*wire.ServerMessage, error) {
 	// A context would cost a registration for each read; release closes the socket instead.
 	_, reader, err := c.socket.Reader(context.Background())
 	if err != nil {
@@ -189,11 +191,11 @@ func (c *connection) receive() ([]*wire.ServerMessage, error) {
 	if _, err := buffer.ReadFrom(reader); err != nil {
 		return nil, err
 	}
-	var envelope wire.ServerEnvelope
-	if err := proto.Unmarshal(buffer.Bytes(), &envelope); err != nil {
+	messages, err := cache.DecodeEnvelope(buffer.Bytes())
+	if err != nil {
 		return nil, fmt.Errorf("decode an envelope of %d bytes: %w", buffer.Len(), err)
 	}
-	return envelope.GetMessages(), nil
+	return messages, nil
 }
 
 // send queues messages without blocking.

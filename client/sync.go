@@ -190,7 +190,7 @@ func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime ti
 	var welcomeTime time.Time
 	for err == nil {
 		var messages []*wire.ServerMessage
-		if messages, err = connection.receive(); err != nil {
+		if messages, err = connection.receive(s.options.DecodeCache); err != nil {
 			err = cmp.Or(context.Cause(connection.ctx), err)
 			break
 		}

@@ -3,10 +3,11 @@ package decoding
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"unique"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/wire"
@@ -15,46 +16,71 @@ import (
 // entryOverhead approximates the memory of an entry without its data.
 const entryOverhead = 1 << 10
 
-// Cache holds decoded blocks and frames by a 128-bit hash of everything that their
+// minSharedEnvelopeSize excludes most of the envelopes that only one device receives.
+const minSharedEnvelopeSize = 96
+
+// Cache holds decoded envelopes, blocks and frames by a 128-bit hash of everything that their
 // decoding reads. So a device that receives other bytes than the rest gets the result
 // for its own bytes. A Cache is safe for concurrent use.
 type Cache struct {
-	blocks table[blockKey, []eventlog.Record]
-	frames table[frameKey, decodedFrame]
+	envelopes table[[]*wire.ServerMessage]
+	blocks    table[[]eventlog.Record]
+	frames    table[decodedFrame]
 }
 
-// NewCache returns a Cache that keeps about the given numbers of bytes.
+// NewCache returns a Cache that keeps about the given numbers of bytes, and a quarter
+// as many in envelopes.
 func NewCache(maxBlocksSize, maxFramesSize int) *Cache {
 	c := &Cache{}
-	c.blocks.maxSize, c.frames.maxSize = maxBlocksSize, maxFramesSize
+	c.blocks.maxSize, c.frames.maxSize, c.envelopes.maxSize = maxBlocksSize, maxFramesSize, (maxBlocksSize+maxFramesSize)/4
 	return c
 }
 
 // estimateSize allows half of plainSize for the decoded records.
 func estimateSize(plainSize int) int { return entryOverhead + plainSize*3/2 }
 
-type blockKey struct {
-	start, end   eventlog.Cursor
-	dataHash     xxh3.Uint128
-	plainSize    int
-	isCompressed bool
+// computeKey takes up to 6 parameters.
+func computeKey(data []byte, parameters ...uint64) xxh3.Uint128 {
+	var buffer [64]byte
+	dataHash := xxh3.Hash128(data).Bytes()
+	input := append(buffer[:0], dataHash[:]...)
+	for _, parameter := range parameters {
+		input = binary.LittleEndian.AppendUint64(input, parameter)
+	}
+	return xxh3.Hash128(input)
+}
+
+// internClientIDs spares each device a cache miss per event, when it looks for its own.
+func internClientIDs(records []eventlog.Record) {
+	for index := range records {
+		records[index].ClientID = unique.Make(records[index].ClientID).Value()
+	}
+}
+
+// DecodeEnvelope returns the messages in data, which it does not keep. c may be nil.
+func (c *Cache) DecodeEnvelope(data []byte) ([]*wire.ServerMessage, error) {
+	decode := func() ([]*wire.ServerMessage, error) {
+		var envelope wire.ServerEnvelope
+		err := proto.Unmarshal(data, &envelope)
+		return envelope.GetMessages(), err
+	}
+	if c == nil || len(data) < minSharedEnvelopeSize {
+		return decode()
+	}
+	return c.envelopes.getOrCompute(xxh3.Hash128(data), entryOverhead+len(data), decode)
 }
 
 func (c *Cache) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
-	key := blockKey{block.Start, block.End, xxh3.Hash128(block.Data), block.PlainSize, block.IsCompressed}
-	return c.blocks.getOrCompute(key, estimateSize(block.PlainSize), func() ([]eventlog.Record, error) { return decodeBlock(block) })
-}
-
-type frameKey struct {
-	// streamHash covers the earlier frames of the stream, if this frame continues one.
-	streamHash, dataHash xxh3.Uint128
-	encoding             wire.Encoding
-	plainSize            uint32
-}
-
-func (k frameKey) computeHash() xxh3.Uint128 {
-	streamHash, dataHash := k.streamHash.Bytes(), k.dataHash.Bytes()
-	return xxh3.Hash128(binary.LittleEndian.AppendUint32(slices.Concat(streamHash[:], dataHash[:]), k.plainSize))
+	var isCompressed uint64
+	if block.IsCompressed {
+		isCompressed = 1
+	}
+	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), isCompressed)
+	return c.blocks.getOrCompute(key, estimateSize(block.PlainSize), func() ([]eventlog.Record, error) {
+		records, err := decodeBlock(block)
+		internClientIDs(records)
+		return records, err
+	})
 }
 
 type decodedFrame struct {
@@ -65,7 +91,8 @@ type decodedFrame struct {
 
 // streamPosition is the state of a zstd stream after frame.
 type streamPosition struct {
-	hash     xxh3.Uint128
+	// key covers all frames of the stream.
+	key      xxh3.Uint128
 	frame    *wire.Frame
 	previous *streamPosition
 	// decoder is in that state. The first device that continues the stream takes it.
@@ -94,21 +121,22 @@ func (p *streamPosition) takeDecoder() *wire.FrameDecoder {
 
 // decodeFrame advances position if frame is part of a stream.
 func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Update, error) {
-	key := frameKey{dataHash: xxh3.Hash128(frame.GetData()), encoding: frame.GetEncoding(), plainSize: frame.GetPlainSize()}
-	size := estimateSize(max(int(key.plainSize), len(frame.GetData())))
-	isStart, isNext := key.encoding == wire.Encoding_ENCODING_ZSTD_STREAM_START, key.encoding == wire.Encoding_ENCODING_ZSTD_STREAM_NEXT
+	encoding, size := frame.GetEncoding(), estimateSize(max(int(frame.GetPlainSize()), len(frame.GetData())))
+	isStart, isNext := encoding == wire.Encoding_ENCODING_ZSTD_STREAM_START, encoding == wire.Encoding_ENCODING_ZSTD_STREAM_NEXT
 	var previous *streamPosition
+	var previousKey xxh3.Uint128
 	if isNext && *position != nil {
-		previous, key.streamHash = *position, (*position).hash
+		previous, previousKey = *position, (*position).key
 	} else if isStart {
 		size += wire.MaxStreamWindowSize
 	}
+	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()))
 	decoded, err := c.frames.getOrCompute(key, size, func() (decodedFrame, error) {
 		decoder := previous.takeDecoder()
 		update, err := decoder.Decode(frame)
 		decoded := decodedFrame{Update: Update{update, &transition{}}}
 		if err == nil && (isStart || isNext) {
-			decoded.position = &streamPosition{hash: key.computeHash(), frame: frame, previous: previous}
+			decoded.position = &streamPosition{key: key, frame: frame, previous: previous}
 			decoded.position.decoder.Store(decoder)
 		}
 		return decoded, err
@@ -117,43 +145,4 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 		*position = decoded.position
 	}
 	return decoded.Update, err
-}
-
-// table computes each value once, and evicts the oldest above maxSize bytes.
-type table[K comparable, V any] struct {
-	mutex         sync.Mutex
-	entries       map[K]*entry[V]
-	keys          []K
-	size, maxSize int
-}
-
-type entry[V any] struct {
-	once  sync.Once
-	value V
-	err   error
-	size  int
-}
-
-func (t *table[K, V]) getOrCompute(key K, size int, compute func() (V, error)) (V, error) {
-	found := t.getOrAdd(key, size)
-	found.once.Do(func() { found.value, found.err = compute() })
-	return found.value, found.err
-}
-
-func (t *table[K, V]) getOrAdd(key K, size int) *entry[V] {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if found := t.entries[key]; found != nil {
-		return found
-	}
-	for ; len(t.keys) > 0 && t.size+size > t.maxSize; t.keys = t.keys[1:] {
-		t.size -= t.entries[t.keys[0]].size
-		delete(t.entries, t.keys[0])
-	}
-	if t.entries == nil {
-		t.entries = map[K]*entry[V]{}
-	}
-	added := &entry[V]{size: size}
-	t.entries[key], t.keys, t.size = added, append(t.keys, key), t.size+size
-	return added
 }

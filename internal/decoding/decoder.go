@@ -70,6 +70,7 @@ func (u Update) Apply(queue *tentative.Queue, confirmed []eventlog.Record, expec
 			t.before.CopyFrom(queue)
 			t.after.CopyFrom(queue)
 			t.confirmed, t.err = t.after.Apply(u.Update, make([]eventlog.Record, 0, expectedCount))
+			internClientIDs(t.confirmed)
 		})
 		if queue.Equal(&t.before) {
 			queue.CopyFrom(&t.after)

@@ -77,32 +77,32 @@ func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eve
 
 // RecordDelivery records one confirmed event that a device or a stream received.
 func (a *ActorRecorder) RecordDelivery(now time.Duration, event *eventlog.Event) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.addDelivery(now, event)
+	a.addDeliveries(now, event.Seq, event.Seq, DigestEvent(event.Seq, event))
 }
 
-// RecordDeliveries is RecordDelivery for each of records.
-func (a *ActorRecorder) RecordDeliveries(now time.Duration, records []eventlog.Record) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for index := range records {
-		a.addDelivery(now, &records[index].Event)
+// RecordDeliveries is RecordDelivery for each of records, which must never change.
+// batches may be nil.
+func (a *ActorRecorder) RecordDeliveries(now time.Duration, records []eventlog.Record, batches *BatchDigests) {
+	for len(records) > 0 {
+		eventCount, digest := batches.digestRun(records)
+		a.addDeliveries(now, records[0].Seq, records[0].Seq+uint64(eventCount-1), digest)
+		records = records[eventCount:]
 	}
 }
 
-func (a *ActorRecorder) addDelivery(now time.Duration, event *eventlog.Event) {
-	digest := DigestEvent(event.Seq, event)
+func (a *ActorRecorder) addDeliveries(now time.Duration, firstSeq, lastSeq uint64, digest Digest) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if count := len(a.actor.Steps); count > 0 {
 		run := &a.actor.Steps[count-1]
-		isFull := event.Seq > a.witness.PreloadCount && event.Seq-run.FirstSeq >= maxRunLength
-		if run.Kind == StepConfirmed && run.LastSeq+1 == event.Seq && !isFull {
-			run.LastSeq++
+		isFull := lastSeq > a.witness.PreloadCount && lastSeq-run.FirstSeq >= maxRunLength
+		if run.Kind == StepConfirmed && run.LastSeq+1 == firstSeq && !isFull {
+			run.LastSeq = lastSeq
 			run.Digest += digest
 			return
 		}
 	}
-	a.actor.Steps = append(a.actor.Steps, Step{Time: now, Kind: StepConfirmed, FirstSeq: event.Seq, LastSeq: event.Seq, Digest: digest})
+	a.actor.Steps = append(a.actor.Steps, Step{Time: now, Kind: StepConfirmed, FirstSeq: firstSeq, LastSeq: lastSeq, Digest: digest})
 }
 
 // RecordPending records a stream's pending message.

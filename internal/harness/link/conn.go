@@ -5,38 +5,61 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-var readBuffers = sync.Pool{New: func() any { return new([maxSegmentSize]byte) }}
+// maxTimerDelay keeps a timer within the poller's wheel. A longer delay takes several.
+const maxTimerDelay = slotCount / 2 * tickInterval
 
 // delayedConn is the device's end of a connection whose bytes pass through the
-// link's queues. A goroutine reads the socket eagerly, so that arrival times do
-// not depend on when the device reads.
+// link's queues. A poller reads the socket eagerly, so that arrival times do not
+// depend on when the device reads. The link's mutex guards all fields.
 type delayedConn struct {
 	link   *Link
-	socket *net.TCPConn
-	// readMutex and writeMutex admit one waiter to each timer.
-	readMutex, writeMutex sync.Mutex
+	poller *poller
+	// descriptor is a non-blocking socket, or -1 once that is closed.
+	descriptor int
+	up, down   pipe
+	// changed wakes the calls that wait. Each sets its flag first.
+	changed                          sync.Cond
+	isReaderWaiting, isWriterWaiting bool
+	readDeadline, writeDeadline      time.Time
+	// writeSize is the number of bytes for which a Write waits.
+	writeSize int
+	// timerTime is when the earliest timer is due, or Forever.
+	timerTime time.Duration
 
-	up, down                    pipe
-	readTimer, flushTimer       *time.Timer
-	readDeadline, writeDeadline time.Time
-	// err, if set, is the result of every call of the device.
-	err error
+	// isReadable means that the socket may hold bytes, and isEnding that their end
+	// follows. hasEnded means that the end was read.
+	isReadable, isEnding, hasEnded bool
 	// isSilenced means that a silent outage has separated the two ends for good.
-	isSilenced, isFlushing bool
+	isSilenced bool
+	// err, if set, is the result of every call of the device.
+	err                         error
+	localAddress, remoteAddress net.Addr
 }
 
-func newDelayedConn(link *Link, socket *net.TCPConn) *delayedConn {
-	c := &delayedConn{link: link, socket: socket, readTimer: time.NewTimer(Forever)}
-	c.up.queue, c.down.queue = &link.queues[Up], &link.queues[Down]
-	c.flushTimer = time.AfterFunc(Forever, c.flush)
-	go c.receive()
-	return c
+// newDelayedConn closes socket and keeps a duplicate, which the runtime does not poll.
+func newDelayedConn(link *Link, socket *net.TCPConn) (*delayedConn, error) {
+	defer socket.Close()
+	c := &delayedConn{link: link, poller: selectPoller(), timerTime: Forever, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+	c.up.queue, c.down.queue, c.changed.L = &link.queues[Up], &link.queues[Down], &link.mutex
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return nil, err
+	}
+	if err := c.poller.addSocket(c); err != nil {
+		return nil, errors.Join(err, unix.Close(c.descriptor))
+	}
+	return c, nil
 }
 
 func getTimeUntil(deadline time.Time) time.Duration {
@@ -47,171 +70,194 @@ func getTimeUntil(deadline time.Time) time.Duration {
 }
 
 func (c *delayedConn) Read(buffer []byte) (int, error) {
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
 	for c.err == nil {
-		timeout, now, size := getTimeUntil(c.readDeadline), c.link.clock.Now(), 0
-		if timeout <= 0 {
+		if getTimeUntil(c.readDeadline) <= 0 {
 			return 0, os.ErrDeadlineExceeded
 		}
-		for size < len(buffer) && c.down.getReceiveDelay(now) <= 0 && c.down.segments[0].err == nil {
-			size += copy(buffer[size:], c.down.take(len(buffer)-size))
+		now := c.link.clock.Now()
+		if size, err := c.down.peek(now, buffer); size > 0 || err != nil || len(buffer) == 0 {
+			if c.down.discard(size); c.isReadable {
+				c.updateTimer(now)
+			}
+			return size, err
 		}
-		delay := c.down.getReceiveDelay(now)
-		switch {
-		case size > 0 || len(buffer) == 0:
-			return size, nil
-		case delay <= 0:
-			return 0, c.down.segments[0].err
-		}
-		waitForTimer(&c.link.mutex, c.readTimer, min(delay, timeout))
+		c.isReaderWaiting = true
+		c.updateTimer(now)
+		c.changed.Wait()
 	}
 	return 0, c.err
 }
 
-// wakeReader moves the timer of a waiting Read to its next event.
-func (c *delayedConn) wakeReader() {
-	c.readTimer.Reset(min(c.down.getReceiveDelay(c.link.clock.Now()), getTimeUntil(c.readDeadline)))
-}
-
-// receive moves bytes from the socket into the down queue until the socket ends.
-func (c *delayedConn) receive() {
-	for {
-		data, err := c.readSocket()
-		c.link.mutex.Lock()
-		for c.err == nil && !c.isSilenced {
-			now := c.link.clock.Now()
-			if delay := c.down.getSendDelay(now, len(data)); delay > 0 {
-				c.down.waitForSpace(&c.link.mutex, delay)
-				continue
-			}
-			wasEmpty := len(c.down.segments) == 0
-			c.link.byteCount.Add(int64(len(data)))
-			if c.down.add(now, data); err != nil {
-				c.down.addEnd(now, err)
-			}
-			if wasEmpty {
-				c.wakeReader()
-			}
-			break
-		}
-		if err != nil && c.isSilenced {
-			resetSocket(c.socket)
-		}
-		c.link.mutex.Unlock()
-		if err != nil {
-			return
-		}
-	}
-}
-
-// readSocket borrows a buffer only once the socket is readable.
-func (c *delayedConn) readSocket() (data []byte, err error) {
-	raw, err := c.socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	waitErr := raw.Read(func(descriptor uintptr) bool {
-		buffer := readBuffers.Get().(*[maxSegmentSize]byte)
-		defer readBuffers.Put(buffer)
-		size := 0
-		for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-			size, err = syscall.Read(int(descriptor), buffer[:])
-		}
-		if size > 0 {
-			data = slices.Clone(buffer[:size])
-		} else if err == nil {
-			err = io.EOF
-		}
-		return !errors.Is(err, syscall.EAGAIN)
-	})
-	if waitErr != nil {
-		return nil, waitErr
-	}
-	return data, err
-}
-
 func (c *delayedConn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
 	for writtenSize := 0; ; {
-		timeout, now := getTimeUntil(c.writeDeadline), c.link.clock.Now()
 		switch {
 		case c.err != nil:
 			return writtenSize, c.err
-		case timeout <= 0:
+		case getTimeUntil(c.writeDeadline) <= 0:
 			return writtenSize, os.ErrDeadlineExceeded
 		case c.isSilenced || writtenSize == len(data):
 			return len(data), nil
 		}
-		part := data[writtenSize:min(len(data), writtenSize+maxSegmentSize)]
-		if delay := c.up.getSendDelay(now, len(part)); delay > 0 {
-			c.up.waitForSpace(&c.link.mutex, min(delay, timeout))
+		now, part := c.link.clock.Now(), data[writtenSize:min(len(data), writtenSize+maxSegmentSize)]
+		if c.up.getSendDelay(now, len(part)) > 0 {
+			c.isWriterWaiting, c.writeSize = true, len(part)
+			c.updateTimer(now)
+			c.changed.Wait()
 			continue
 		}
-		c.up.add(now, slices.Clone(part))
+		c.up.add(now, part)
 		c.link.byteCount.Add(int64(len(part)))
-		c.scheduleFlush(now)
+		c.updateTimer(now)
 		writtenSize += len(part)
 	}
 }
 
-func (c *delayedConn) scheduleFlush(now time.Duration) {
-	if !c.isFlushing {
-		c.isFlushing = true
-		c.flushTimer.Reset(c.up.getReceiveDelay(now))
+// getWakeDelay returns the time until a waiting call can continue.
+func (c *delayedConn) getWakeDelay(now time.Duration) time.Duration {
+	delay := Forever
+	if c.isReaderWaiting {
+		delay = min(c.down.getReceiveDelay(now), getTimeUntil(c.readDeadline))
+	}
+	if c.isWriterWaiting {
+		delay = min(delay, c.up.getSendDelay(now, c.writeSize), getTimeUntil(c.writeDeadline))
+	}
+	return delay
+}
+
+func (c *delayedConn) wakeCalls() {
+	c.isReaderWaiting, c.isWriterWaiting = false, false
+	c.changed.Broadcast()
+}
+
+// updateTimer must follow every change that may give the poller work sooner.
+func (c *delayedConn) updateTimer(now time.Duration) {
+	delay := min(c.getWakeDelay(now), c.up.getReceiveDelay(now))
+	if c.isReadable {
+		delay = min(delay, c.down.getSendDelay(now, maxSegmentSize))
+	}
+	if delay == Forever {
+		return
+	}
+	// The margin keeps the jitter between the two clock readings from adding timers.
+	if dueTime := time.Since(processStart) + min(max(delay, 0), maxTimerDelay); dueTime < c.timerTime-tickInterval/8 {
+		c.timerTime = dueTime
+		c.poller.addTimer(c, dueTime)
+	}
+}
+
+func (c *delayedConn) handleTimer(dueTime time.Duration, buffer []byte) {
+	c.link.mutex.Lock()
+	defer c.link.mutex.Unlock()
+	if dueTime == c.timerTime {
+		c.timerTime = Forever
+		c.advance(0, buffer)
+	}
+}
+
+func (c *delayedConn) handleReadable(isEnding bool, buffer []byte) {
+	c.link.mutex.Lock()
+	defer c.link.mutex.Unlock()
+	// Bytes that a full queue has held up enter it now. The limit guards against a step of the wall clock.
+	maxAge := time.Second
+	if c.isReadable {
+		maxAge = 0
+	}
+	c.isReadable, c.isEnding = !c.hasEnded && c.descriptor >= 0, c.isEnding || isEnding
+	c.advance(maxAge, buffer)
+}
+
+// advance does all work that is due.
+func (c *delayedConn) advance(maxAge time.Duration, buffer []byte) {
+	c.receive(maxAge, buffer)
+	now := c.link.clock.Now()
+	c.flush(now, buffer)
+	if c.getWakeDelay(now) <= 0 {
+		c.wakeCalls()
+	}
+	c.updateTimer(now)
+}
+
+// receive moves bytes from the socket into the down queue, as far as they fit.
+func (c *delayedConn) receive(maxAge time.Duration, buffer []byte) {
+	for c.isReadable && c.down.getSendDelay(c.link.clock.Now(), len(buffer)) <= 0 {
+		size, age, err := readSocket(c.descriptor, buffer)
+		if errors.Is(err, syscall.EAGAIN) {
+			c.isReadable = false
+			return
+		}
+		if size == 0 && err == nil {
+			err = io.EOF
+		}
+		c.hasEnded = err != nil
+		c.isReadable = !c.hasEnded && (size == len(buffer) || c.isEnding)
+		switch sendTime := c.link.clock.Now() - min(age, maxAge); {
+		case c.hasEnded && c.isSilenced:
+			c.closeSocket(true)
+		case c.err != nil || c.isSilenced:
+		case c.hasEnded:
+			c.down.addEnd(sendTime, err)
+		default:
+			c.link.byteCount.Add(int64(size))
+			c.down.add(sendTime, buffer[:size])
+		}
 	}
 }
 
 // flush writes the segments that have arrived at the server's end to the socket.
-func (c *delayedConn) flush() {
-	c.link.mutex.Lock()
-	var buffers net.Buffers
-	now := c.link.clock.Now()
-	for c.up.getReceiveDelay(now) <= 0 && c.up.segments[0].err == nil {
-		buffers = append(buffers, c.up.take(maxSegmentSize))
+func (c *delayedConn) flush(now time.Duration, buffer []byte) {
+	for c.up.getReceiveDelay(now) <= 0 {
+		size, end := c.up.peek(now, buffer)
+		if end != nil {
+			c.closeSocket(false)
+			c.link.removeConnection(c)
+			return
+		}
+		switch writtenSize, err := unix.Write(c.descriptor, buffer[:size]); {
+		case errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR):
+			return
+		case err != nil:
+			// A read of the socket reports the end of the connection.
+			c.up.discard(size)
+		default:
+			c.up.discard(writtenSize)
+		}
 	}
-	isEnd := c.up.getReceiveDelay(now) <= 0
-	c.link.mutex.Unlock()
+}
 
-	// The goroutine that reads the socket reports a failure.
-	_, _ = buffers.WriteTo(c.socket)
-	if isEnd {
-		c.socket.Close()
+func (c *delayedConn) closeSocket(isReset bool) {
+	if c.descriptor < 0 {
+		return
 	}
-
-	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
-	c.isFlushing = false
-	if isEnd {
-		c.link.removeConnection(c)
-	} else if len(c.up.segments) > 0 {
-		c.scheduleFlush(c.link.clock.Now())
+	if isReset {
+		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // The socket is valid.
 	}
+	c.poller.removeSocket(c.descriptor)
+	_ = unix.Close(c.descriptor) // Nothing could be done about a failure.
+	c.descriptor, c.isReadable = -1, false
+	c.up.clear()
 }
 
 // Close lets the queued bytes, and then the end of the stream, reach the server.
 func (c *delayedConn) Close() error {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
+	now := c.link.clock.Now()
 	if c.err == nil && !c.isSilenced {
-		now := c.link.clock.Now()
 		c.up.addEnd(now, io.EOF)
-		c.scheduleFlush(now)
 	}
 	c.fail(net.ErrClosed)
+	c.updateTimer(now)
 	return nil
 }
 
 func (c *delayedConn) fail(err error) {
 	c.err = err
 	c.down.clear()
-	c.up.wakeSender()
-	c.readTimer.Reset(0)
+	c.wakeCalls()
 }
 
 func (c *delayedConn) interrupt(isSilent bool) bool {
@@ -219,16 +265,17 @@ func (c *delayedConn) interrupt(isSilent bool) bool {
 	if c.isSilenced && !c.link.isClosed {
 		return false
 	}
-	// A stream that the server has ended has no goroutine left to close the socket.
-	hasEnded := len(c.down.segments) > 0 && c.down.segments[len(c.down.segments)-1].err != nil
 	c.down.clear()
 	c.isSilenced = isSilent
 	if !isSilent && c.err == nil {
 		c.fail(syscall.ECONNRESET)
 	}
-	if !isSilent || hasEnded {
-		resetSocket(c.socket)
+	if !isSilent || c.hasEnded {
+		c.closeSocket(true)
 	}
+	// From now on, a silenced connection discards what it receives and what it is given.
+	c.wakeCalls()
+	c.updateTimer(c.link.clock.Now())
 	return !isSilent
 }
 
@@ -237,21 +284,20 @@ func (c *delayedConn) SetDeadline(deadline time.Time) error {
 }
 
 func (c *delayedConn) SetReadDeadline(deadline time.Time) error {
-	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
-	if c.readDeadline = deadline; c.err == nil {
-		c.wakeReader()
-	}
-	return nil
+	return c.setDeadline(&c.readDeadline, deadline)
 }
 
 func (c *delayedConn) SetWriteDeadline(deadline time.Time) error {
+	return c.setDeadline(&c.writeDeadline, deadline)
+}
+
+func (c *delayedConn) setDeadline(field *time.Time, deadline time.Time) error {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
-	c.writeDeadline = deadline
-	c.up.wakeSender()
+	*field = deadline
+	c.wakeCalls()
 	return nil
 }
 
-func (c *delayedConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
-func (c *delayedConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+func (c *delayedConn) LocalAddr() net.Addr  { return c.localAddress }
+func (c *delayedConn) RemoteAddr() net.Addr { return c.remoteAddress }

@@ -19,7 +19,7 @@ const (
 )
 
 // Link applies a Model to the TCP connections of one device. An idle connection
-// costs one goroutine and no buffer. A Link is safe for concurrent use.
+// costs no goroutine and no buffer. A Link is safe for concurrent use.
 type Link struct {
 	model     *Model
 	clock     *Clock
@@ -115,7 +115,10 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 		return c, nil
 	}
 	_ = socket.SetReadBuffer(receiveBufferSize) // A failure only lengthens the queue.
-	c := newDelayedConn(l, socket)
+	c, err := newDelayedConn(l, socket)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
 	l.connections = append(l.connections, c)
 	return c, nil
 }

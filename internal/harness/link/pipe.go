@@ -1,22 +1,42 @@
 package link
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// Bytes arrive in segments that take segmentPeriod to transmit, within these sizes.
-	segmentPeriod                  = 2 * time.Millisecond
-	minSegmentSize, maxSegmentSize = 1400, 64 << 10
+	// A write, or a read of the socket, arrives in segments that take up to segmentPeriod
+	// to transmit, within these sizes. Its last byte arrives on time, and a receiver has
+	// little use for part of a message.
+	segmentPeriod                  = 20 * time.Millisecond
+	minSegmentSize, maxSegmentSize = 1400, 1 << maxSizeClass
+	minSizeClass, maxSizeClass     = 8, 16
 )
+
+// bufferPools holds buffers of 1<<index bytes. They stay in the cache, unlike new ones.
+var bufferPools [maxSizeClass + 1]sync.Pool
+
+func getSizeClass(size int) int { return max(bits.Len(uint(size-1)), minSizeClass) }
 
 // segment is data in transit or, if err is set, the end of the stream.
 type segment struct {
 	arrival time.Duration
-	data    []byte
-	err     error
+	// data is part of buffer.
+	data   []byte
+	buffer *[]byte
+	err    error
+}
+
+func newSegment(arrival time.Duration, data []byte) segment {
+	sizeClass := getSizeClass(len(data))
+	buffer, isFound := bufferPools[sizeClass].Get().(*[]byte)
+	if !isFound {
+		buffer = new(make([]byte, 1<<sizeClass))
+	}
+	return segment{arrival: arrival, data: append((*buffer)[:0], data...), buffer: buffer}
 }
 
 // pipe holds the segments of one direction of one connection.
@@ -24,14 +44,6 @@ type pipe struct {
 	queue    *Queue
 	segments []segment
 	size     int
-	// sender wakes the goroutine that waits for space. Timers are reset, with the
-	// link's mutex locked, whenever the condition that they stand for may have changed.
-	sender          *time.Timer
-	isSenderWaiting bool
-}
-
-func (p *pipe) getSegmentSize() int {
-	return min(max(p.queue.GetByteCount(segmentPeriod), minSegmentSize), maxSegmentSize)
 }
 
 // getSendDelay returns how long a sender must wait before it adds size bytes. It is
@@ -43,10 +55,10 @@ func (p *pipe) getSendDelay(now time.Duration, size int) time.Duration {
 	return p.queue.GetUnblockTime(now, size) - now
 }
 
-// add takes ownership of data.
+// add copies data.
 func (p *pipe) add(now time.Duration, data []byte) {
-	for part := range slices.Chunk(data, p.getSegmentSize()) {
-		p.segments = append(p.segments, segment{arrival: p.queue.Send(now, len(part)), data: part})
+	for part := range slices.Chunk(data, min(max(p.queue.GetByteCount(segmentPeriod), minSegmentSize), maxSegmentSize)) {
+		p.segments = append(p.segments, newSegment(p.queue.Send(now, len(part)), part))
 	}
 	p.size += len(data)
 }
@@ -63,44 +75,31 @@ func (p *pipe) getReceiveDelay(now time.Duration) time.Duration {
 	return p.segments[0].arrival - now
 }
 
-// take removes up to maxSize bytes of the first segment.
-func (p *pipe) take(maxSize int) []byte {
-	first := &p.segments[0]
-	data := first.data[:min(maxSize, len(first.data))]
-	if first.data = first.data[len(data):]; len(first.data) == 0 {
-		*first = segment{}
-		p.segments = p.segments[1:]
+// peek copies the bytes that have arrived to buffer. Without any, it returns the
+// stream's end, if that has arrived.
+func (p *pipe) peek(now time.Duration, buffer []byte) (size int, err error) {
+	for index := 0; index < len(p.segments) && p.segments[index].arrival <= now && size < len(buffer); index++ {
+		if index == 0 {
+			err = p.segments[0].err
+		}
+		size += copy(buffer[size:], p.segments[index].data)
 	}
-	p.size -= len(data)
-	p.wakeSender()
-	return data
+	return size, err
 }
 
-func (p *pipe) wakeSender() {
-	if p.isSenderWaiting {
-		p.isSenderWaiting = false
-		p.sender.Reset(0)
+// discard removes the first size bytes.
+func (p *pipe) discard(size int) {
+	p.size -= size
+	emptyCount := 0
+	for size > 0 {
+		first := &p.segments[emptyCount]
+		partSize := min(size, len(first.data))
+		if first.data, size = first.data[partSize:], size-partSize; len(first.data) == 0 {
+			bufferPools[getSizeClass(len(*first.buffer))].Put(first.buffer)
+			emptyCount++
+		}
 	}
+	p.segments = slices.Delete(p.segments, 0, emptyCount)
 }
 
-func (p *pipe) clear() {
-	p.segments, p.size = nil, 0
-	p.wakeSender()
-}
-
-// waitForSpace unlocks mutex for up to delay.
-func (p *pipe) waitForSpace(mutex *sync.Mutex, delay time.Duration) {
-	if p.sender == nil {
-		p.sender = time.NewTimer(Forever)
-	}
-	p.isSenderWaiting = true
-	waitForTimer(mutex, p.sender, delay)
-	p.isSenderWaiting = false
-}
-
-func waitForTimer(mutex *sync.Mutex, timer *time.Timer, delay time.Duration) {
-	timer.Reset(delay)
-	mutex.Unlock()
-	<-timer.C
-	mutex.Lock()
-}
+func (p *pipe) clear() { p.segments, p.size = nil, 0 }

@@ -16,7 +16,7 @@ const (
 
 // Queue is the FIFO queue of one direction, in virtual time. It ignores outages:
 // its user discards what has not arrived when one of Model.Outages starts, and
-// calls Clear. Times must not decrease. It is not safe for concurrent use.
+// calls Clear. It is not safe for concurrent use.
 type Queue struct {
 	model              *Model
 	nanosecondsPerByte float64

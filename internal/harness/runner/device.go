@@ -229,7 +229,7 @@ func (d *device) recordDeliveries(records []client.Record) {
 	}
 	now := d.store.clock.Now()
 	events := d.store.timeline.addDelivery(now, records)
-	d.actor.RecordDeliveries(now, records)
+	d.actor.RecordDeliveries(now, records, d.store.batchDigests)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.deliveredSeq = records[len(records)-1].Seq; d.deliveredSeq > d.store.timeline.preloadCount {

@@ -34,11 +34,12 @@ type storeRun struct {
 	statistics *groupStatistics
 	recorder   *history.StoreRecorder
 	cursors    map[int]client.Cursor
-	// decodeCache is nil if each device decodes for itself.
-	decodeCache *decoding.Cache
-	timeline    timeline
-	devices     []*device
-	readers     []*reader
+	// decodeCache and batchDigests are nil if each device decodes for itself.
+	decodeCache  *decoding.Cache
+	batchDigests *history.BatchDigests
+	timeline     timeline
+	devices      []*device
+	readers      []*reader
 }
 
 // preloadStore generates the preloaded events and imports those that the store lacks.
@@ -66,6 +67,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
 	}
 	if source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders {
+		s.batchDigests = new(history.BatchDigests)
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))
 	}
 	for index := range source.Group.DeviceCount {

@@ -1,0 +1,67 @@
+package link
+
+import (
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// selector finds the readable sockets. It reports a socket once for each arrival.
+type selector struct {
+	// descriptor is 0 until the first socket is added.
+	descriptor atomic.Int64
+	events     [1024]unix.EpollEvent
+}
+
+func (s *selector) add(socket int) error {
+	if s.descriptor.Load() == 0 {
+		descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		if err != nil {
+			return os.NewSyscallError("epoll_create1", err)
+		}
+		s.descriptor.Store(int64(descriptor))
+	}
+	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, bytes arrive up to a tick later.
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(socket)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(int(s.descriptor.Load()), unix.EPOLL_CTL_ADD, socket, &event))
+}
+
+func (s *selector) remove(socket int) {
+	_ = unix.EpollCtl(int(s.descriptor.Load()), unix.EPOLL_CTL_DEL, socket, nil) // The socket was added.
+}
+
+// listReadable appends to events without blocking.
+func (s *selector) listReadable(events []socketEvent) []socketEvent {
+	for eventCount := len(s.events); eventCount == len(s.events); {
+		eventCount, _ = unix.EpollWait(int(s.descriptor.Load()), s.events[:], 0) // The next tick tries again.
+		for _, event := range s.events[:max(0, eventCount)] {
+			events = append(events, socketEvent{descriptor: int(event.Fd), isEnding: event.Events&^unix.EPOLLIN != 0})
+		}
+	}
+	return events
+}
+
+// readSocket also returns how long ago the last of the bytes reached this machine, so
+// that the time until the poller reads them counts towards the link's delay.
+func readSocket(socket int, buffer []byte) (size int, age time.Duration, err error) {
+	var control struct {
+		header unix.Cmsghdr
+		time   unix.Timespec
+	}
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	// unix.Recvmsg allocates, and tells the scheduler about a call that cannot block.
+	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(socket), uintptr(unsafe.Pointer(&message)), 0)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	if control.header.Level == unix.SOL_SOCKET && control.header.Type == unix.SCM_TIMESTAMPNS {
+		age = max(0, time.Since(time.Unix(control.time.Unix())))
+	}
+	return int(result), age, nil
+}
