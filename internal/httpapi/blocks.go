@@ -15,14 +15,7 @@ import (
 )
 
 func (s *Server) startBlockRead(ctx context.Context, current *exchange) (*logRead, error) {
-	query, err := apiwire.ParseQuery(current.request.URL.RawQuery)
-	if err != nil {
-		return nil, err
-	}
-	if query.IsBackward || !query.Filter.IsEmpty() {
-		return nil, fmt.Errorf("direction=backward and filters do not apply to blocks: %w", eventlog.ErrInvalid)
-	}
-	read, err := s.startRead(ctx, current.storeID, query)
+	read, err := s.startRead(ctx, current)
 	if err == nil && read.UntilSeq != nil {
 		// Blocks are never awaited, so a bound must be in the history.
 		read.head, err = read.log.findHeadAtLeast(ctx, current.storeID, *read.UntilSeq, read.head)

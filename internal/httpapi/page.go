@@ -31,11 +31,7 @@ type pageBuilder struct {
 }
 
 func (s *Server) servePage(ctx context.Context, current *exchange) error {
-	query, err := apiwire.ParseQuery(current.request.URL.RawQuery)
-	if err != nil {
-		return err
-	}
-	read, err := s.startRead(ctx, current.storeID, query)
+	read, err := s.startRead(ctx, current)
 	if err != nil {
 		return err
 	}
@@ -73,27 +69,38 @@ func (p *pageBuilder) hasMore() bool {
 }
 
 func (p *pageBuilder) isWaiting() bool {
-	return p.eventCount == 0 && !p.isFull() && !p.isComplete(p.cursor)
+	return p.eventCount == 0 && !p.isFull() && !p.isComplete(p.cursor.Seq)
 }
 
-// addEvent scans event, which ends at cursor.
-func (p *pageBuilder) addEvent(event *eventlog.Event, cursor eventlog.Cursor) {
+// addEvent scans event. getCursor returns the position after it.
+func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.Cursor) {
 	if !p.Filter.Matches(event) {
 		return
 	}
 	if p.eventCount++; p.eventCount > 1 {
 		p.body = append(p.body, ',')
 	}
+	var cursor *eventlog.Cursor
 	if p.HasEventCursors {
-		p.body = apiwire.AppendEvent(p.body, event, &cursor, apiwire.FramingDocument)
-	} else {
-		p.body = apiwire.AppendEvent(p.body, event, nil, apiwire.FramingDocument)
+		cursor = new(getCursor())
+	}
+	p.body = apiwire.AppendEvent(p.body, event, cursor, apiwire.FramingDocument)
+}
+
+// reserveBody estimates the rest of an unfiltered page from block, so that the body is not copied as it grows.
+func (p *pageBuilder) reserveBody(block eventlog.Block) {
+	if p.Filter.IsEmpty() && p.eventCount == 0 && block.EventCount() > 0 {
+		eventCount := min(uint64(cmp.Or(p.Limit, defaultPageEventCount)), max(p.getEndSeq(), p.cursor.Seq)-min(p.getEndSeq(), p.cursor.Seq))
+		p.body = slices.Grow(p.body, int(min(eventCount*uint64(apiwire.EstimateTextSize(block)/block.EventCount()), maxPageSize)))
 	}
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
 	block, err := p.log.ReadAfter(ctx, p.storeID, p.cursor.Seq)
 	if err == nil {
+		block, err = p.log.Decompress(p.storeID, block)
+	}
+	if err == nil && block.Start != p.cursor {
 		block, err = block.SliceAfter(p.cursor.Seq)
 	}
 	if err != nil {
@@ -103,11 +110,11 @@ func (p *pageBuilder) addNextBlock(ctx context.Context) error {
 }
 
 // addBlock scans an uncompressed block that starts at the cursor.
-func (p *pageBuilder) addBlock(block eventlog.Block) error {
-	err := p.scanForward(block, func(event *eventlog.Event, cursor eventlog.Cursor) bool {
-		p.addEvent(event, cursor)
-		p.cursor = cursor
-		return !p.isFull() && p.hasMore()
+func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
+	p.reserveBody(block)
+	p.cursor, err = p.scanForward(block, func(scan *blockScan) bool {
+		p.addEvent(&scan.Record.Event, scan.getCursor)
+		return !p.isFull() && scan.Record.Seq < p.getEndSeq()
 	})
 	p.scanSize += block.PlainSize
 	return err
@@ -115,6 +122,9 @@ func (p *pageBuilder) addBlock(block eventlog.Block) error {
 
 func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 	block, err := p.log.ReadBefore(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		block, err = p.log.Decompress(p.storeID, block)
+	}
 	if err == nil {
 		block, err = block.SliceUntil(p.cursor.Seq)
 	}
@@ -125,6 +135,7 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.reserveBody(block)
 	// A prefix hash can only be computed forward.
 	starts := make([]eventlog.Cursor, len(records))
 	for index, cursor := 0, block.Start; index < len(records); index++ {
@@ -134,7 +145,7 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 		if p.isFull() || !p.hasMore() {
 			break
 		}
-		p.addEvent(&records[index].Event, p.cursor)
+		p.addEvent(&records[index].Event, func() eventlog.Cursor { return p.cursor })
 		p.cursor = start
 	}
 	p.scanSize += block.PlainSize

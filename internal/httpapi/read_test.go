@@ -31,11 +31,12 @@ func TestReadRangesAndFilters(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	events := f.fillStore(1600)
 	for _, bounds := range [][2]uint64{{0, 1600}, {3, 4}, {490, 1590}, {1595, 1600}, {1600, 1600}} {
-		forward := apiwire.Query{AfterSeq: &bounds[0], UntilSeq: &bounds[1], Limit: 333}
+		forward := apiwire.Query{AfterSeq: &bounds[0], UntilSeq: &bounds[1]}
 		expected := slices.Clone(events[bounds[0]:bounds[1]])
-		requireEvents(t, expected, f.readPages(forward))
 		requireEvents(t, expected, f.readStream(forward))
 		requireEvents(t, expected, f.readBlocks(f.client, forward))
+		forward.Limit = 333
+		requireEvents(t, expected, f.readPages(forward))
 		slices.Reverse(expected)
 		requireEvents(t, expected, f.readPages(apiwire.Query{IsBackward: true, AfterSeq: &bounds[1], UntilSeq: &bounds[0], Limit: 333}))
 	}
@@ -55,6 +56,19 @@ func TestReadRangesAndFilters(t *testing.T) {
 	require.NoError(t, err)
 	slices.Reverse(backward.Events)
 	assert.Equal(t, forward.Events, backward.Events, "both directions give an event the same cursor")
+}
+
+func TestUnknownParametersAreRefused(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	for _, request := range []string{
+		"GET events?after=1", "GET events?signals=true", "GET stream?limit=1", "GET stream?direction=backward", "GET stream?local=true", "GET head?type=a",
+		"GET blocks?type=a", "GET next-block?direction=backward", "GET blocks/x?cursor=x", "POST events?waitForTurn=true", "POST import?after_seq=1",
+	} {
+		method, resource, _ := strings.Cut(request, " ")
+		err := f.client.CallJSON(f.ctx, method, apiclient.FormatStorePath(storeID, resource), nil, nil)
+		assert.True(t, apiwire.HasCode(err, wire.CodeInvalidRequest), request)
+		assert.ErrorContains(t, err, "unknown parameter", request)
+	}
 }
 
 func TestFilteredPageBoundsItsScan(t *testing.T) {
@@ -257,7 +271,7 @@ func TestLocalReadsUseOnlyTheOwnReplica(t *testing.T) {
 	replicaCount := 0
 	for index := range 4 {
 		local := f.newClient(apiclient.Config{URLs: []string{f.URL(index)}})
-		query := apiwire.Query{IsLocal: true, Limit: 1}
+		query := apiwire.Query{IsLocal: true}
 		if _, err := local.ReadPage(f.ctx, storeID, query); err != nil {
 			require.ErrorIs(t, err, apiwire.ErrNoReplica)
 			requireEvents(t, events, f.readBlocks(local, apiwire.Query{}))

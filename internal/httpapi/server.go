@@ -91,6 +91,7 @@ type exchange struct {
 	request  *http.Request
 	storeID  string
 	grant    *auth.Grant
+	query    apiwire.Query
 	// These are released at the end of the request.
 	requestMemory, responseMemory reservation
 	// hasResponded means that an error can no longer become the status.
@@ -99,9 +100,11 @@ type exchange struct {
 
 // endpoint is one method of a store's resource.
 type endpoint struct {
-	name   string
-	right  auth.Right
-	handle func(context.Context, *exchange) error
+	name  string
+	right auth.Right
+	// parameters lists the query parameters. Any other is refused.
+	parameters []string
+	handle     func(context.Context, *exchange) error
 }
 
 // New returns a Server.
@@ -126,13 +129,16 @@ func New(config Config) *Server {
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.resources = map[string]map[string]endpoint{
-		"events":     {http.MethodGet: {"page", auth.Read, s.servePage}, http.MethodPost: {"push", auth.Write, s.servePush}},
-		"head":       {http.MethodGet: {"head", auth.Read, s.serveHead}},
-		"stream":     {http.MethodGet: {"stream", auth.Read, s.serveStream}},
-		"blocks":     {http.MethodGet: {"blocks", auth.Read, s.serveBlocks}},
-		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, s.serveSealedBlock}},
-		"next-block": {http.MethodGet: {"next_block", auth.Read, s.serveNextBlock}},
-		"import":     {http.MethodPost: {"import", auth.Admin, s.serveImport}},
+		"events": {
+			http.MethodGet:  {"page", auth.Read, apiwire.PageParameters, s.servePage},
+			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush},
+		},
+		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead}},
+		"stream":     {http.MethodGet: {"stream", auth.Read, apiwire.StreamParameters, s.serveStream}},
+		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks}},
+		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock}},
+		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock}},
+		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport}},
 	}
 	return s
 }
@@ -205,6 +211,9 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 		return err
 	}
 	if err := current.grant.CheckStore(target.right, current.storeID); err != nil {
+		return err
+	}
+	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(current.request.Context())

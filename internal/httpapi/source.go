@@ -49,8 +49,9 @@ type logRead struct {
 	start, head eventlog.Cursor
 }
 
-// startRead verifies the start position of query.
-func (s *Server) startRead(ctx context.Context, storeID string, query apiwire.Query) (read *logRead, err error) {
+// startRead verifies the start position of the request.
+func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRead, err error) {
+	storeID, query := current.storeID, current.query
 	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID}
 	if query.IsLocal {
 		read.log = s.localLog
@@ -89,25 +90,38 @@ func (r *logRead) getEndSeq() uint64 {
 	return r.head.Seq
 }
 
-// isComplete reports whether a forward read at cursor has reached its bound.
-func (r *logRead) isComplete(cursor eventlog.Cursor) bool {
-	return r.UntilSeq != nil && cursor.Seq >= *r.UntilSeq
+// isComplete reports whether a forward read has reached its bound after event seq.
+func (r *logRead) isComplete(seq uint64) bool { return r.UntilSeq != nil && seq >= *r.UntilSeq }
+
+// blockScan is the position of a scan within an uncompressed block. It hashes the
+// records only when a cursor is needed, which is faster for many records at once.
+type blockScan struct {
+	eventlog.Reader
+	// unhashed starts with the records after cursor.
+	cursor   eventlog.Cursor
+	unhashed []byte
 }
 
-// scanForward calls visit with each event of block, which is uncompressed, and
-// the position after it. It stops at the bound of r or when visit returns false.
-func (r *logRead) scanForward(block eventlog.Block, visit func(*eventlog.Event, eventlog.Cursor) bool) error {
-	reader, cursor := eventlog.NewReader(block.Data), block.Start
-	for !r.isComplete(cursor) && reader.Next() {
-		cursor = cursor.Advance(reader.Record.Bytes, 1)
-		if reader.Record.Seq = cursor.Seq; !visit(&reader.Record.Event, cursor) {
+// getCursor returns the position after the current record.
+func (s *blockScan) getCursor() eventlog.Cursor {
+	size := len(s.unhashed) - len(s.Rest())
+	s.cursor, s.unhashed = s.cursor.Advance(s.unhashed[:size], int(s.Record.Seq-s.cursor.Seq)), s.Rest()
+	return s.cursor
+}
+
+// scanForward calls visit at each event of block, which is uncompressed, and returns the
+// position after the last. It stops at the bound of r or when visit returns false.
+func (r *logRead) scanForward(block eventlog.Block, visit func(*blockScan) bool) (eventlog.Cursor, error) {
+	scan := &blockScan{eventlog.NewReader(block.Data), block.Start, block.Data}
+	for scan.Record.Seq = block.Start.Seq; !r.isComplete(scan.Record.Seq) && scan.Next(); {
+		if scan.Record.Seq++; !visit(scan) {
 			break
 		}
 	}
-	if err := reader.Err(); err != nil {
-		return fmt.Errorf("event %d of store %q (%s): %w", cursor.Seq+1, r.storeID, err.Error(), eventlog.ErrCorrupt)
+	if err := scan.Err(); err != nil {
+		return eventlog.Cursor{}, fmt.Errorf("event %d of store %q (%s): %w", scan.Record.Seq+1, r.storeID, err.Error(), eventlog.ErrCorrupt)
 	}
-	return nil
+	return scan.getCursor(), nil
 }
 
 func (r *logRead) setStreamHeaders(response http.ResponseWriter, contentType string) {
@@ -117,11 +131,7 @@ func (r *logRead) setStreamHeaders(response http.ResponseWriter, contentType str
 }
 
 func (s *Server) serveHead(ctx context.Context, current *exchange) error {
-	query, err := apiwire.ParseQuery(current.request.URL.RawQuery)
-	if err != nil {
-		return err
-	}
-	read, err := s.startRead(ctx, current.storeID, query)
+	read, err := s.startRead(ctx, current)
 	if err != nil {
 		return err
 	}

@@ -23,15 +23,18 @@ type eventStream struct {
 }
 
 func (s *Server) serveStream(ctx context.Context, current *exchange) error {
-	query, err := parseStreamQuery(current.request)
+	if token := current.request.Header.Get("Last-Event-ID"); token != "" {
+		cursor, err := eventlog.ParseCursor(token)
+		if err != nil {
+			return fmt.Errorf("header Last-Event-ID: %w", err)
+		}
+		current.query = current.query.ResumeAt(cursor)
+	}
+	read, err := s.startRead(ctx, current)
 	if err != nil {
 		return err
 	}
-	read, err := s.startRead(ctx, current.storeID, query)
-	if err != nil {
-		return err
-	}
-	if read.isComplete(read.start) {
+	if read.isComplete(read.start.Seq) {
 		read.setStreamHeaders(current.response, apiwire.StreamContentType)
 		// This status stops an EventSource from reconnecting.
 		current.response.WriteHeader(http.StatusNoContent)
@@ -53,25 +56,6 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	return err
 }
 
-func parseStreamQuery(request *http.Request) (apiwire.Query, error) {
-	query, err := apiwire.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return query, err
-	}
-	if query.IsBackward || query.IsLocal {
-		return query, fmt.Errorf("direction=backward and local=true do not apply to a stream: %w", eventlog.ErrInvalid)
-	}
-	token := request.Header.Get("Last-Event-ID")
-	if token == "" {
-		return query, nil
-	}
-	cursor, err := eventlog.ParseCursor(token)
-	if err != nil {
-		return query, fmt.Errorf("header Last-Event-ID: %w", err)
-	}
-	return query.ResumeAt(cursor), nil
-}
-
 func (s *eventStream) run(ctx context.Context, current *exchange, follower *gateway.Follower) error {
 	var text []byte
 	if s.IsFromHead {
@@ -79,7 +63,7 @@ func (s *eventStream) run(ctx context.Context, current *exchange, follower *gate
 		text = s.appendSignal(text, apiwire.KindProgress)
 	}
 	for {
-		if err := current.flushText(text); err != nil || s.isComplete(s.cursor) {
+		if err := current.flushText(text); err != nil || s.isComplete(s.cursor.Seq) {
 			return err
 		}
 		batch, err := waitForBatch(ctx, current, follower)
@@ -124,12 +108,12 @@ func waitForBatch(ctx context.Context, current *exchange, follower *gateway.Foll
 // encodeEvents allocates its result, so that an idle stream holds no buffer.
 func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, err error) {
 	if s.Filter.IsEmpty() {
-		const framingSize = 96
-		text = make([]byte, 0, block.PlainSize+framingSize*block.EventCount())
+		text = make([]byte, 0, apiwire.EstimateTextSize(block))
 	}
-	err = s.scanForward(block, func(event *eventlog.Event, cursor eventlog.Cursor) bool {
-		if s.cursor = cursor; s.Filter.Matches(event) {
-			text, s.sentCursor = apiwire.AppendStreamEvent(text, event, cursor), cursor
+	s.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
+		if event := &scan.Record.Event; s.Filter.Matches(event) {
+			s.sentCursor = scan.getCursor()
+			text = apiwire.AppendStreamEvent(text, event, s.sentCursor)
 		}
 		return true
 	})
@@ -138,7 +122,7 @@ func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, err error
 
 func (s *eventStream) encodeBatch(batch gateway.Batch) (text []byte, err error) {
 	block := batch.Block
-	if s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End) {
+	if s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End.Seq) {
 		text, err = s.texts.getText(s.storeID, block, func() ([]byte, error) { return s.encodeEvents(block) })
 		s.cursor, s.sentCursor = block.End, block.End
 	} else {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -41,10 +42,11 @@ type Lane interface {
 
 // Reader reads blocks through a shared cache.
 type Reader struct {
-	source Source
-	lane   Lane
-	cache  cache
-	reads  singleflight.Group
+	source      Source
+	lane        Lane
+	cache       cache
+	reads       singleflight.Group
+	plainBlocks *lru.Cache[plainKey, eventlog.Block]
 	// decoders keeps a burst of cursor checks from occupying every core.
 	decoders *semaphore.Weighted
 }
@@ -53,7 +55,7 @@ type Reader struct {
 func New(source Source, lane Lane, cacheSize int) *Reader {
 	return &Reader{
 		source: source, lane: lane, cache: cache{maxSize: cacheSize, stores: map[string][]*cacheEntry{}},
-		decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 }
 
@@ -100,7 +102,10 @@ func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head e
 		return eventlog.Cursor{}, err
 	}
 	defer r.decoders.Release(1)
-	if block, err = block.SliceAfter(seq); err != nil {
+	if block, err = r.Decompress(storeID, block); err == nil {
+		block, err = block.SliceAfter(seq)
+	}
+	if err != nil {
 		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, storeID, err)
 	}
 	return block.Start, nil

@@ -90,7 +90,7 @@ func TestReadBlocksResumesAfterDamage(t *testing.T) {
 	// Each node sends one good block, and then a second one that damage has changed.
 	serve := func(damage func([]byte) []byte) http.HandlerFunc {
 		return func(response http.ResponseWriter, request *http.Request) {
-			query, err := apiwire.ParseQuery(request.URL.RawQuery)
+			query, err := apiwire.ParseQuery(request.URL.RawQuery, apiwire.StreamParameters)
 			assert.NoError(t, err)
 			rest := blocks
 			if query.Cursor != nil {

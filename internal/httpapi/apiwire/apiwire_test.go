@@ -117,6 +117,7 @@ func TestParseQueryRefusals(t *testing.T) {
 		"after_seq=1&after_seq=2":          "given 2 times",
 		"after_seq=1&from=head":            "after_seq and from exclude each other",
 		"cursor=":                          "not a version 1 cursor",
+		"afterseq=1":                       `unknown parameter "afterseq"; this endpoint takes cursor, after_seq`,
 		"limit=0":                          "minimum 1",
 		"type=":                            "type is empty",
 		"type=a;b":                         "query string",
@@ -124,7 +125,7 @@ func TestParseQueryRefusals(t *testing.T) {
 		"direction=backward&wait_ms=1":     "wait_ms",
 		strings.Repeat("client_id=a&", 65): "client_id has 65 values",
 	} {
-		_, err := ParseQuery(rawQuery)
+		_, err := ParseQuery(rawQuery, PageParameters)
 		assert.ErrorContains(t, err, expected)
 	}
 }
@@ -132,13 +133,14 @@ func TestParseQueryRefusals(t *testing.T) {
 func FuzzParseQuery(f *testing.F) {
 	f.Add("after_seq=3&until=head&limit=5&wait_ms=100&type=a&type=b%26&conflict_key=k&signals=true")
 	f.Add(fmt.Sprintf("cursor=%s&direction=backward&until_seq=2&local=true&event_cursors=true", eventlog.StartCursor("s")))
+	names := append([]string{"signals"}, PageParameters...)
 	f.Fuzz(func(t *testing.T, rawQuery string) {
-		query, err := ParseQuery(rawQuery)
+		query, err := ParseQuery(rawQuery, names)
 		if err != nil {
 			requireInputError(t, err)
 			return
 		}
-		reparsed, err := ParseQuery(query.Encode().Encode())
+		reparsed, err := ParseQuery(query.Encode().Encode(), names)
 		require.NoError(t, err)
 		require.Equal(t, query, reparsed)
 	})

@@ -61,6 +61,12 @@ func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.Cursor, fr
 	return append(text, '}')
 }
 
+// EstimateTextSize returns a size that the events of block, with their cursors, rarely exceed as text.
+func EstimateTextSize(block eventlog.Block) int {
+	const syntaxSize = 112
+	return block.PlainSize + syntaxSize*block.EventCount()
+}
+
 func appendCursor(text []byte, cursor eventlog.Cursor) []byte {
 	text, _ = cursor.AppendText(text) // It never fails.
 	return text

@@ -3,10 +3,12 @@ package apiwire
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
@@ -17,6 +19,20 @@ const (
 	MaxFilterValueCount = 64
 	// MaxWait bounds Query.Wait.
 	MaxWait = time.Minute
+	// tokenParameter is read by the authenticator, for every endpoint.
+	tokenParameter = "access_token"
+)
+
+// The query parameters of each endpoint.
+var (
+	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until"}
+	filterParameters = []string{"type", "client_id", "conflict_key"}
+
+	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
+	StreamParameters = slices.Concat(rangeParameters, filterParameters, []string{"signals"})
+	BlockParameters  = slices.Concat(rangeParameters, []string{"local"})
+	HeadParameters   = []string{"cursor", "after_seq", "local"}
+	PushParameters   = []string{"wait_for_turn"}
 )
 
 // Filter selects events. An event must match one value of every non-empty list.
@@ -106,9 +122,10 @@ func (q Query) Encode() url.Values {
 	return values
 }
 
-// ParseQuery decodes and validates the query string of a read.
-func ParseQuery(rawQuery string) (Query, error) {
+// ParseQuery decodes and validates the query string of an endpoint that takes parameterNames.
+func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 	parser := newParameterParser(rawQuery)
+	parser.refuseUnknown(parameterNames)
 	query := Query{
 		AfterSeq:        parser.parseNumber("after_seq"),
 		IsFromHead:      parser.parseChoice("from", "start", "head"),
@@ -207,6 +224,15 @@ func (p *parameterParser) parseNames(name string) []string {
 		p.recordError(eventlog.ValidateName(name, value))
 	}
 	return names
+}
+
+// refuseUnknown keeps a misspelled start position or filter from selecting the whole log.
+func (p *parameterParser) refuseUnknown(knownNames []string) {
+	for _, name := range slices.Sorted(maps.Keys(p.values)) {
+		if name != tokenParameter && !slices.Contains(knownNames, name) {
+			p.recordError(newInvalidError("unknown parameter %.64q; this endpoint takes %s", name, cmp.Or(strings.Join(knownNames, ", "), "none")))
+		}
+	}
 }
 
 func (p *parameterParser) refuseCombination(names ...string) {
