@@ -5,25 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
-	"sync/atomic"
 
 	"golang.org/x/term"
 
 	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/jsonlines"
-	"github.com/wistera/lineal/internal/parallel"
-)
-
-const (
-	// exportLookahead bounds the blocks that are encoded ahead of the output.
-	exportLookahead = 4
-	// An export allocates gigabytes over a live heap of a few megabytes, so by default
-	// it would collect garbage every few blocks; see journal/bulk-transfer.md.
-	exportGCPercent   = 800
-	exportMemoryLimit = 52 << 20
 )
 
 type exportCommand struct {
@@ -36,27 +23,14 @@ type exportCommand struct {
 	Client    clientFlags `embed:""`
 }
 
-// export copies a store's events to writeLines.
-type export struct {
-	client     *apiclient.Client
-	storeID    string
-	filter     apiwire.Filter
-	writeLines func(text []byte, cursor eventlog.Cursor) error
-	cursor     eventlog.Cursor
-	// scannedCount includes the events that the filter skipped.
-	scannedCount  atomic.Uint64
-	exportedCount uint64
-}
-
 func (c *exportCommand) Run(ctx context.Context) (err error) {
-	debug.SetGCPercent(exportGCPercent)
-	debug.SetMemoryLimit(exportMemoryLimit)
+	relaxCollector(copyMemoryLimit)
 	client, err := c.Client.newClient()
 	if err != nil {
 		return err
 	}
 	query := c.Read.getQuery()
-	job := &export{client: client, storeID: c.Store, filter: query.Filter, writeLines: writeStandardOutput}
+	job := &lineCopy{client: client, storeID: c.Store, filter: query.Filter, writeLines: writeStandardOutput}
 	var file *jsonlines.ExportFile
 	if c.Output != "" && c.Output != "-" {
 		file, err = jsonlines.OpenExportFile(c.Output, fmt.Sprintf("%s?%s", c.Store, query.Encode().Encode()), c.Overwrite)
@@ -91,7 +65,7 @@ func writeStandardOutput(text []byte, _ eventlog.Cursor) error {
 	return err
 }
 
-func (c *exportCommand) copyEvents(ctx context.Context, job *export, start apiwire.PageEnd) error {
+func (c *exportCommand) copyEvents(ctx context.Context, job *lineCopy, start apiwire.PageEnd) error {
 	job.cursor = start.Cursor
 	endSeq := start.HeadSeq
 	if c.UntilSeq != nil {
@@ -109,62 +83,4 @@ func (c *exportCommand) copyEvents(ctx context.Context, job *export, start apiwi
 		return nil
 	}
 	return err
-}
-
-// encodedBlock holds the lines of the selected events of a block.
-type encodedBlock struct {
-	text       []byte
-	eventCount int
-	end        eventlog.Cursor
-}
-
-func (e *export) copyBlocks(ctx context.Context, endSeq uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	blocks := e.client.ReadBlocks(ctx, e.storeID, apiwire.Query{UntilSeq: &endSeq}.ResumeAt(e.cursor))
-	for encoded, err := range parallel.Map(ctx, blocks, exportLookahead, e.encodeBlock) {
-		if err == nil {
-			err = e.writeEvents(encoded.text, encoded.eventCount, encoded.end)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *export) encodeBlock(block eventlog.Block) (encodedBlock, error) {
-	const syntaxSize = 96
-	encoded := encodedBlock{text: make([]byte, 0, block.PlainSize+syntaxSize*block.EventCount()), end: block.End}
-	reader := eventlog.NewReader(block.Data)
-	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
-		if event := &reader.Record.Event; e.filter.Matches(event) {
-			event.Seq = seq
-			encoded.text, encoded.eventCount = jsonlines.AppendLine(encoded.text, event, nil), encoded.eventCount+1
-		}
-	}
-	return encoded, reader.Err()
-}
-
-func (e *export) copyLiveEvents(ctx context.Context) error {
-	for message, err := range e.client.Stream(ctx, e.storeID, apiwire.Query{Filter: e.filter}.ResumeAt(e.cursor)) {
-		if err == nil && message.Kind == apiwire.KindEvent {
-			err = e.writeEvents(jsonlines.AppendLine(nil, &message.Event, nil), 1, message.Cursor)
-		} else if err == nil {
-			err = e.writeEvents(nil, 0, message.Cursor)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *export) writeEvents(text []byte, eventCount int, cursor eventlog.Cursor) error {
-	if err := e.writeLines(text, cursor); err != nil {
-		return err
-	}
-	e.scannedCount.Add(cursor.Seq - e.cursor.Seq)
-	e.cursor, e.exportedCount = cursor, e.exportedCount+uint64(eventCount)
-	return nil
 }

@@ -21,6 +21,15 @@ type tailCommand struct {
 }
 
 func (c *tailCommand) Run(ctx context.Context) error {
+	err := c.printEvents(ctx)
+	if c.Follow && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (c *tailCommand) printEvents(ctx context.Context) error {
+	relaxCollector(copyMemoryLimit)
 	client, err := c.Client.newClient()
 	if err != nil {
 		return err
@@ -33,12 +42,22 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		}
 		query = query.ResumeAt(start)
 	}
+	// The stored blocks are the fastest way to the head, but only the stream can filter on the server.
+	if query.Filter.IsEmpty() {
+		start, err := resolveStart(ctx, client, c.Store, query)
+		if err != nil {
+			return err
+		}
+		history := &lineCopy{client: client, storeID: c.Store, hasCursors: true, writeLines: writeStandardOutput, cursor: start.Cursor}
+		if err := history.copyBlocks(ctx, start.HeadSeq); err != nil || !c.Follow {
+			return err
+		}
+		query = query.ResumeAt(history.cursor)
+	}
 	query.IsUntilHead = !c.Follow
 	isStale := false
 	for message, err := range client.Stream(ctx, c.Store, query) {
 		switch {
-		case c.Follow && errors.Is(err, context.Canceled):
-			return nil
 		case err != nil:
 		case message.Kind == apiwire.KindEvent:
 			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, &message.Cursor))
