@@ -60,6 +60,8 @@ var mutations = []struct {
 		h.Log = slices.Insert(h.Log, 0, eventSummary{Seq: 1, ID: "unseen", Type: typePlain, Scope: wholeStore})
 	}},
 	{"a drop on a tentative state", "P6", editRecords(kindDrop, "", func(r *record) { r.Text = emptyStamp })},
+	{"a drop with a reason that no replay gave", "P7", editRecords(kindOutcome, "dropped", func(r *record) { r.Text += "0" })},
+	{"a rejection at a stale head", "P5", editRecords(kindPush, resultServerAhead, func(r *record) { r.Seq = 0 })},
 	{"missing outcomes", "P7", editRecords(kindOutcome, "refused", func(r *record) { r.Kind = "" })},
 	{"a drop of a confirmed event", "P7", editRecords(kindOutcome, "confirmed", func(r *record) { r.Result = "dropped" })},
 }

@@ -25,12 +25,14 @@ type checker struct {
 	// states[seq] is the app's state after the event seq.
 	states        []scopeDigests
 	dropPositions map[string][]uint64
-	violations    []violation
+	// isDropReason holds the reasons that replays gave, by the event's identity.
+	isDropReason map[string]map[string]bool
+	violations   []violation
 }
 
 func checkHistories(histories []*history) (violations []violation) {
 	for _, history := range histories {
-		c := &checker{history: history, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}}
+		c := &checker{history: history, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}, isDropReason: map[string]map[string]bool{}}
 		c.checkLog()
 		c.findDropPositions()
 		c.checkFreshness()
@@ -83,8 +85,8 @@ func (c *checker) checkLog() {
 	}
 }
 
-// checkFreshness requires each read to include every event that any client had
-// seen as confirmed before the read began.
+// checkFreshness requires each read and each rejection to include every event that
+// any client had seen as confirmed before it began.
 func (c *checker) checkFreshness() {
 	type sighting struct {
 		time time.Time
@@ -109,12 +111,12 @@ func (c *checker) checkFreshness() {
 	}
 	for _, observer := range c.Observers {
 		for _, record := range observer.Records {
-			if record.Kind != kindRead {
+			if record.Kind != kindRead && record.Result != resultServerAhead {
 				continue
 			}
 			count := sort.Search(len(sightings), func(index int) bool { return !sightings[index].time.Before(record.Start) })
 			if count > 0 && record.Seq < sightings[count-1].seq {
-				c.report("P5", observer, record, "a read ended at seq=%d, but seq=%d was confirmed before it began", record.Seq, sightings[count-1].seq)
+				c.report("P5", observer, record, "a %s ended at seq=%d, but seq=%d was confirmed before it began", record.Kind, record.Seq, sightings[count-1].seq)
 			}
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/wistera/lineal/client"
 )
 
+// generalDropReason is what the SDK reports if its latest replay kept an event that an earlier one dropped.
+const generalDropReason = "an earlier replay dropped the event"
+
 func (c *checker) checkDevice(process *observer) {
 	hasOutcome := map[string]bool{}
 	for _, record := range process.Records {
@@ -32,6 +35,8 @@ func (c *checker) checkDevice(process *observer) {
 			c.report("P7", process, record, "%s %+v, which no replay withdraws: %s", record.Result, event, record.Text)
 		case !isConfirmed && event.Type == typeConditional && len(c.dropPositions[event.identity()]) == 0:
 			c.report("P6", process, record, "dropped %+v, but no replay on a prefix of the log did", event)
+		case !isConfirmed && event.Type == typeConditional && record.Text != generalDropReason && !c.isDropReason[event.identity()][record.Text]:
+			c.report("P7", process, record, "dropped %+v for the reason %q, which no replay of it gave", event, record.Text)
 		}
 	}
 	if process.IsComplete {
@@ -44,7 +49,7 @@ func (c *checker) checkDevice(process *observer) {
 	}
 }
 
-// findDropPositions finds the prefixes of the log on which a replay dropped each event.
+// findDropPositions finds the prefixes of the log on which a replay dropped each event, and its reasons.
 func (c *checker) findDropPositions() {
 	positionsByScope := map[string]map[string][]uint64{}
 	for _, process := range c.Observers {
@@ -60,6 +65,10 @@ func (c *checker) findDropPositions() {
 					positionsByScope[scope][stamp] = append(positionsByScope[scope][stamp], uint64(seq))
 				}
 			}
+			if c.isDropReason[identity] == nil {
+				c.isDropReason[identity] = map[string]bool{}
+			}
+			c.isDropReason[identity][formatDropReason(record.Text)] = true
 			c.dropPositions[identity] = append(c.dropPositions[identity], positionsByScope[scope][record.Text]...)
 		}
 	}

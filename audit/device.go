@@ -195,6 +195,8 @@ func reduceEvent(transaction client.Transaction, event *client.Event) error {
 	return nil
 }
 
+func formatDropReason(stamp string) string { return "rejected stamp " + stamp }
+
 func (d *device) rebaseEvent(view client.View, event *client.Event) client.Decision {
 	digests, replacement := readDigests(view), *event
 	stamp := digests.computeStamp(formatScope(event.ConflictKeys))
@@ -208,7 +210,7 @@ func (d *device) rebaseEvent(view client.View, event *client.Event) client.Decis
 			d.isDropRecorded[key] = true
 			d.writeRecord(record{Kind: kindDrop, Event: summarizeEvent(event), Text: stamp})
 		}
-		return client.Drop("rejected stamp " + stamp)
+		return client.Drop(formatDropReason(stamp))
 	case event.Type == typeWidening && isRejectedStamp(stamp):
 		replacement.ConflictKeys, stamp = nil, digests.computeStamp(wholeStore)
 	}

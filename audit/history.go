@@ -21,10 +21,11 @@ const (
 	kindFailure  recordKind = "failure"  // Text, a response that no promise allows
 )
 
-// The results of a push, besides the error codes of a 4xx response.
+// The results of a push, besides the other error codes of a 4xx response.
 const (
-	resultAccepted = "accepted"
-	resultUnknown  = "unknown"
+	resultAccepted    = "accepted"
+	resultUnknown     = "unknown"
+	resultServerAhead = "server_ahead"
 )
 
 // record is one thing that a client sent or received. All processes run on one
@@ -50,10 +51,10 @@ type observer struct {
 	// IsComplete requires the deliveries to reach the end of the log.
 	IsComplete bool
 	// IsDevice marks a process of a device. Parent is the process whose storage it opened.
-	IsDevice  bool
-	Parent    *observer `json:"-"`
-	Records   []record
-	hasFailed bool
+	IsDevice bool
+	Parent   *observer `json:"-"`
+	Records  []record
+	hasEnded bool
 }
 
 func (o *observer) addRecord(record record) {
@@ -62,12 +63,12 @@ func (o *observer) addRecord(record record) {
 }
 
 func (o *observer) addFailure(format string, arguments ...any) {
-	o.hasFailed = true
+	o.hasEnded = true
 	o.addRecord(record{Kind: kindFailure, Text: fmt.Sprintf(format, arguments...)})
 }
 
 // isActive reports whether the client should continue. Its first failure ends it.
-func (o *observer) isActive(ctx context.Context) bool { return ctx.Err() == nil && !o.hasFailed }
+func (o *observer) isActive(ctx context.Context) bool { return ctx.Err() == nil && !o.hasEnded }
 
 // history is the record of one store.
 type history struct {

@@ -20,6 +20,8 @@ type actor struct {
 	storeID string
 	urls    []string
 	random  *rand.Rand
+	// isReplicaMoved, if set, excuses a no_replica answer by returning true. That ends the actor.
+	isReplicaMoved func() bool
 }
 
 func (a *actor) buildURL(endpoint string) string {
@@ -41,7 +43,9 @@ func (a *actor) readPage(ctx context.Context, query string) (result page, isRead
 		a.addRecord(record{Kind: kindRead, Start: start, Seq: result.HeadSeq})
 		return result, true
 	}
-	if status != 0 && status != http.StatusServiceUnavailable {
+	if status == http.StatusNotFound && strings.Contains(string(body), `"no_replica"`) && a.isReplicaMoved != nil && a.isReplicaMoved() {
+		a.hasEnded, a.IsComplete = true, false
+	} else if status != 0 && status != http.StatusServiceUnavailable {
 		a.addFailure("GET %s: status=%d: %.200s", pageURL, status, body)
 	}
 	sleep(ctx, 30*time.Millisecond)
@@ -84,6 +88,18 @@ func (r *pageReader) readToHead(ctx context.Context, query string) bool {
 		}
 	}
 	return false
+}
+
+// readLog reads a whole log once.
+func (a *actor) readLog(ctx context.Context, urls []string, query string) []eventSummary {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	a.urls = urls
+	reader := newPageReader(a)
+	if !reader.readToHead(ctx, query) && !a.hasEnded {
+		a.addFailure("read from %v: %v", urls, ctx.Err())
+	}
+	return reader.log
 }
 
 // probeNewestEvent reads the newest event from one node, so that a read is

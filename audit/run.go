@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -112,7 +110,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 		return err
 	}
 	for _, history := range r.histories {
-		history.Log = r.readLog(parentContext, history, &observer{Name: "final"}, r.cluster.urls, "")
+		history.Log = r.newActor(history, &observer{Name: "final"}).readLog(parentContext, r.cluster.urls, "")
 	}
 	endFollowing()
 	r.readers.Wait()
@@ -182,33 +180,6 @@ func (r *run) drainDevices(ctx context.Context) error {
 	return group.Wait()
 }
 
-// readReplicas requires the whole log on each of three nodes' own disks.
-func (r *run) readReplicas(ctx context.Context) error {
-	for _, history := range r.histories {
-		var replicaURLs []string
-		err := waitUntil(ctx, func() error {
-			replicaURLs = nil
-			for _, nodeURL := range r.cluster.urls {
-				pageURL := fmt.Sprintf("%s/v1/stores/%s/events?local=true&after_seq=%d", nodeURL, url.PathEscape(history.StoreID), len(history.Log))
-				if status, _, _ := sendRequest(ctx, http.MethodGet, pageURL, nil); status == http.StatusOK {
-					replicaURLs = append(replicaURLs, nodeURL)
-				}
-			}
-			if len(replicaURLs) < 3 {
-				return fmt.Errorf("store %q: only the nodes %v have seq=%d", history.StoreID, replicaURLs, len(history.Log))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for _, nodeURL := range replicaURLs {
-			r.readLog(ctx, history, &observer{Name: "replica " + nodeURL, IsComplete: true}, []string{nodeURL}, "&local=true")
-		}
-	}
-	return nil
-}
-
 // readBackup restores the backup into a new cluster. It counts as a read that
 // began with the backup.
 func (r *run) readBackup(ctx context.Context, backupStart time.Time) error {
@@ -222,21 +193,10 @@ func (r *run) readBackup(ctx context.Context, backupStart time.Time) error {
 	}
 	for _, history := range r.histories {
 		observer := &observer{Name: "backup"}
-		r.readLog(ctx, history, observer, restored.urls, "")
+		r.newActor(history, observer).readLog(ctx, restored.urls, "")
 		for index := range observer.Records {
 			observer.Records[index].Start = backupStart
 		}
 	}
 	return nil
-}
-
-func (r *run) readLog(ctx context.Context, history *history, observer *observer, urls []string, query string) []eventSummary {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	reader := newPageReader(r.newActor(history, observer))
-	reader.urls = urls
-	if !reader.readToHead(ctx, query) {
-		reader.addFailure("read from %v: %v", urls, ctx.Err())
-	}
-	return reader.log
 }

@@ -105,7 +105,7 @@ func (w *httpWriter) push(ctx context.Context, events []client.Event, turn strin
 		for index, result := range response.Results {
 			attempt.Events[index].ID, attempt.Events[index].Seq = result.ID, result.Seq
 		}
-	case status == http.StatusConflict && (code == "server_ahead" || code == "event_id_conflict"):
+	case status == http.StatusConflict && (code == resultServerAhead || code == "event_id_conflict"):
 		attempt.Result, attempt.Seq = code, max(response.Error.Seq, response.Error.HeadSeq)
 	default:
 		if status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
