@@ -151,9 +151,12 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
 
     await page.reload();
     await expectEqualBoards(8, listExpectedJobs("On site · Alice", "On site · Bob"));
-    // If the reload preceded a device's checkpoint, its last event was pending again and may be rolled back.
-    const readTimelineWithout = async (panel: Panel, lastChange: string) =>
-      (await panel.readTimeline()).filter((row) => row !== `${lastChange} to On site Rolled back`);
+    // If the reload preceded a device's checkpoint, its last event was pending again. If that event is
+    // the eighth, the seventh then rolls it back, once.
+    const readTimelineWithout = async (panel: Panel, lastChange: string) => {
+      const [rows, change] = [await panel.readTimeline(), `${lastChange} to On site`];
+      return rows.filter((row, index) => !(index === 2 && rows[0] === `8 ${change}` && row === `${change} Rolled back`));
+    };
     const readAliceTimeline = () => readTimelineWithout(alice, `Alice set “${BOILER}”`);
     await expect.poll(readAliceTimeline).toHaveLength(8);
     await expect.poll(() => readTimelineWithout(bob, `Bob set “${METER}”`)).toEqual(await readAliceTimeline());
