@@ -60,6 +60,8 @@ type Config struct {
 // Leader is the state of one node.
 type Leader struct {
 	config Config
+	// clock converts the time that each exported method receives.
+	clock deadline.Clock
 
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
@@ -77,7 +79,10 @@ type Leader struct {
 
 // New returns a Leader that leads no partition.
 func New(config Config) *Leader {
-	return &Leader{config: config, partitions: map[uint64]*partition{}, sessions: map[uint64]*session{}}
+	return &Leader{
+		config: config, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
+		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
+	}
 }
 
 func (l *Leader) newID() uint64 {
@@ -86,8 +91,10 @@ func (l *Leader) newID() uint64 {
 }
 
 // Flush runs the timers that are due, proposes the new commits and sends everything
-// that resulted from the input since the last call.
+// that resulted from the input since the last call. Timers ignore the part of the
+// time between two calls that exceeds deadline.MaxClockStep.
 func (l *Leader) Flush(now time.Time) {
+	now = l.clock.AdvanceTime(now)
 	if deadline.IsDue(l.sessionCheckTime, now) {
 		l.expireSessions(now)
 	}
@@ -112,9 +119,9 @@ func (l *Leader) Flush(now time.Time) {
 func (l *Leader) Deadline() time.Time {
 	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime)
 	if len(l.timers) > 0 {
-		return deadline.Earliest(earliest, l.timers[0].deadline)
+		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
 	}
-	return earliest
+	return l.clock.ConvertDeadline(earliest)
 }
 
 // truncate empties values for reuse, without retaining what they point to.

@@ -84,6 +84,7 @@ func (l *Leader) GetTerm(partitionID uint64) uint64 {
 // start again. After a handover the last proposals still commit, so their appends get
 // answers, and the relays repeat the later ones at the next leader.
 func (l *Leader) CloseTerm(now time.Time, partitionID uint64) {
+	now = l.clock.AdvanceTime(now)
 	closing := l.partitions[partitionID]
 	switch {
 	case closing == nil || closing.isClosing():
@@ -215,6 +216,7 @@ func (l *Leader) flushClosingPartition(now time.Time, closing *partition) bool {
 
 // Apply reports the result of one applied commit or deletion, in log order.
 func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
+	now = l.clock.AdvanceTime(now)
 	owner := l.partitions[result.Group]
 	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 || result.Entry.Index <= owner.finishedIndex {
 		return

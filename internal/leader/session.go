@@ -40,6 +40,7 @@ type attachment struct {
 
 // Receive handles a batch from the relay on another node, or on this one.
 func (l *Leader) Receive(now time.Time, from uint64, batch *peerwire.RelayBatch) {
+	now = l.clock.AdvanceTime(now)
 	source := l.sessions[from]
 	switch {
 	case batch.GetSessionId() == 0:

@@ -43,6 +43,7 @@ func (l *Leader) Stats() Stats {
 
 // ListBusiestStores returns at most maxCount stores by descending event rate.
 func (l *Leader) ListBusiestStores(now time.Time, maxCount int) []StoreActivity {
+	now = l.clock.AdvanceTime(now)
 	var busiest []StoreActivity
 	for _, active := range l.timers {
 		activity := StoreActivity{active.id, active.headSeq, active.sequencer.QueueDepth(), active.eventRate.getRate(now)}

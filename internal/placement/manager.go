@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/replication"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -65,7 +66,7 @@ type Manager struct {
 	current *Map
 	effects Effects
 
-	clock    replication.Clock
+	clock    deadline.Clock
 	now      time.Duration
 	tickTime time.Duration
 
@@ -97,7 +98,7 @@ type pendingRequest struct {
 func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	config.RebuildDelay = cmp.Or(config.RebuildDelay, DefaultRebuildDelay)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Manager{host: host, config: config, current: config.Map, clock: replication.NewClock(now, time.Second)}
+	return &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
 }
 
 // Map returns the newest map that this node knows.

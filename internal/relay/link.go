@@ -102,6 +102,7 @@ func (r *Relay) sendBatch(now time.Time, target *link, messages []*peerwire.Rela
 
 // Receive handles a batch from the leader on another node, or on this one.
 func (r *Relay) Receive(now time.Time, from uint64, batch *peerwire.LeaderBatch) {
+	now = r.clock.AdvanceTime(now)
 	source := r.links[from]
 	if source == nil || source.id != batch.GetLinkId() {
 		return
@@ -126,6 +127,7 @@ func (r *Relay) Receive(now time.Time, from uint64, batch *peerwire.LeaderBatch)
 
 // ReportUnreachable ends the link to a node whose connection has failed.
 func (r *Relay) ReportUnreachable(now time.Time, nodeID uint64) {
+	now = r.clock.AdvanceTime(now)
 	if failed := r.links[nodeID]; failed != nil {
 		r.failLink(now, failed)
 	}

@@ -46,6 +46,8 @@ type Stats struct {
 type Relay struct {
 	cluster Cluster
 	lastID  uint64
+	// clock converts the time that each exported method receives.
+	clock deadline.Clock
 
 	routes          map[uint64]*route // by partition
 	searchingRoutes []*route
@@ -63,7 +65,7 @@ type Relay struct {
 // no answer to an earlier process of this node is mistaken for a current one.
 func New(cluster Cluster, firstID uint64) *Relay {
 	return &Relay{
-		cluster: cluster, lastID: firstID >> 16,
+		cluster: cluster, lastID: firstID >> 16, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
 		routes: map[uint64]*route{}, subscriptions: map[string]*subscription{},
 		requests: map[uint64]*request{}, links: map[uint64]*link{},
 	}
@@ -76,6 +78,7 @@ func (r *Relay) newID() uint64 {
 
 // Flush runs the timers that are due and sends everything that was queued.
 func (r *Relay) Flush(now time.Time) {
+	now = r.clock.AdvanceTime(now)
 	if deadline.IsDue(r.linkCheckTime, now) {
 		r.checkLinks(now)
 	}
@@ -94,7 +97,9 @@ func (r *Relay) Flush(now time.Time) {
 func (r *Relay) HasOutput() bool { return len(r.dirtyLinks) > 0 }
 
 // Deadline returns when Flush must be called without further input, or the zero time.
-func (r *Relay) Deadline() time.Time { return deadline.Earliest(r.linkCheckTime, r.searchTime) }
+func (r *Relay) Deadline() time.Time {
+	return r.clock.ConvertDeadline(deadline.Earliest(r.linkCheckTime, r.searchTime))
+}
 
 // Stats returns the current counts.
 func (r *Relay) Stats() Stats {
@@ -124,6 +129,7 @@ func (s *subscription) isDeleted() bool { return s.status == backend.ErrStoreDel
 
 // Subscribe follows a store until Unsubscribe. It replaces an earlier listener.
 func (r *Relay) Subscribe(now time.Time, storeID string, listener backend.Listener) {
+	now = r.clock.AdvanceTime(now)
 	r.Unsubscribe(storeID)
 	added := &subscription{storeID: storeID, listener: listener, route: r.useRoute(now, r.cluster.FindPartition(storeID))}
 	r.subscriptions[storeID], added.route.subscriptions[storeID] = added, added
@@ -208,6 +214,7 @@ type request struct {
 // earlier ones, and returns an ID for Withdraw. A request is repeated only if it is
 // a read, a deletion or certain not to have been executed.
 func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callback) (requestID uint64) {
+	now = r.clock.AdvanceTime(now)
 	if len(r.requests) >= maxRequestCount {
 		callback(nil, fmt.Errorf("%d requests wait for their leaders: %w", len(r.requests), backend.ErrUnavailable))
 		return 0
@@ -294,7 +301,7 @@ func (r *Relay) receiveMessage(now time.Time, source *link, message *peerwire.Le
 			r.endAttachment(now, now, route, body.Detached.GetRequestCount())
 			// The node that has just refused is asked again only after a delay.
 			if location := body.Detached.GetLocation(); location.GetNodeId() != source.nodeID {
-				r.UpdateLocation(now, location)
+				r.updateLocation(now, location)
 			}
 		}
 	}

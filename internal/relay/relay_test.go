@@ -124,6 +124,27 @@ func TestLeaderChangeFailsOnlyTheAppendsWithAnUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestOwnPauseExpiresNoTimeout(t *testing.T) {
+	for _, isHandover := range []bool{false, true} {
+		n := newNetwork(t, 1)
+		follower := n.subscribe(testStoreID)
+		n.run(settleDuration)
+		n.isLogStalled = true
+		proposed := n.submitAppend(testStoreID, "proposed")
+		n.run(4 * stepDuration)
+		if isHandover {
+			n.leaders[1].CloseTerm(n.now, testPartition)
+		}
+		n.now = n.now.Add(time.Minute)
+		n.run(4 * stepDuration)
+		n.isLogStalled = false
+		n.run(settleDuration)
+		require.NoError(t, proposed.err, "isHandover=%v", isHandover)
+		require.EqualValues(t, 1, proposed.response.GetAppendResult().GetFirstSeq())
+		require.Equal(t, []error{nil}, follower.statuses)
+	}
+}
+
 func TestEntryThatIsAppliedAgainConfirmsNothing(t *testing.T) {
 	n := newNetwork(t, 1)
 	applied := n.submitAppend(testStoreID, "applied")

@@ -77,6 +77,10 @@ func (r *Relay) useRoute(now time.Time, partition uint64) *route {
 
 // UpdateLocation reports the leader of a partition, as some node knows it.
 func (r *Relay) UpdateLocation(now time.Time, location *peerwire.Location) {
+	r.updateLocation(r.clock.AdvanceTime(now), location)
+}
+
+func (r *Relay) updateLocation(now time.Time, location *peerwire.Location) {
 	if location.GetNodeId() == 0 {
 		return
 	}

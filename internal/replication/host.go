@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -92,7 +93,7 @@ type Host struct {
 	logger      *slog.Logger
 	random      *rand.Rand
 
-	clock    Clock
+	clock    deadline.Clock
 	now      time.Duration
 	scanTime time.Duration
 	pingTime time.Duration
@@ -130,7 +131,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
-	h.clock = NewClock(now, 2*h.tuning.PingInterval)
+	h.clock = deadline.NewClock(now, 2*h.tuning.PingInterval)
 	h.incarnation = h.DrawNonce()
 	h.lanes.barrierCounts = map[uint64]int{}
 	h.restoreGroups(stored, config.InitialGroups)
