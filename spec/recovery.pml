@@ -1,16 +1,18 @@
 /*
  * The recovery rules of internal/replication: Raft, in which any node may restart
  * and node 0 may come back with any earlier copy of its disk, the empty one included.
- * With WITH_REMOVAL, the last node also leaves the group.
+ * With WITH_REMOVAL, the last node also leaves the group; with WITH_PROMOTION, it
+ * starts as a learner and becomes a voter. Both pass through a joint configuration.
  *
- * Asserted: a term has one leader, and of any two committed logs one is a prefix of
- * the other (P1, P2).
+ * Asserted: a term has one leader; of any two committed logs one is a prefix of the
+ * other (P1, P2); and a replica that can campaign holds every committed entry.
  *
  * A request is delivered from its sender's current state. A response may be acted on
  * arbitrarily late, also after its sender has lost its disk. The answers to a probe
- * arrive one by one. Timers, snapshots, added replicas and progress are left to the
- * seeded tests of the implementation.
+ * arrive one by one. Timers, snapshots, the addition of a learner and progress
+ * are left to the seeded tests of the implementation.
  *
+ * WITHOUT_BACKUPS leaves only the empty disk, which makes the search about ten times smaller.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
 #ifndef N
@@ -36,21 +38,41 @@
 
 #define node(n) (1 << n)
 #define ALL ((1 << N) - 1)
-#define LEAVER (N - 1)
+#define MOVER (N - 1)
 #define countNodes(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
 
-/* A node's applied membership: LEAVER is a voter, a learner or removed. */
-#define VOTER 0
-#define LEARNER 1
-#define REMOVED 2
-#define voters(n) (stage[n] == VOTER -> ALL : ALL & ~node(LEAVER))
-#define isVoter(n) (voters(n) & node(n))
-#define isMajority(n, s) (2 * countNodes((s & voters(n))) > countNodes(voters(n)))
-#ifdef IGNORE_DEMOTION
-#define required(n) ((newest[n] == VOTER -> ALL : ALL & ~node(LEAVER)) & ~node(n))
+/* A node's applied membership. After a removal's NEW stage, MOVER is a learner. */
+#define OLD 0
+#define JOINT 1
+#define NEW 2
+#define REMOVED 3
+#define OTHERS (ALL & ~node(MOVER))
+#ifdef WITH_PROMOTION
+#define OLD_VOTERS OTHERS
+#define NEW_VOTERS ALL
 #else
-#define required(n) ((newest[n] == REMOVED -> ALL & ~node(LEAVER) : ALL) & ~node(n))
+#define OLD_VOTERS ALL
+#define NEW_VOTERS OTHERS
 #endif
+#ifdef IGNORE_JOINT_CONSENSUS
+#define FIRST_STAGE NEW
+#else
+#define FIRST_STAGE JOINT
+#endif
+#define voters(n) (stage[n] == OLD -> OLD_VOTERS : (stage[n] == JOINT -> ALL : NEW_VOTERS))
+#define isVoter(n) (voters(n) & node(n))
+#define isMajorityOf(members, s) (2 * countNodes((s & members)) > countNodes(members))
+#define isMajority(n, s) ((stage[n] > JOINT || isMajorityOf(OLD_VOTERS, s)) && (stage[n] == OLD || isMajorityOf(NEW_VOTERS, s)))
+#ifdef IGNORE_DEMOTION
+#define required(n) ((newest[n] >= NEW -> OTHERS : ALL) & ~node(n))
+#else
+#define required(n) ((newest[n] == REMOVED -> OTHERS : ALL) & ~node(n))
+#endif
+/* A change in the log shows that the one before it is committed. */
+#define hasUnappliedChange(n) ((stage[n] < JOINT && (log[n] & jointEnds)) || (stage[n] < NEW && (log[n] & removals)))
+#define mayBeVoter(n) (isVoter(n) || hasUnappliedChange(n))
+#define isElectable(n) (n < N && mayBeVoter(n % N) && isPrefix(committed, log[n % N]))
+#define hasElectableReplica (isElectable(0) || isElectable(1) || isElectable(2) || isElectable(3) || isElectable(4))
 
 #if defined(IGNORE_COMPARISON)
 #define hasEnoughAnswers(n) true
@@ -75,8 +97,8 @@ byte peers[N], termFloor[N], logFloor[N], newest[N];
 /* acknowledged[n * N + p] is the log that leader n knows p to have. */
 byte acknowledged[N * N];
 
-/* The entries that demote and remove LEAVER, and the log that LEAVER knows to be committed. */
-byte demotions, removals, leaverCommitted;
+/* The entries of each change of the membership, and the log that MOVER knows to be committed. */
+byte jointStarts, jointEnds, removals, moverCommitted;
 byte committed, electedTerms, restartCount;
 
 hidden byte i, holders, next, answer;
@@ -139,7 +161,7 @@ inline commit(n) {
 			next = log[n] & (2 * entry(term[n], answer) - 1);
 			assert(isPrefix(committed, next) || isPrefix(next, committed));
 			committed = committed | next;
-			leaverCommitted = (n == LEAVER -> leaverCommitted | next : leaverCommitted)
+			moverCommitted = (n == MOVER -> moverCommitted | next : moverCommitted)
 		:: else
 		fi
 	};
@@ -148,11 +170,17 @@ inline commit(n) {
 
 inline applyChange(n, changes, newStage) {
 	stage[n] = newStage;
-	leaverCommitted = (n == LEAVER -> leaverCommitted | (log[n] & (2 * (log[n] & changes) - 1)) : leaverCommitted);
+	moverCommitted = (n == MOVER -> moverCommitted | (log[n] & (2 * (log[n] & changes) - 1)) : moverCommitted);
 	if
 	:: !isVoter(n) && role[n] != COMPARING -> becomeFollower(n)
 	:: else
 	fi
+}
+
+inline proposeChange(n, changes) {
+	findNextEntry(n);
+	log[n] = log[n] | next;
+	changes = changes | next
 }
 
 /* The steps between n and another node p. */
@@ -160,7 +188,7 @@ inline applyChange(n, changes, newStage) {
 	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) -> \
 		peers[n] = peers[n] | node(p); \
 		termFloor[n] = max(termFloor[n], term[p]); \
-		answer = (isVoter(p) -> log[p] : leaverCommitted); \
+		answer = (mayBeVoter(p) -> log[p] : moverCommitted); \
 		logFloor[n] = max(logFloor[n], answer); \
 		newest[n] = max(newest[n], stage[p]) } \
 	:: d_step { p < N && p != n && role[n] == CANDIDATE && (voters(n) & node(p)) && role[p] != COMPARING && term[p] <= term[n] -> \
@@ -188,8 +216,8 @@ end:
 	PEER_STEPS(4)
 #endif
 	:: d_step { role[n] == COMPARING && hasEnoughAnswers(n) -> finishComparison(n) }
-	/* Raft does not campaign with a committed membership change unapplied; a removal shows that the demotion is committed. */
-	:: d_step { role[n] == FOLLOWER && term[n] < MAX_TERM && isVoter(n) && logFloor[n] == 0 && (stage[n] > VOTER || !(log[n] & removals)) ->
+	/* Raft does not campaign with a committed membership change unapplied. */
+	:: d_step { role[n] == FOLLOWER && term[n] < MAX_TERM && isVoter(n) && logFloor[n] == 0 && !hasUnappliedChange(n) ->
 		term[n]++; hasVoted[n] = 1; role[n] = CANDIDATE; peers[n] = node(n) }
 	:: d_step { role[n] == CANDIDATE && isMajority(n, peers[n]) ->
 		assert(!(electedTerms & (1 << term[n])));
@@ -197,21 +225,26 @@ end:
 		role[n] = LEADER; peers[n] = 0; log[n] = log[n] | entry(term[n], 0) }
 	:: d_step { role[n] == CANDIDATE || role[n] == LEADER -> becomeFollower(n) }
 	:: d_step { role[n] == LEADER -> commit(n) }
+#if defined(WITH_REMOVAL) || defined(WITH_PROMOTION)
+	/* A leader never proposes its own demotion, but may complete it. */
+	:: d_step { role[n] == LEADER && n != MOVER && !(log[n] & jointStarts) -> proposeChange(n, jointStarts) }
+	:: d_step { role[n] == LEADER && stage[n] == JOINT && !(log[n] & jointEnds) -> proposeChange(n, jointEnds) }
+	:: d_step { stage[n] == OLD && (log[n] & jointStarts & committed) -> applyChange(n, jointStarts, FIRST_STAGE) }
+	:: d_step { stage[n] == JOINT && (log[n] & jointEnds & committed) -> applyChange(n, jointEnds, NEW) }
+#endif
 #ifdef WITH_REMOVAL
-	/* A leader never proposes its own departure. */
-	:: d_step { role[n] == LEADER && n != LEAVER && !(log[n] & demotions) ->
-		findNextEntry(n); log[n] = log[n] | next; demotions = demotions | next }
-	:: d_step { role[n] == LEADER && stage[n] == LEARNER && !(log[n] & removals) ->
-		findNextEntry(n); log[n] = log[n] | next; removals = removals | next }
-	:: d_step { stage[n] == VOTER && (log[n] & demotions & committed) -> applyChange(n, demotions, LEARNER) }
-	:: d_step { stage[n] == LEARNER && (log[n] & removals & committed) -> applyChange(n, removals, REMOVED) }
+	:: d_step { role[n] == LEADER && stage[n] == NEW && !(log[n] & removals) -> proposeChange(n, removals) }
+	:: d_step { stage[n] == NEW && (log[n] & removals & committed) -> applyChange(n, removals, REMOVED) }
 #else
 	:: d_step { role[n] == LEADER -> findNextEntry(n); log[n] = log[n] | next }
 #endif
+	:: d_step { n == 0 && !hasElectableReplica -> assert(false) }
 	/* A plain restart is of interest only together with another restart. */
 	:: d_step { RESTART_LIMIT > 1 && restartCount < RESTART_LIMIT -> restart(n) }
+#ifndef WITHOUT_BACKUPS
 	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
 		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n] }
+#endif
 	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
 		term[n] = backupTerm; log[n] = backupLog; stage[n] = backupStage; hasVoted[n] = backupHasVoted; restart(n);
 		if

@@ -8,18 +8,25 @@ import (
 func TestRecoveryModel(t *testing.T) {
 	const model = "recovery.pml"
 	fiveNodes := []string{"N=5", "MAX_TERM=1", "ENTRIES_PER_TERM=1"}
-	removal := []string{"WITH_REMOVAL", "ENTRIES_PER_TERM=3"}
+	removal := []string{"WITH_REMOVAL", "ENTRIES_PER_TERM=4"}
+	promotion := []string{"WITH_PROMOTION", "ENTRIES_PER_TERM=4", "WITHOUT_BACKUPS"}
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
 	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, "RESTART_LIMIT=2", "ENTRIES_PER_TERM=1") })
 	t.Run("five nodes", func(t *testing.T) { requireModelHolds(t, model, fiveNodes...) })
-	t.Run("removal", func(t *testing.T) { requireModelHolds(t, model, removal...) })
+	for name, change := range map[string][]string{"removal": removal, "promotion": promotion} {
+		t.Run(name, func(t *testing.T) { requireModelHolds(t, model, change...) })
+		t.Run(name+" without JOINT_CONSENSUS", func(t *testing.T) {
+			requireModelFails(t, model, slices.Concat(change, []string{"IGNORE_JOINT_CONSENSUS"})...)
+		})
+	}
 	for _, rule := range []string{"COMPARISON", "ONE_PEER", "TERM_FLOOR", "VOTE_IN_ADOPTED_TERM", "LOG_FLOOR"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
 	}
 	t.Run("five nodes without ONE_PEER", func(t *testing.T) {
 		requireModelFails(t, model, slices.Concat(fiveNodes, []string{"IGNORE_ONE_PEER"})...)
 	})
+	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
-		requireModelFails(t, model, slices.Concat(removal, []string{"IGNORE_DEMOTION"})...)
+		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "IGNORE_DEMOTION")
 	})
 }
