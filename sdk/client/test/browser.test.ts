@@ -152,6 +152,82 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
   });
 
+  test("another tab takes over from a suspended owner, which follows it after it resumes", async () => {
+    const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+    const suspended = await openTab(storeId, proxy.url);
+    await waitUntilSynced(suspended);
+    proxy.discardsDownstream = true;
+    const ids = await commitEach(suspended, createNotes(3, 0));
+    await expect.poll(() => listServerIds(storeId)).toHaveLength(3);
+    const session = await browser.newCDPSession(suspended);
+    await session.send("Debugger.enable");
+    const paused = new Promise((resolve) => session.once("Debugger.paused", resolve));
+    // It resumes with a commit, before it can learn that its lock is gone.
+    const resumed = suspended.evaluate(
+      (events) => {
+        // biome-ignore lint/suspicious/noDebugger: This suspends the tab.
+        debugger;
+        return tab.commitEach(events);
+      },
+      createNotes(1, 3),
+    );
+    await paused;
+
+    const active = await openTab(storeId, getNode().url);
+    ids.push(...(await commitEach(active, createNotes(3, 4))));
+    await waitUntilSynced(active);
+    expect(await getStatus(active)).toMatchObject({ isOwner: true, seq: 6 });
+    await session.send("Debugger.resume");
+    ids.push(...(await resumed));
+    const outcomes = await suspended.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
+    expect(outcomes.map(({ event }) => event.seq)).toEqual([1, 2, 3, 7]);
+    expect(await listServerIds(storeId)).toEqual(ids);
+    expect(await getStatus(suspended)).toMatchObject({ isOwner: false, pendingCount: 0 });
+
+    proxy.heal();
+    await active.close();
+    await commitEach(suspended, createNotes(1, 7));
+    await waitUntilSynced(suspended);
+    expect(await scanView(suspended)).toEqual(await replayFromStart(storeId));
+  });
+
+  test("an owner that has not learned of its successor stores its commits but no checkpoint", async () => {
+    const storeId = createStoreId();
+    const stale = await loadPage();
+    await stale.evaluate(() => {
+      navigator.locks.request = ((_name: string, _options: LockOptions, hold: (lock: object) => unknown) => {
+        Reflect.deleteProperty(navigator.locks, "request");
+        return Promise.resolve(hold({}));
+      }) as LockManager["request"];
+    });
+    await openTab(storeId, getNode().url, false, stale);
+    const pages = [stale, await openTab(storeId, getNode().url)];
+    const listOwnership = () => Promise.all(pages.map(async (page) => (await getStatus(page)).isOwner));
+    await Promise.all(pages.map(waitUntilSynced));
+    expect(await listOwnership()).toEqual([true, true]);
+    const ids = await Promise.all(pages.map((page, index) => commitEach(page, createNotes(20, 20 * index))));
+    for (const page of pages) await page.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
+    await expect.poll(listOwnership).toEqual([false, true]);
+    expect((await listServerIds(storeId)).toSorted()).toEqual(ids.flat().toSorted());
+    const expected = await replayFromStart(storeId);
+    for (const page of [...pages, await openTab(storeId, getNode().url, true)])
+      await expect.poll(() => scanView(page)).toEqual(expected);
+  });
+
+  test("a database of an older format is refused and left as it is", async () => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await page.evaluate(
+      (name) =>
+        new Promise<void>((resolve) => {
+          const request = indexedDB.open(name, 1);
+          request.onsuccess = () => resolve(request.result.close());
+        }),
+      storeId,
+    );
+    await expect(openTab(storeId, getNode().url, true, page)).rejects.toThrow(/lacks format version 2/);
+    expect(await page.evaluate(() => indexedDB.databases())).toContainEqual({ name: storeId, version: 1 });
+  });
+
   test("a long catch-up lets the page run, and another tab follows it and takes over after close", async () => {
     const storeId = createStoreId();
     await getNode().seed(storeId, 40_000, (index) => `{"index":${index},"text":"${"x".repeat(100)}"}`);

@@ -64,6 +64,23 @@ test("a deferred outcome survives a change of owner and reaches the tab that com
   expect(follower.getState()).toEqual(nextOwner.getState());
 });
 
+test("a row of several commits is kept until the last is resolved, and none is pending twice", async () => {
+  const [database, server] = [await createDatabase(), new ScriptedServer()];
+  const countRows = async () =>
+    (await database.runBatch({ append: {}, deleteThrough: {}, readAfter: { pending: 0 } })).pending?.length;
+  const owner = await new Tab(database).runTransaction("me/a.1:note:0", "me/a.2:note:0");
+  await owner.runTransaction("me/a.3:note:0");
+  await owner.receive(server, "welcome", "frame reset=1");
+  for (const [index, expectedRowCount] of [2, 1, 0].entries()) {
+    await owner.receive(server, `confirm me/a.${index + 1}:note:0`, "frame");
+    expect(await countRows()).toBe(expectedRowCount);
+    expect((await new Tab(database).runTransaction()).getState()).toEqual({
+      ...owner.getState(),
+      pendingCount: 2 - index,
+    });
+  }
+});
+
 test("a tab that missed the deletion of rows reloads the view and invents no outcome", async () => {
   const [database, server] = [await createDatabase(), new ScriptedServer()];
   const owner = await new Tab(database).runTransaction();

@@ -120,8 +120,8 @@ test("a file that is open, foreign, newer or damaged is refused", async () => {
   await expect(open("store", "other")).rejects.toMatchObject({ code: "invalid" });
   await runStatement(path, "UPDATE pending SET value = x'ff'");
   await expect(open()).rejects.toMatchObject({ code: "storage" });
-  await runStatement(path, "PRAGMA user_version = 2");
-  await expect(open()).rejects.toMatchObject({ code: "invalid", message: expect.stringMatching(/version is 2/) });
+  await runStatement(path, "PRAGMA user_version = 1");
+  await expect(open()).rejects.toMatchObject({ code: "invalid", message: expect.stringMatching(/version is 1/) });
   await runStatement(path, "PRAGMA application_id = 1");
   await expect(open()).rejects.toMatchObject({
     code: "invalid",

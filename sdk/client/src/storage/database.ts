@@ -6,7 +6,7 @@ export const LOG_NAMES = ["device", "pending", "view", "confirmed", "outcomes", 
 export type LogName = (typeof LOG_NAMES)[number];
 
 /** The version of the logs and of their rows. */
-export const FORMAT_VERSION = 1;
+export const FORMAT_VERSION = 2;
 
 export type RowValue = string | Uint8Array;
 
@@ -25,7 +25,12 @@ export interface Batch {
   readonly deleteThrough: ByLog<number>;
   /** Returns the rows after a key, in order. */
   readonly readAfter: ByLog<number>;
+  /** Makes the batch fail with OwnershipLostError if another store has become the owner. */
+  readonly needsOwnership?: boolean;
 }
+
+/** The batch had no effect, and the Database remains usable. */
+export class OwnershipLostError extends Error {}
 
 /** An open storage. Calls are sequential. */
 export interface Database {
@@ -38,12 +43,12 @@ export interface Database {
 
 /** Connects the stores that share a Database. */
 export interface TabGroup {
-  /** Becomes the owner if there is none. */
-  tryAcquire(): Promise<boolean>;
-  /** Calls onAcquired once all earlier owners are gone. */
-  acquire(onAcquired: () => void): void;
-  /** Gives up the ownership or the wait for it. */
-  release(): void;
+  /**
+   * Reports whether this store has become the owner: only if there is none, after all earlier owners, or
+   * in place of the current one. Aborting term ends the ownership or the wait. The group aborts it when
+   * another store takes over.
+   */
+  acquire(mode: "if_free" | "wait" | "steal", term: AbortController): Promise<boolean>;
   broadcast(message: unknown): void;
   listen(onMessage: (message: unknown) => void): void;
 }

@@ -1,4 +1,4 @@
-import { type IDBPDatabase, type IDBPTransaction, openDB, unwrap } from "idb";
+import { type IDBPDatabase, type IDBPTransaction, openDB, unwrap, wrap } from "idb";
 import { LinealError } from "../errors.js";
 import {
   type Batch,
@@ -7,14 +7,17 @@ import {
   FORMAT_VERSION,
   LOG_NAMES,
   type LogName,
+  OwnershipLostError,
   type Row,
   type StorageBackend,
-  type TabGroup,
 } from "./database.js";
+import { BrowserTabGroup, TERM_STORE_NAME } from "./tab-group.js";
+
+const STORE_NAMES = [...LOG_NAMES, TERM_STORE_NAME];
 
 /**
  * Keeps the state in the IndexedDB database of this name. The tabs and workers that open it are one
- * device: one of them, the owner, holds the connection, and another takes over when it closes.
+ * device: one of them, the owner, holds the connection, and another takes over when it closes or is suspended.
  */
 export function indexedDbStorage(name: string): StorageBackend {
   return {
@@ -25,21 +28,32 @@ export function indexedDbStorage(name: string): StorageBackend {
           "indexedDbStorage needs IndexedDB and Web Locks, which need https or localhost",
         );
       }
+      const createFormatError = () =>
+        new LinealError(
+          "invalid",
+          `the IndexedDB database "${name}" belongs to another application or lacks format version ${FORMAT_VERSION}`,
+        );
+      let isOlderVersion = false;
       const database = await openDB(name, FORMAT_VERSION, {
-        upgrade(created, _oldVersion, _newVersion, transaction) {
+        upgrade(created, oldVersion, _newVersion, transaction) {
           // openDB reports a failure of this transaction.
           transaction.done.catch(() => {});
+          isOlderVersion = oldVersion > 0;
+          if (isOlderVersion) return transaction.abort();
           for (const logName of LOG_NAMES) created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
+          created.createObjectStore(TERM_STORE_NAME);
           appendRows(transaction, initialRows);
         },
         // Another tab deletes or upgrades the database. The next batch then fails.
         blocking: () => database.close(),
+      }).catch((error) => {
+        throw isOlderVersion ? createFormatError() : error;
       });
-      if (!LOG_NAMES.every((logName) => database.objectStoreNames.contains(logName))) {
+      if (!STORE_NAMES.every((storeName) => database.objectStoreNames.contains(storeName))) {
         database.close();
-        throw new LinealError("invalid", `the IndexedDB database "${name}" belongs to another application`);
+        throw createFormatError();
       }
-      return new IndexedDatabase(database, new BrowserTabGroup(`lineal:${name}`));
+      return new IndexedDatabase(database, new BrowserTabGroup(database));
     },
   };
 }
@@ -66,12 +80,13 @@ class IndexedDatabase implements Database {
     readonly tabs: BrowserTabGroup,
   ) {}
 
-  async runBatch({ append, deleteThrough, readAfter }: Batch): Promise<ByLog<Row[]>> {
-    const isWrite = LOG_NAMES.some((name) => append[name]?.length || deleteThrough[name]);
-    const transaction = this.database.transaction([...LOG_NAMES], isWrite ? "readwrite" : "readonly", {
+  async runBatch({ append, deleteThrough, readAfter, needsOwnership }: Batch): Promise<ByLog<Row[]>> {
+    const isWrite = needsOwnership || LOG_NAMES.some((name) => append[name]?.length || deleteThrough[name]);
+    const transaction = this.database.transaction(STORE_NAMES, isWrite ? "readwrite" : "readonly", {
       durability: "strict",
     });
     const reads: [LogName, IDBRequest<Row[]>][] = [];
+    const fence = needsOwnership ? this.tabs.addFence(unwrap(transaction)) : undefined;
     try {
       appendRows(transaction, append);
       for (const name of LOG_NAMES) {
@@ -86,63 +101,20 @@ class IndexedDatabase implements Database {
       transaction.abort();
       throw error;
     }
-    await transaction.done;
-    return Object.fromEntries(reads.map(([name, request]) => [name, request.result]));
+    // Otherwise the transaction would wait for this tab, and block the others while it is suspended.
+    transaction.commit();
+    // After commit, Chromium can report completion before it has loaded the large rows.
+    const results = Promise.all(reads.map(async ([name, request]) => [name, await wrap(request)] as const));
+    try {
+      return Object.fromEntries((await Promise.all([results, transaction.done]))[0]);
+    } catch (error) {
+      await transaction.done.catch(() => {});
+      throw fence?.error?.name === "ConstraintError" ? new OwnershipLostError() : (transaction.error ?? error);
+    }
   }
 
   async close(): Promise<void> {
     this.database.close();
     this.tabs.close();
-  }
-}
-
-/** The browser releases a Web Lock when its tab closes or crashes, so ownership needs no timeout. */
-class BrowserTabGroup implements TabGroup {
-  readonly #channel: BroadcastChannel;
-  readonly #released = new AbortController();
-
-  constructor(readonly name: string) {
-    this.#channel = new BroadcastChannel(name);
-  }
-
-  tryAcquire(): Promise<boolean> {
-    return new Promise((resolve, reject) => {
-      const onResult = (lock: Lock | null) => {
-        resolve(lock !== null);
-        return lock && this.#waitForRelease();
-      };
-      navigator.locks.request(this.name, { ifAvailable: true }, onResult).catch(reject);
-    });
-  }
-
-  acquire(onAcquired: () => void): void {
-    const onGranted = () => {
-      onAcquired();
-      return this.#waitForRelease();
-    };
-    // The request is rejected when release aborts it.
-    navigator.locks.request(this.name, { signal: this.#released.signal }, onGranted).catch(() => {});
-  }
-
-  async #waitForRelease(): Promise<void> {
-    const { signal } = this.#released;
-    if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
-  }
-
-  release(): void {
-    this.#released.abort();
-  }
-
-  broadcast(message: unknown): void {
-    this.#channel.postMessage(message);
-  }
-
-  listen(onMessage: (message: unknown) => void): void {
-    this.#channel.onmessage = ({ data }) => onMessage(data);
-  }
-
-  close(): void {
-    this.release();
-    this.#channel.close();
   }
 }

@@ -2,7 +2,7 @@
 // and deleted from the front.
 //
 //   device     one row of JSON with the store ID and the client ID
-//   pending    one record per commit, in commit order; the only log that all tabs write
+//   pending    concatenated records, in commit order; the only log that all tabs write
 //   view       ViewRows, whose changes add up to the confirmed view
 //   confirmed  a cursor token followed by the records after it
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
@@ -16,7 +16,7 @@ import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { parseJson } from "../eventlog/json.js";
-import { createRecord, decodeRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
+import { createRecord, decodeRecords, type LogRecord, type RecordFields } from "../eventlog/record.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
@@ -30,6 +30,9 @@ const ROW_OVERHEAD_SIZE = 1024;
 /** The view log is rewritten when it exceeds twice the size of its last full copy by this much. */
 const VIEW_SLACK_SIZE = 1 << 20;
 const RETAINED_OUTCOME_SIZE = 1 << 20;
+/** IndexedDB needs a request for each row, and a file for each row of more than 64 KiB. */
+const PENDING_ROW_SIZE = 60 << 10;
+const PENDING_ROW_RECORD_COUNT = 1024;
 const CURSOR_TOKEN_LENGTH = 23;
 
 export interface Identity {
@@ -48,7 +51,7 @@ export interface SavedOutcome {
 /** The part of a checkpoint that replaces that of the previous one. */
 interface CheckpointHeader {
   readonly cursor: string;
-  /** The last key of the pending log whose outcome is final. */
+  /** The key of the last PendingCommit whose outcome is final. */
   readonly resolvedKey: number;
   /** The outcomes of pending events that wait for an earlier outcome. */
   readonly deferred: readonly SavedOutcome[];
@@ -63,7 +66,8 @@ export interface ViewRow {
   readonly header?: CheckpointHeader | undefined;
 }
 
-export interface PendingRow {
+export interface PendingCommit {
+  /** Grows in commit order. The last record of a row has that row's key times PENDING_ROW_RECORD_COUNT. */
   readonly key: number;
   readonly record: LogRecord;
 }
@@ -71,7 +75,7 @@ export interface PendingRow {
 /** The rows that are new to one store. */
 export interface LoadedRows {
   readonly identity: Identity | undefined;
-  readonly pending: PendingRow[];
+  readonly pending: PendingCommit[];
   readonly view: ViewRow[];
   readonly confirmed: RecordBatch[];
   readonly outcomes: SavedOutcome[];
@@ -123,6 +127,27 @@ async function encodeViewRows(
   }
 }
 
+function encodePendingRows(records: readonly LogRecord[]): Uint8Array[] {
+  const rows: Uint8Array[][] = [];
+  let rowSize = Infinity;
+  for (const { bytes } of records) {
+    if (rowSize + bytes.length > PENDING_ROW_SIZE || rows.at(-1)?.length === PENDING_ROW_RECORD_COUNT) {
+      rows.push([]);
+      rowSize = 0;
+    }
+    rows.at(-1)?.push(bytes);
+    rowSize += bytes.length;
+  }
+  return rows.map(concatenateBytes);
+}
+
+function decodePendingRow({ key, value }: Row): PendingCommit[] {
+  return decodeRecords(value as Uint8Array).map((record, index, { length }) => ({
+    key: key * PENDING_ROW_RECORD_COUNT - (length - 1 - index),
+    record,
+  }));
+}
+
 /** Returns the rows of a new storage. */
 export async function encodeInitialRows(
   identity: Identity,
@@ -133,7 +158,7 @@ export async function encodeInitialRows(
   return {
     device: [JSON.stringify(identity)],
     view: await encodeViewRows(view, true, { cursor: formatCursor(cursor), resolvedKey: 0, deferred: [] }),
-    pending: pending.map((record) => record.bytes),
+    pending: encodePendingRows(pending),
   };
 }
 
@@ -174,6 +199,8 @@ class LogIndex {
 export class SavedState {
   readonly #indexes: Record<LogName, LogIndex>;
   #viewCopyWeight = 0;
+  /** The bytes of the view that the last checkpoint wrote. */
+  checkpointSize = 0;
 
   constructor(
     readonly database: Database,
@@ -199,9 +226,10 @@ export class SavedState {
     isOwner: boolean,
   ): Promise<LoadedRows> {
     const batch = {
-      append: { pending: commits.map((record) => record.bytes) },
+      append: { pending: encodePendingRows(commits) },
       deleteThrough: {},
       readAfter: {} as ByLog<number>,
+      needsOwnership: checkpoint !== undefined,
     };
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
     for (const name of isOwner ? (["pending"] as const) : LOG_NAMES)
@@ -219,7 +247,7 @@ export class SavedState {
       this.#indexes[name].add(weight);
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
-    if (outcomes.length > 0) deleteThrough.pending = resolvedKey;
+    if (outcomes.length > 0) deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
     if (outcomes.length > 0 && this.database.tabs) {
       const value = JSON.stringify(outcomes.map(encodeOutcome));
       appendRow("outcomes", value, weighRow(value));
@@ -247,6 +275,7 @@ export class SavedState {
       index.clear();
     }
     for (const value of append.view) index.add(weighRow(value));
+    this.checkpointSize = append.view.reduce((size, value) => size + value.length, 0);
     if (isCopy) this.#viewCopyWeight = index.totalWeight;
   }
 
@@ -261,7 +290,7 @@ export class SavedState {
       this.#indexes[name].lastKey = rows[name]?.at(-1)?.key ?? this.#indexes[name].lastKey;
     return {
       identity: rows.device?.[0] && JSON.parse(rows.device[0].value as string),
-      pending: (rows.pending ?? []).map(({ key, value }) => ({ key, record: decodeRecord(value as Uint8Array) })),
+      pending: (rows.pending ?? []).flatMap(decodePendingRow),
       view: await this.#decodeViewRows(rows.view ?? []),
       confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),

@@ -29,10 +29,11 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
     throw wrapError("invalid", "the option start", error);
   });
   let database: Database | undefined;
+  const term = new AbortController();
   try {
     database = await options.storage.open(initialRows);
     // Once this tab is the owner, no checkpoint can follow its first read.
-    const isOwner = (await database.tabs?.tryAcquire()) ?? true;
+    const isOwner = (await database.tabs?.acquire("if_free", term)) ?? true;
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
     const { identity } = rows;
@@ -45,8 +46,10 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
     }
     const replica = new Replica({ ...identity, reduce, rebase, skipEvent }, retainedSize);
     replica.applyRows(rows, () => {});
-    return new LocalStore(new DeviceRuntime(options, endpoint, replica, state, isOwner), `${createRandomId()}.`);
+    const runtime = new DeviceRuntime(options, endpoint, replica, state, isOwner ? term : undefined);
+    return new LocalStore(runtime, `${createRandomId()}.`);
   } catch (error) {
+    term.abort();
     await database?.close();
     throw wrapError("storage", `open the storage of store "${storeId}"`, error);
   }

@@ -6,7 +6,7 @@ import {
   decodeOutcome,
   type LoadedRows,
   listDrops,
-  type PendingRow,
+  type PendingCommit,
   type SavedCheckpoint,
 } from "../storage/saved-state.js";
 import { applyViewChanges } from "../syncstate/layer.js";
@@ -25,12 +25,12 @@ export class Replica {
   machine: Machine;
   readonly retained = new RetainedLog();
   /** The stored commits whose outcome has not been reported, in order. */
-  readonly pending: PendingRow[] = [];
+  readonly pending: PendingCommit[] = [];
   pendingSize = 0;
 
-  readonly #view = new Map<string, Json>();
+  #view = new Map<string, Json>();
   /** The events that the storage holds as pending. */
-  readonly #unresolved = new IdList();
+  #unresolved = new IdList();
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
   #resolvedKey = 0;
@@ -96,7 +96,21 @@ export class Replica {
     this.machine = new Machine(this.config, { cursor, view: this.#view, pending });
   }
 
-  #takePending(count: number): PendingRow[] {
+  /** Is like applyRows for all rows of the storage, and discards what only this former owner has. */
+  reloadRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
+    // The later owner has deleted these commits, and their receipts still wait.
+    const deleted = this.pending.splice(0).filter(({ key }) => key < (rows.pending[0]?.key ?? Infinity));
+    this.pendingSize = 0;
+    this.retained.clear();
+    this.#view = new Map();
+    this.#unresolved = new IdList();
+    this.#drops = [];
+    this.#unsaved = undefined;
+    this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
+    this.applyRows({ ...rows, pending: deleted.concat(rows.pending) }, onResolved);
+  }
+
+  #takePending(count: number): PendingCommit[] {
     const rows = this.pending.splice(0, count);
     for (const { record } of rows) this.pendingSize -= record.bytes.length;
     this.#resolvedKey = rows.at(-1)?.key ?? this.#resolvedKey;

@@ -1,5 +1,5 @@
 import type { StoreOptions } from "../api.js";
-import { Notifier, runCallback, yieldToEventLoop } from "../async.js";
+import { deriveController, Notifier, runCallback, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
@@ -13,6 +13,8 @@ import { Saver } from "./saver.js";
 import { type LinkState, Syncer } from "./syncer.js";
 import { Tabs } from "./tabs.js";
 
+const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0 };
+
 function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
   return { kind, event: record.event, isReplaced, reason };
 }
@@ -22,7 +24,7 @@ function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
  *
  * Every tab appends its commits to the storage itself, so none depends on the owner staying open. Only
  * the owner connects, runs the callbacks and writes checkpoints. A change of owner is the same as a crash
- * and a restart.
+ * and a restart, also for a suspended owner that resumes: it reloads the storage.
  */
 export class DeviceRuntime {
   readonly notifier = new Notifier();
@@ -31,12 +33,15 @@ export class DeviceRuntime {
   readonly #stopController = new AbortController();
   readonly #tabs: Tabs;
   #syncer: Syncer | undefined;
-  /** Resolves when the syncer has ended and the ownership is given up. */
-  #ownership: Promise<void> | undefined;
+  /** Ends this tab's ownership, or its wait for it. */
+  #term: AbortController | undefined;
+  #isOwnerSilent = false;
+  /** Resolves when sync has stopped and the ownership is given up. */
+  readonly #ownership: Promise<void>;
   #closing: Promise<void> | undefined;
   #isOffline: boolean;
   /** The owner's state, for a tab that is not the owner. */
-  #ownerLink: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0 };
+  #ownerLink = INITIAL_LINK;
   #catchUpStartSeq: number;
   #status: Status;
   readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
@@ -46,16 +51,23 @@ export class DeviceRuntime {
     readonly endpoint: Endpoint,
     readonly replica: Replica,
     state: SavedState,
-    isOwner: boolean,
+    ownedTerm: AbortController | undefined,
   ) {
     this.#isOffline = Boolean(options.startOffline) || endpoint.urls.length === 0;
     this.#catchUpStartSeq = replica.machine.cursor.seq;
+    const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
-      isOwner: () => this.#syncer !== undefined,
-      onSaved: (rows, hasWritten) => this.#handleSaved(rows, hasWritten),
+      isOwner,
+      onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
+      onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
     });
     this.#tabs = new Tabs(state.database.tabs, {
+      isOwner,
+      onOwnerSilent: () => {
+        this.#isOwnerSilent = true;
+        this.#term?.abort();
+      },
       onStorageChanged: () => this.saver.refresh(),
       onTabJoined: () => this.#syncer && this.saver.saveCheckpoint().then(() => this.#shareLinkState(true)),
       onLinkState: (link) => this.#followOwner(link),
@@ -63,8 +75,7 @@ export class DeviceRuntime {
       onNetworkAvailable: this.#onOnline,
     });
     globalThis.addEventListener?.("online", this.#onOnline);
-    if (isOwner) this.#becomeOwner();
-    else state.database.tabs?.acquire(() => this.saver.refresh().then(() => this.#becomeOwner()));
+    this.#ownership = this.#runTerms(ownedTerm).catch((cause) => this.saver.fail(cause));
     this.#status = this.#computeStatus();
   }
 
@@ -87,38 +98,60 @@ export class DeviceRuntime {
     return new Promise((resolve) => this.#outcomeListeners.set(id, resolve));
   }
 
-  #becomeOwner(): void {
-    if (this.stopSignal.aborted) return;
+  /** Alternates between waiting for the ownership and holding it, until sync stops. */
+  async #runTerms(ownedTerm: AbortController | undefined): Promise<void> {
+    if (ownedTerm) await this.#runOwnedTerm(ownedTerm);
+    while (!this.stopSignal.aborted) {
+      const [term, isOwnerSilent] = [new AbortController(), this.#isOwnerSilent];
+      [this.#term, this.#isOwnerSilent] = [term, false];
+      this.#tabs.startPolling();
+      if (!(await this.saver.state.database.tabs?.acquire(isOwnerSilent ? "steal" : "wait", term))) continue;
+      await this.saver.refresh();
+      await this.#runOwnedTerm(term);
+    }
+  }
+
+  async #runOwnedTerm(term: AbortController): Promise<void> {
+    this.#term = term;
+    if (term.signal.aborted) return;
+    const { signal } = deriveController(this.stopSignal, term.signal);
     const host = {
-      onEffects: (effects: Effects) => this.#handleEffects(effects),
+      onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects),
       onFatalError: (error: LinealError) => this.#stop(error),
     };
-    const syncer = new Syncer(this.replica.machine, this.endpoint, host, this.stopSignal, this.#isOffline);
+    const syncer = new Syncer(this.replica.machine, this.endpoint, host, signal, this.#isOffline);
     this.#syncer = syncer;
+    let reloaded: Promise<void> | undefined;
+    term.signal.addEventListener("abort", () => {
+      this.#syncer = undefined;
+      this.#ownerLink = INITIAL_LINK;
+      if (!this.stopSignal.aborted) reloaded = this.saver.reload();
+    });
     // The callbacks for stored outcomes must not run before openStore has returned.
-    this.#ownership = yieldToEventLoop()
-      .then(() => (this.stopSignal.aborted ? undefined : syncer.run()))
-      .then(() => this.saver.saveCheckpoint())
-      .then(() => {
-        // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
-        this.#syncer = undefined;
-        this.saver.state.database.tabs?.release();
-        this.#publishStatus(false);
-      });
+    await yieldToEventLoop();
+    if (!signal.aborted) await syncer.run();
+    if (!term.signal.aborted) await this.saver.saveCheckpoint();
+    // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
+    term.abort();
+    this.#publishStatus(false);
+    // A checkpoint of this term must not run with the fence of the next.
+    await reloaded;
   }
 
   #stop(reason: LinealError): void {
     this.#stopController.abort(reason);
     for (const listener of this.#outcomeListeners.values()) listener(reason);
     this.#outcomeListeners.clear();
-    if (!this.#syncer) this.saver.state.database.tabs?.release();
+    if (!this.#syncer) this.#term?.abort();
     this.#publishStatus(false);
   }
 
   #handleEffects(effects: Effects): void {
     const { onConfirmed, onOutcome } = this.options;
     this.replica.applyEffects(effects);
+    const wasCatchingUp = this.#status.state === "catching_up";
     const hasStatusChanged = this.#updateStatus();
+    const isCatchingUp = this.#status.state === "catching_up";
     // The checkpoint that forgets these outcomes is taken in a later task, after the callbacks.
     for (const { records } of onConfirmed ? effects.confirmed : [])
       runCallback(() => onConfirmed?.(records.map((record) => record.event)));
@@ -127,8 +160,11 @@ export class DeviceRuntime {
       if (onOutcome) runCallback(() => onOutcome(toOutcome(resolution)));
     }
     // Other tabs see only what is stored, and the timers of a background tab are slow.
-    if (effects.checkpoint && this.#tabs.hasPeers) this.saver.saveCheckpoint();
-    else if (effects.checkpoint) this.saver.scheduleCheckpoint(this.#status.state === "catching_up");
+    const { checkpoint } = effects;
+    if (checkpoint && this.#tabs.hasPeers && (!isCatchingUp || checkpoint.outcomes.length > 0))
+      this.saver.saveCheckpoint();
+    else if (checkpoint) this.saver.scheduleCheckpoint(isCatchingUp);
+    if (wasCatchingUp && !isCatchingUp) this.saver.expediteCheckpoint();
     this.#saveIfDisconnected();
     this.#shareLinkState(false);
     if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
@@ -149,8 +185,8 @@ export class DeviceRuntime {
     this.#outcomeListeners.delete(id);
   }
 
-  #handleSaved(rows: LoadedRows, hasWritten: boolean): void {
-    this.replica.applyRows(rows, (id, resolution) => this.#resolveReceipt(id, resolution));
+  #handleSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void {
+    this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) => this.#resolveReceipt(id, resolution));
     if (rows.pending.length > 0 && !this.stopSignal.aborted) this.#syncer?.flush();
     if (hasWritten) {
       this.#tabs.send({ kind: "saved" });

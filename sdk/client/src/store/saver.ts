@@ -1,18 +1,24 @@
 import type { Timer } from "../async.js";
 import { type LinealError, wrapError } from "../errors.js";
 import type { LogRecord } from "../eventlog/record.js";
-import type { LoadedRows, SavedState } from "../storage/saved-state.js";
+import { OwnershipLostError } from "../storage/database.js";
+import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Replica } from "./replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
 const CHECKPOINT_DELAY_MS = 200;
 /** A catch-up changes the same keys again and again, and repeating it after a crash is cheap. */
-const CATCH_UP_CHECKPOINT_DELAY_MS = 1000;
+const MIN_CATCH_UP_DELAY_MS = 1000;
+const MAX_CATCH_UP_DELAY_MS = 10_000;
+/** Between those delays, this rate keeps the checkpoints of a large view to about 5% of a catch-up. */
+const CATCH_UP_CHECKPOINT_BYTES_PER_MS = 2000;
 
 export interface SaverHost {
   isOwner(): boolean;
-  /** Receives the result of each transaction. */
-  onSaved(rows: LoadedRows, hasWritten: boolean): void;
+  /** Receives the result of each transaction. With isReload, that is all rows. */
+  onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
+  /** Must end the ownership at once. */
+  onOwnershipLost(): void;
   onFailure(error: LinealError): void;
 }
 
@@ -24,13 +30,14 @@ export class Saver {
   unsavedSize = 0;
   #commits: LogRecord[] = [];
   #isCheckpointDue = false;
+  #isReloadDue = false;
   #checkpointTimer: Timer | undefined;
   /** The transaction that has not started yet. */
   #next: Promise<void> | undefined;
   #last: Promise<unknown> = Promise.resolve();
 
   constructor(
-    readonly state: SavedState,
+    public state: SavedState,
     readonly replica: Replica,
     readonly host: SaverHost,
   ) {}
@@ -49,8 +56,17 @@ export class Saver {
     return this.#requestTransaction().catch(() => {});
   }
 
+  /** Is like refresh for a former owner, whose unsaved changes must not be stored. */
+  reload(): Promise<void> {
+    this.#isReloadDue = true;
+    return this.refresh();
+  }
+
   scheduleCheckpoint(isCatchingUp: boolean): void {
-    const delayMs = isCatchingUp ? CATCH_UP_CHECKPOINT_DELAY_MS : CHECKPOINT_DELAY_MS;
+    const meteredDelayMs = this.state.checkpointSize / CATCH_UP_CHECKPOINT_BYTES_PER_MS;
+    const delayMs = isCatchingUp
+      ? Math.min(Math.max(meteredDelayMs, MIN_CATCH_UP_DELAY_MS), MAX_CATCH_UP_DELAY_MS)
+      : CHECKPOINT_DELAY_MS;
     this.#checkpointTimer ??= setTimeout(() => this.saveCheckpoint(), delayMs);
   }
 
@@ -77,20 +93,38 @@ export class Saver {
 
   async #runTransaction(): Promise<void> {
     const commits = this.#commits.splice(0);
-    const checkpoint = this.#isCheckpointDue ? this.replica.takeCheckpoint() : undefined;
+    const checkpoint = this.#isCheckpointDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
     this.#next = undefined;
     this.#isCheckpointDue = false;
+    if (!(await this.#saveChanges(commits, checkpoint))) {
+      this.host.onOwnershipLost();
+      this.#isReloadDue = true;
+      await this.#saveChanges(commits, undefined);
+    }
+  }
+
+  /** Returns false, and stores nothing, if another tab has become the owner. */
+  async #saveChanges(commits: LogRecord[], checkpoint: SavedCheckpoint | undefined): Promise<boolean> {
     if (this.error) throw this.error;
+    const isReload = this.#isReloadDue;
+    this.#isReloadDue = false;
+    if (isReload) this.state = new SavedState(this.state.database, this.replica.retainedSize);
     let rows: LoadedRows;
     try {
       rows = await this.state.runTransaction(commits, checkpoint, this.host.isOwner());
     } catch (cause) {
-      this.error = wrapError("storage", `local storage of store "${this.replica.config.storeId}" failed`, cause);
-      this.host.onFailure(this.error);
+      if (cause instanceof OwnershipLostError) return false;
+      this.fail(cause);
       throw this.error;
     }
     for (const record of commits) this.unsavedSize -= record.bytes.length;
     if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
-    this.host.onSaved(rows, commits.length > 0 || checkpoint !== undefined);
+    this.host.onSaved(rows, commits.length > 0 || checkpoint !== undefined, isReload);
+    return true;
+  }
+
+  fail(cause: unknown): void {
+    this.error ??= wrapError("storage", `local storage of store "${this.replica.config.storeId}" failed`, cause);
+    this.host.onFailure(this.error);
   }
 }

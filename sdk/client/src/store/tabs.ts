@@ -4,16 +4,23 @@ import type { LinkState } from "./syncer.js";
 
 /** How often a tab reads the storage anyway, in case another closed between a write and its message. */
 const POLL_INTERVAL_MS = 2000;
+/** Each poll pings the owner. Pings are counted, not timed, because this tab may be suspended too. */
+const MAX_UNANSWERED_PING_COUNT = 2;
 
 // Messages carry no events and losing one loses nothing: all data passes through the storage.
 type TabMessage =
   | { kind: "join" }
   | { kind: "saved" }
+  | { kind: "ping" }
+  | { kind: "pong" }
   | { kind: "link"; link: Omit<LinkState, "error">; error: { code: string; message: string } | undefined }
   | { kind: "offline"; isOffline: boolean }
   | { kind: "network" };
 
 export interface TabHost {
+  isOwner(): boolean;
+  /** Reports that no owner has answered for several seconds. */
+  onOwnerSilent(): void;
   onStorageChanged(): void;
   onTabJoined(): void;
   onLinkState(link: LinkState): void;
@@ -25,6 +32,7 @@ export interface TabHost {
 export class Tabs {
   #group: TabGroup | undefined;
   #pollTimer: ReturnType<typeof setInterval> | undefined;
+  #unansweredPingCount = 0;
   #sentLink: LinkState | undefined;
   #receivedError: LinealError | undefined;
 
@@ -37,7 +45,7 @@ export class Tabs {
     this.send({ kind: "join" });
   }
 
-  /** Whether another tab has been heard from. */
+  /** Whether another tab is known to exist. */
   get hasPeers(): boolean {
     return this.#pollTimer !== undefined;
   }
@@ -56,10 +64,29 @@ export class Tabs {
     this.send({ kind: "link", link: rest, error: error && { code: error.code, message: error.message } });
   }
 
+  /** Records that another tab exists. */
+  startPolling(): void {
+    if (this.#group) this.#pollTimer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
+  }
+
+  #poll(): void {
+    this.host.onStorageChanged();
+    if (this.host.isOwner()) this.#unansweredPingCount = 0;
+    else if (this.#unansweredPingCount++ < MAX_UNANSWERED_PING_COUNT) this.send({ kind: "ping" });
+    else {
+      this.#unansweredPingCount = 0;
+      this.host.onOwnerSilent();
+    }
+  }
+
   #receive(message: TabMessage): void {
     if (!this.#group) return;
-    this.#pollTimer ??= setInterval(() => this.host.onStorageChanged(), POLL_INTERVAL_MS);
+    this.startPolling();
+    if (message.kind === "pong" || message.kind === "link") this.#unansweredPingCount = 0;
     switch (message.kind) {
+      case "ping":
+        if (this.host.isOwner()) this.send({ kind: "pong" });
+        break;
       case "join":
         this.host.onTabJoined();
         break;
