@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,6 +40,9 @@ func damageLargestFile(t *testing.T, directory, pattern string, damage func([]by
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
+		if filepath.Ext(path) == ".wal" {
+			data = bytes.TrimRight(data, "\x00") // A segment is filled with zeros before its use.
+		}
 		if len(data) >= len(largest) {
 			largestPath, largest = path, data
 		}
@@ -72,7 +76,7 @@ func startWrittenCluster(t *testing.T, options testcluster.Options) (*testcluste
 
 func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"*.log", "*.sst", "MANIFEST-*", "OPTIONS-*"} {
+	for _, pattern := range []string{"*.wal", "*.sst", "MANIFEST-*", "OPTIONS-*"} {
 		for name, damage := range map[string]func([]byte) []byte{
 			"flip early": newBitFlip(0.1), "flip": newBitFlip(0.5), "flip late": newBitFlip(0.8), "truncate": truncateHalf, "delete": nil,
 		} {
@@ -115,7 +119,7 @@ func TestDamageWithoutIntactPeersIsRefused(t *testing.T) {
 				c.Stop(index)
 			}
 			for index := range damagedCount {
-				fileName := damageLargestFile(t, c.DataDirectory(index), "*.log", newBitFlip(0.5))
+				fileName := damageLargestFile(t, c.DataDirectory(index), "*.wal", newBitFlip(0.5))
 				err := c.TryRestart(index)
 				require.ErrorIs(t, err, eventlog.ErrCorrupt)
 				require.ErrorContains(t, err, fileName)

@@ -27,7 +27,6 @@ func (h *Host) proposeCheckpoint(r *replica) {
 		return
 	}
 	if r.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}) == nil {
-		h.expectResponses(r)
 		h.markDirty(r)
 	}
 }

@@ -104,6 +104,7 @@ func (d *Disk) applyEntries(task *Task) (err error) {
 		task.applies[slices.IndexFunc(task.applies, func(item *applyItem) bool { return item.group == group })].damage = err
 	}
 	for _, item := range task.applies {
+		item.checkpointIndex = d.db.GetCheckpointIndex(item.group)
 		if item.getLastEntry().GetType() == checkpointEntryType && item.damage == nil {
 			digest, err := d.db.ComputeDigest(item.group)
 			item.hash, item.damage = digest.Hash, err

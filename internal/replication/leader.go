@@ -125,7 +125,6 @@ func (h *Host) Propose(group uint64, command []byte) error {
 	}
 	r.leader.load.EntryCount++
 	r.leader.load.ByteCount += uint64(len(command))
-	h.expectResponses(r)
 	return nil
 }
 

@@ -165,6 +165,10 @@ func (h *Host) processReady(r *replica, ready raft.Ready) {
 	if len(ready.Entries) > 0 {
 		r.log.appendEntries(ready.Entries)
 		r.appendTime = h.now
+		if r.leader != nil {
+			// A timer that ran between the proposal and now has found the group quiescent.
+			h.expectResponses(r)
+		}
 	}
 	h.cacheSize += r.log.cacheSize
 	if ready.SoftState != nil || isNewTerm {
@@ -238,8 +242,12 @@ func (h *Host) evictEntries(r *replica, minimumIndex uint64) {
 	h.cacheSize += r.log.cacheSize
 }
 
-// truncateBusyLog truncates in large steps, because each makes storage write its buffered state.
-func (h *Host) truncateBusyLog(r *replica) {
+// truncateBusyLog truncates up to checkpointIndex at once, before storage moves those entries
+// to its tables. Beyond it the steps are large, because each makes storage write its buffered state.
+func (h *Host) truncateBusyLog(r *replica, checkpointIndex uint64) {
+	if checkpointIndex > r.log.truncated.Index && checkpointIndex <= r.replicatedIndex {
+		h.truncateEntries(r, checkpointIndex)
+	}
 	if len(r.log.retentionMarks) > 0 && r.log.retentionMarks[0] <= max(r.replicatedIndex, r.log.findRetentionLimit(retentionMarkCount)) {
 		h.truncateLog(r, 1)
 	} else {
@@ -261,9 +269,12 @@ func (h *Host) truncateLog(r *replica, minimumCount int) {
 		markCount *= 4
 	}
 	index := min(r.applied.Index, max(r.replicatedIndex, r.log.findRetentionLimit(markCount)))
-	if index < r.log.truncated.Index+uint64(minimumCount) {
-		return
+	if index >= r.log.truncated.Index+uint64(minimumCount) {
+		h.truncateEntries(r, index)
 	}
+}
+
+func (h *Host) truncateEntries(r *replica, index uint64) {
 	h.evictEntries(r, index)
 	r.log.truncateEntries(index)
 	h.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Truncate: r.log.truncated}})

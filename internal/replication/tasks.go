@@ -72,9 +72,10 @@ type applyItem struct {
 	entries   []*raftpb.Entry
 	confState *raftpb.ConfState
 	// Set by Disk.Run.
-	values []storage.Value
-	hash   uint64
-	damage error
+	values          []storage.Value
+	hash            uint64
+	checkpointIndex uint64
+	damage          error
 }
 
 func (a *applyItem) getLastEntry() *raftpb.Entry { return a.entries[len(a.entries)-1] }
@@ -285,7 +286,7 @@ func (h *Host) completeApply(item *applyItem) {
 		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: item.values})
 	}
 	h.evictEntries(r, 0)
-	h.truncateBusyLog(r)
+	h.truncateBusyLog(r, item.checkpointIndex)
 	if item.getLastEntry().GetType() == checkpointEntryType {
 		h.publishDigest(r, r.applied.Index, item.hash)
 	}

@@ -101,9 +101,23 @@ func (db *DB) writeCheckpoints(batch *batch, groups []uint64) error {
 			db.active.update(store, &db.options)
 			store.mutex.Unlock()
 		}
+		db.setCheckpointIndex(group, db.buffers[group].applied.Index)
 		db.discardBuffer(group)
 	}
 	return nil
+}
+
+func (db *DB) setCheckpointIndex(group, index uint64) {
+	db.checkpointMutex.Lock()
+	defer db.checkpointMutex.Unlock()
+	db.checkpointIndexes[group] = index
+}
+
+// GetCheckpointIndex returns an index, possibly 0, up to which the log of group can be truncated without a checkpoint.
+func (db *DB) GetCheckpointIndex(group uint64) uint64 {
+	db.checkpointMutex.Lock()
+	defer db.checkpointMutex.Unlock()
+	return db.checkpointIndexes[group]
 }
 
 // checkpointGroup makes the engine hold everything that was applied to group. It requires stateMutex.

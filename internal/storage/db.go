@@ -27,7 +27,7 @@ import (
 )
 
 // FormatVersion is the version of the keys and values that this package writes.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // ErrUnsupportedVersion marks data that another version of the program wrote.
 var ErrUnsupportedVersion = errors.New("unsupported format version")
@@ -97,6 +97,10 @@ type DB struct {
 	generationMutex sync.RWMutex
 	generations     map[uint64]uint32
 
+	// checkpointMutex guards checkpointIndexes, which WriteRaft reads without waiting for Apply.
+	checkpointMutex   sync.Mutex
+	checkpointIndexes map[uint64]uint64
+
 	maintenanceMutex sync.Mutex
 	active           activeStores
 }
@@ -114,11 +118,12 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 2*time.Second),
 			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
 		},
-		logBounds:   map[uint64]logBounds{},
-		installers:  map[uint64]*Installer{},
-		buffers:     map[uint64]*groupBuffer{},
-		generations: map[uint64]uint32{},
-		active:      activeStores{stores: map[storeKey]*activeStore{}},
+		logBounds:         map[uint64]logBounds{},
+		installers:        map[uint64]*Installer{},
+		buffers:           map[uint64]*groupBuffer{},
+		generations:       map[uint64]uint32{},
+		checkpointIndexes: map[uint64]uint64{},
+		active:            activeStores{stores: map[storeKey]*activeStore{}},
 	}
 	if err := db.checkFormat(); err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)

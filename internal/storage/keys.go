@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // The first byte of a key.
@@ -13,9 +14,10 @@ const (
 	spaceFormat   = 'F'
 	spaceIdentity = 'I'
 	spaceNode     = 'N'
-	spaceGroup    = 'g' // group, field
-	spaceRaftLog  = 'r' // group, index
 	spaceState    = 's' // group, generation, table, ...
+	// Raft's keys are transient, and a group's share a bucket.
+	spaceGroup   = kv.MinTransientByte     // group, field
+	spaceRaftLog = kv.MinTransientByte + 1 // group, index
 )
 
 // The fields of a group outside its state machine.

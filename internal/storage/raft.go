@@ -75,7 +75,8 @@ type logBounds struct{ truncatedIndex, lastIndex uint64 }
 func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
 	for index := range updates {
 		// These changes may depend on the applied state, so it must not be lost without them.
-		if update := &updates[index]; update.Truncate.Index > 0 || update.Metadata != nil || update.Tombstone != nil {
+		update := &updates[index]
+		if update.Truncate.Index > 0 && update.Truncate.Index > db.GetCheckpointIndex(update.Group) || update.Metadata != nil || update.Tombstone != nil {
 			if err := db.lockAndCheckpoint(update.Group); err != nil {
 				return err
 			}
@@ -120,6 +121,7 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 		db.generations[group] = write.generations[group]
 		delete(db.installers, group)
 		db.discardBuffer(group)
+		db.setCheckpointIndex(group, 0)
 		db.active.removeGroup(group)
 		// An error delays only maintenance, and reads of the group report it.
 		_ = db.scheduleDirtyStores(db.getSpace(group))

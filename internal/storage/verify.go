@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -67,11 +68,13 @@ func (db *DB) Verify(ctx context.Context, group uint64) error {
 		return err
 	}
 	defer snapshot.Close()
-	reader := snapshot.reader
-	for _, prefix := range [][]byte{groupPrefix(spaceGroup, group), groupPrefix(spaceRaftLog, group), reader.space.buildPrefix(0)} {
-		if err := reader.verifyChecksums(ctx, prefix); err != nil {
-			return snapshot.wrapError(err)
-		}
+	err = cmp.Or(
+		verifyChecksums(ctx, db.engine, groupPrefix(spaceGroup, group)),
+		verifyChecksums(ctx, db.engine, groupPrefix(spaceRaftLog, group)),
+		verifyChecksums(ctx, snapshot.view, snapshot.reader.space.buildPrefix(0)),
+	)
+	if err != nil {
+		return snapshot.wrapError(err)
 	}
 	for afterStoreID := ""; ; {
 		stores, err := snapshot.ListStores(afterStoreID, verifyPageSize)
@@ -88,10 +91,10 @@ func (db *DB) Verify(ctx context.Context, group uint64) error {
 }
 
 // verifyChecksums scans in pages, because an open scan retains the engine's memtables.
-func (r stateReader) verifyChecksums(ctx context.Context, prefix []byte) error {
+func verifyChecksums(ctx context.Context, reader kv.Reader, prefix []byte) error {
 	for start, keyCount := prefix, verifyPageSize; keyCount == verifyPageSize; {
 		keyCount = 0
-		err := scanValues(r, start, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		err := scanValues(reader, start, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
 			if keyCount++; keyCount == verifyPageSize {
 				start = append(key[:len(key):len(key)], 0)
 			}

@@ -32,11 +32,12 @@ func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 
 	tables, err := filepath.Glob(filepath.Join(directory, "*.sst"))
 	require.NoError(t, err)
-	require.Len(t, tables, 1)
-	content, err := os.ReadFile(tables[0])
-	require.NoError(t, err)
-	content[len(content)/2] ^= 0xff
-	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	for _, table := range tables {
+		content, err := os.ReadFile(table)
+		require.NoError(t, err)
+		content[len(content)/2] ^= 0xff
+		require.NoError(t, os.WriteFile(table, content, 0o600))
+	}
 
 	// Opening reads a key too, which may share the damaged block.
 	if engine, err = OpenPebble(directory, PebbleOptions{}); err == nil {

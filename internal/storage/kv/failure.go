@@ -99,6 +99,17 @@ func (m *failureMonitor) logError(message string, err error) {
 	}
 }
 
+// reportBackgroundError fails the engine if the cause is permanent. Pebble would retry a
+// flush or compaction without delay, and stall writes in the end.
+func (m *failureMonitor) reportBackgroundError(err error) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
+		if errors.Is(err, cause) {
+			m.fail(err)
+		}
+	}
+	m.logError("storage background operation failed", err)
+}
+
 func (m *failureMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		// The default handler is fatal. The operation that found the damage returns an error.
@@ -106,16 +117,7 @@ func (m *failureMonitor) newEventListener() *pebble.EventListener {
 			m.damage.CompareAndSwap(nil, new(fmt.Errorf("file %s (%w): %w", info.Path, info.Details, eventlog.ErrCorrupt)))
 			m.logError("storage file "+info.Path+" is damaged", info.Details)
 		},
-		// Pebble retries a flush or compaction without delay, and stalls writes in the end.
-		// These causes are permanent, so the engine fails instead.
-		BackgroundError: func(err error) {
-			for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
-				if errors.Is(err, cause) {
-					m.fail(err)
-				}
-			}
-			m.logError("storage background operation failed", err)
-		},
+		BackgroundError: m.reportBackgroundError,
 		// A compaction that reads a damaged table can never succeed either.
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if pebble.IsCorruptionError(info.Err) {

@@ -1,25 +1,35 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// logCategory is the category with which Pebble creates its write-ahead log files.
+// logCategory is the category with which Pebble creates its own write-ahead log, which stays empty.
 const logCategory vfs.DiskWriteCategory = "pebble-wal"
 
 // haltingFS reports write errors to the failure monitor and never returns them, so
-// the files stay as a power loss would leave them. Pebble answers an error in its
-// write-ahead log with a panic that cannot always be recovered.
+// the files stay as a power loss would leave them. Pebble answers some of these
+// errors with a panic that cannot always be recovered.
 type haltingFS struct {
 	vfs.FS
 	monitor *failureMonitor
+	// beforeTable precedes the creation of each table.
+	beforeTable func() error
 }
 
 func (fs haltingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Ext(name) == ".sst" {
+		// After a failure, Pebble would retry its flush without delay.
+		if err := cmp.Or(fs.monitor.Err(), fs.beforeTable()); err != nil {
+			fs.monitor.halt(err)
+		}
+	}
 	file, err := fs.FS.Create(name, category)
 	return fs.wrapFile(name, category == logCategory, file, err)
 }

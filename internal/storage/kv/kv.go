@@ -3,10 +3,23 @@
 //
 // Batches are atomic and totally ordered. A crash keeps a prefix of them that
 // includes the last synced one. Engines and views are safe for concurrent use;
-// batches are not. Keys that start with a zero byte are reserved.
+// batches are not. Keys that start with the byte 0 or 0xff are reserved.
 package kv
 
-import "errors"
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Keys whose first byte is at least MinTransientByte are transient: they should be
+// short-lived and rarely read, and cost little to write. They are as durable as other
+// keys, but a View must not be used for them, and a scan may see part of a concurrent
+// batch. Those with the same first BucketPrefixSize bytes should be few, or be written
+// in ascending order.
+const (
+	MinTransientByte = 0xf0
+	BucketPrefixSize = 9
+)
 
 var (
 	// ErrFailed marks an engine that accepts no more writes after a disk error.
@@ -50,16 +63,13 @@ const (
 	operationDeleteRange
 )
 
-// operation holds the end offsets of a key and of a value or range end in Batch.data.
-type operation struct {
-	kind             operationKind
-	keyEnd, valueEnd int
-}
+// operationHeaderSize covers an operation's kind, and the sizes of its key and of its value or range end.
+const operationHeaderSize = 1 + 4 + 4
 
 // Batch is a list of writes. The zero value is empty. Its methods copy their arguments.
 type Batch struct {
-	data       []byte
-	operations []operation
+	// data is the encoded operations, as the write-ahead log stores them.
+	data []byte
 }
 
 // Set sets the value of key to the concatenation of valueParts.
@@ -72,24 +82,29 @@ func (b *Batch) Delete(key []byte) { b.add(operationDelete, key) }
 func (b *Batch) DeleteRange(start, end []byte) { b.add(operationDeleteRange, start, end) }
 
 // IsEmpty reports whether b has no writes.
-func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
+func (b *Batch) IsEmpty() bool { return len(b.data) == 0 }
 
 // Reset empties b and keeps its memory.
-func (b *Batch) Reset() { b.data, b.operations = b.data[:0], b.operations[:0] }
+func (b *Batch) Reset() { b.data = b.data[:0] }
 
 func (b *Batch) add(kind operationKind, key []byte, valueParts ...[]byte) {
-	b.data = append(b.data, key...)
-	keyEnd := len(b.data)
+	valueSize := 0
+	for _, part := range valueParts {
+		valueSize += len(part)
+	}
+	b.data = binary.LittleEndian.AppendUint32(append(b.data, byte(kind)), uint32(len(key)))
+	b.data = append(binary.LittleEndian.AppendUint32(b.data, uint32(valueSize)), key...)
 	for _, part := range valueParts {
 		b.data = append(b.data, part...)
 	}
-	b.operations = append(b.operations, operation{kind, keyEnd, len(b.data)})
 }
 
-func (b *Batch) visitOperations(visit func(kind operationKind, key, value []byte)) {
-	offset := 0
-	for _, operation := range b.operations {
-		visit(operation.kind, b.data[offset:operation.keyEnd], b.data[operation.keyEnd:operation.valueEnd])
-		offset = operation.valueEnd
+// visitOperations decodes the data of one or more batches.
+func visitOperations(data []byte, visit func(kind operationKind, key, value []byte)) {
+	for len(data) > 0 {
+		keyEnd := operationHeaderSize + int(binary.LittleEndian.Uint32(data[1:]))
+		valueEnd := keyEnd + int(binary.LittleEndian.Uint32(data[5:]))
+		visit(operationKind(data[0]), data[operationHeaderSize:keyEnd], data[keyEnd:valueEnd])
+		data = data[valueEnd:]
 	}
 }

@@ -65,17 +65,18 @@ func requireContent(t *testing.T, reader Reader, expected map[string]string, sta
 
 // runModel compares engine with a map. crash returns the engine after a power loss.
 func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engine) {
-	drawKey := func() string { return fmt.Sprintf("k%02d", random.IntN(60)) }
+	prefixes := []string{"k", "\xf0", "\xf1bucket-1", "\xf1bucket-2"}
+	drawKey := func() string { return fmt.Sprintf("%s%02d", prefixes[random.IntN(len(prefixes))], random.IntN(20)) }
 	// states holds the content after the last sync and after each later batch.
 	states := []map[string]string{{}}
-	for step := range 600 {
+	for step := range 2000 {
 		previous := states[len(states)-1]
 		view, err := engine.NewView()
 		require.NoError(t, err)
 		current, batch := maps.Clone(previous), &Batch{}
 		for range random.IntN(6) {
 			switch key, end := drawKey(), drawKey(); {
-			case random.IntN(10) == 0 && key < end:
+			case key < end && (random.IntN(40) == 0 || key[:len(key)-2] == end[:len(end)-2] && random.IntN(2) == 0):
 				batch.DeleteRange([]byte(key), []byte(end))
 				maps.DeleteFunc(current, func(other, _ string) bool { return key <= other && other < end })
 			case random.IntN(4) == 0:
@@ -92,14 +93,21 @@ func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engin
 			states = nil
 		}
 		states = append(states, current)
-		requireContent(t, engine, current, drawKey(), drawKey())
-		requireContent(t, view, previous, drawKey(), drawKey())
+		// A read moves transient keys to Pebble, so most steps make none.
+		if random.IntN(20) == 0 {
+			requireContent(t, engine, current, drawKey(), drawKey())
+		}
+		requireContent(t, engine, current, fmt.Sprintf("k%02d", random.IntN(20)), fmt.Sprintf("k%02d", random.IntN(20)))
+		requireContent(t, view, previous, fmt.Sprintf("k%02d", random.IntN(20)), fmt.Sprintf("k%02d", random.IntN(20)))
+		if onDisk, isOnDisk := engine.(*Pebble); isOnDisk && random.IntN(30) == 0 {
+			require.NoError(t, onDisk.releaseLog(time.Now().Add(time.Duration(random.IntN(2))*time.Hour)))
+		}
 		require.NoError(t, view.Close())
 		if random.IntN(40) == 0 {
 			crashed := crash()
 			require.NoError(t, engine.Close())
 			engine = crashed
-			recovered, err := readRange(engine, "k", "z")
+			recovered, err := readRange(engine, "k", "\xff")
 			require.NoError(t, err)
 			require.True(t, slices.ContainsFunc(states, func(state map[string]string) bool { return maps.Equal(state, recovered) }),
 				"state after the crash at step %d is no prefix that includes the last sync", step)
@@ -125,9 +133,14 @@ func TestPebbleMatchesModel(t *testing.T) {
 	})
 }
 
+// buildKey alternates between ordinary and transient keys.
+func buildKey(index int) string {
+	return fmt.Sprintf("%s%06d", []string{"k", "\xf0bucket-1"}[index%2], index)
+}
+
 func writeKey(engine Engine, index int, shouldSync bool) error {
 	var batch Batch
-	batch.Set(fmt.Appendf(nil, "k%06d", index), buildValue(index))
+	batch.Set([]byte(buildKey(index)), buildValue(index))
 	return engine.Write(&batch, shouldSync)
 }
 
@@ -143,7 +156,7 @@ func TestMemoryCrashDropsUnsyncedWrites(t *testing.T) {
 		require.NoError(t, writeKey(engine, index, index == 1))
 	}
 	for expectedCount, copied := range map[int]*Memory{2: engine.Crash(0), 3: engine.Crash(1), 4: engine.Clone().Crash(0)} {
-		content, err := readRange(copied, "k", "z")
+		content, err := readRange(copied, "k", "\xff")
 		require.NoError(t, err)
 		require.Len(t, content, expectedCount)
 	}
@@ -153,7 +166,7 @@ func TestPebbleFailsOnDiskErrorAndKeepsSyncedWrites(t *testing.T) {
 	syncKinds := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}
 	writeKinds := []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}
 	createKinds := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpReuseForWrite}
-	for _, file := range []string{".log", ".sst", "MANIFEST"} {
+	for _, file := range []string{".wal", ".sst", "MANIFEST"} {
 		for name, kinds := range map[string][]errorfs.OpKind{"sync": syncKinds, "write": writeKinds, "create": createKinds} {
 			if file == "MANIFEST" && name == "create" {
 				continue // This test does not fill a manifest.
@@ -181,7 +194,8 @@ func runDiskError(t *testing.T, syncInterval int, shouldFail func(errorfs.Op) bo
 	})))
 	writeErr := make(chan error, 1)
 	go func() {
-		for index := 0; ; index++ {
+		defer close(writeErr)
+		for index := range 20_000 {
 			isFaulty.Store(index > 20)
 			shouldSync := index%syncInterval == 0
 			if err := writeKey(engine, index, shouldSync); err != nil {
@@ -207,9 +221,12 @@ func runDiskError(t *testing.T, syncInterval int, shouldFail func(errorfs.Op) bo
 	expectedCount := int(syncedCount.Load())
 	recovered := mustOpenPebble(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	defer recovered.Close()
-	content, err := readRange(recovered, "k", fmt.Sprintf("k%06d", expectedCount))
+	content, err := readRange(recovered, "k", "\xff")
 	require.NoError(t, err)
-	require.Len(t, content, expectedCount)
+	require.GreaterOrEqual(t, len(content), expectedCount)
+	for index := range len(content) {
+		require.True(t, content[buildKey(index)] == string(buildValue(index)), "key %d", index)
+	}
 }
 
 func flipBit(t *testing.T, fs vfs.FS, path string, bitIndex int) {
@@ -232,6 +249,9 @@ func TestPebbleBitFlipsNeverGiveWrongData(t *testing.T) {
 	engine := mustOpenPebble(t, original)
 	for index := range keyCount {
 		require.NoError(t, writeKey(engine, index, true))
+		if index%40 == 39 {
+			require.NoError(t, engine.releaseLog(time.Now().Add(time.Duration(index)*time.Hour)))
+		}
 	}
 	require.NoError(t, engine.Close())
 	names, err := original.List(testDirectory)
@@ -249,11 +269,14 @@ func TestPebbleBitFlipsNeverGiveWrongData(t *testing.T) {
 			var content map[string]string
 			damaged, err := openTestPebble(fs)
 			if err == nil {
-				content, err = readRange(damaged, "k", "z")
+				content, err = readRange(damaged, "k", "\xff")
 				err = errors.Join(err, damaged.Close())
 			}
-			for index := range len(content) {
-				require.True(t, content[fmt.Sprintf("k%06d", index)] == string(buildValue(index)), "key %d after flipping bit %d of %s", index, bitIndex, name)
+			for index := range keyCount {
+				// A failed scan ends early in the order of the keys, which is not that of the writes.
+				if value, isFound := content[buildKey(index)]; isFound || err == nil && index < len(content) {
+					require.True(t, value == string(buildValue(index)), "key %d after flipping bit %d of %s", index, bitIndex, name)
+				}
 			}
 			if strings.HasSuffix(name, ".sst") && len(content) < keyCount {
 				require.ErrorIs(t, err, eventlog.ErrCorrupt)

@@ -72,7 +72,7 @@ func (m *Memory) Write(batch *Batch, shouldSync bool) error {
 	if m.writeErr != nil {
 		return m.writeErr
 	}
-	batch = &Batch{data: slices.Clone(batch.data), operations: slices.Clone(batch.operations)}
+	batch = &Batch{data: slices.Clone(batch.data)}
 	applyToTree(m.current, batch)
 	m.unsynced = append(m.unsynced, batch)
 	if shouldSync {
@@ -83,7 +83,7 @@ func (m *Memory) Write(batch *Batch, shouldSync bool) error {
 
 // applyToTree retains the memory of batch.
 func applyToTree(state *tree, batch *Batch) {
-	batch.visitOperations(func(kind operationKind, key, value []byte) {
+	visitOperations(batch.data, func(kind operationKind, key, value []byte) {
 		switch kind {
 		case operationSet:
 			state.ReplaceOrInsert(item{key, value})

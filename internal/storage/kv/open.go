@@ -1,0 +1,150 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/storage/wal"
+)
+
+const (
+	defaultCacheSize    = 64 << 20
+	defaultMemTableSize = 32 << 20
+	maxMemTableCount    = 4
+	// The write-ahead log has segments of a quarter of a memtable, and is released above
+	// maxLogFactor memtables. That bounds the transient keys in memory and the replay.
+	segmentDivisor = 4
+	maxLogFactor   = 6
+	// maxLogSize keeps a restart short with any size of memtable.
+	maxLogSize = 256 << 20
+)
+
+// PebbleOptions configures OpenPebble. The zero value selects the defaults.
+type PebbleOptions struct {
+	// Logger receives Pebble's errors. The default is slog.Default().
+	Logger *slog.Logger
+	// CacheSize is the size of the block cache in bytes. The default is 64 MiB.
+	CacheSize int64
+	// MemTableSize is the size of each of up to four memtables. The default is 32 MiB.
+	MemTableSize uint64
+	// FS replaces the operating system's file system in tests.
+	FS vfs.FS
+}
+
+// OpenPebble opens or creates the engine in directory and locks it.
+func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
+	options = PebbleOptions{
+		Logger: cmp.Or(options.Logger, slog.Default()), FS: cmp.Or(options.FS, vfs.Default),
+		CacheSize: cmp.Or(options.CacheSize, defaultCacheSize), MemTableSize: cmp.Or(options.MemTableSize, defaultMemTableSize),
+	}
+	p := &Pebble{failureMonitor: newFailureMonitor(options.Logger), maxLogSize: min(maxLogFactor*options.MemTableSize, maxLogSize), flushTime: time.Now()}
+	if err := p.runUntilFailure(func() error { return convertError(p.recoverDirectory(directory, options)) }); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
+	}
+	var ctx context.Context
+	ctx, p.stopBackground = context.WithCancel(context.Background())
+	p.background.Go(func() { p.runLogReleaser(ctx) })
+	p.background.Go(func() { p.runReclaimer(ctx) })
+	return p, nil
+}
+
+func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error {
+	// A table must not become durable before the part of the log that it reflects, whose transient keys it lacks.
+	var openedLog atomic.Pointer[wal.Log]
+	syncLog := func() error {
+		if log := openedLog.Load(); log != nil {
+			return log.Sync()
+		}
+		return nil
+	}
+	stored, recovered, err := inspectDirectory(directory, buildPebbleOptions(options, p.failureMonitor, syncLog))
+	if err != nil {
+		return err
+	}
+	if p.db, err = pebble.Open(directory, buildPebbleOptions(options, p.failureMonitor, syncLog)); err != nil {
+		return err
+	}
+	p.log, err = wal.Open(directory, recovered, wal.Options{
+		FS: options.FS, SegmentSize: int64(min(options.MemTableSize, defaultMemTableSize) / segmentDivisor), ReportError: p.reportBackgroundError,
+	})
+	if err != nil {
+		return errors.Join(err, p.db.Close())
+	}
+	openedLog.Store(p.log)
+	p.stored, p.releasedPosition = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored.releasedPosition
+	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[string]*bucket{}}
+	// Pebble may have some of these writes. Repeating all of them in order gives the same state.
+	for _, record := range recovered.Records {
+		if err := p.applyOperations(record.Payload, record.End()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inspectDirectory opens the files read-only, because Pebble would delete the tables
+// that a damaged manifest no longer lists.
+func inspectDirectory(directory string, options *pebble.Options) (stored progress, recovered wal.Recovered, err error) {
+	if _, err := options.FS.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return stored, recovered, nil
+	}
+	options.ReadOnly = true
+	db, err := pebble.Open(directory, options)
+	switch {
+	case err == nil:
+		defer func() { err = cmp.Or(err, db.Close()) }()
+		if stored, err = readProgress(pebbleReader{source: db}); err != nil {
+			return stored, recovered, err
+		}
+	case errors.Is(err, pebble.ErrDBDoesNotExist):
+	case errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"):
+		// Pebble has no error type for this damage.
+		return stored, recovered, fmt.Errorf("a file is missing or truncated (%w): %w", err, eventlog.ErrCorrupt)
+	default:
+		return stored, recovered, err
+	}
+	recovered, err = wal.Read(options.FS, directory, stored.releasedPosition, stored.appliedPosition)
+	return stored, recovered, err
+}
+
+func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor, beforeTable func() error) *pebble.Options {
+	// Pebble deducts its memtables from the cache. Without this addition, the two that
+	// it holds under load would leave nothing, not even for index and filter blocks.
+	cacheSize := options.CacheSize + 2*int64(options.MemTableSize)
+	result := &pebble.Options{
+		FS:                          haltingFS{checksumFS{options.FS}, monitor, beforeTable},
+		DisableWAL:                  true,
+		MaxManifestFileSize:         4 << 20,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		Logger:                      pebbleLogger{monitor},
+		EventListener:               monitor.newEventListener(),
+		CacheSize:                   cacheSize,
+		MemTableSize:                options.MemTableSize,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		// A higher value saves CPU but keeps dead keys longer: journal/storage.md.
+		L0CompactionThreshold: 8,
+		// A write stall would stop Raft, so prefer slower reads during an import.
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+	}
+	result.TargetFileSizes[0] = 8 << 20
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 16 << 10
+		result.Levels[level].IndexBlockSize = 64 << 10
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	return result
+}

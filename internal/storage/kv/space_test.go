@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeletedTransientKeysNeverReachPebble(t *testing.T) {
+	engine := mustOpenPebble(t, vfs.NewMem())
+	defer engine.Close()
+	for index := 1; index < 4000; index += 2 {
+		require.NoError(t, writeKey(engine, index, true))
+		var batch Batch
+		batch.DeleteRange([]byte(buildKey(1)), []byte(buildKey(index)))
+		require.NoError(t, engine.Write(&batch, false))
+	}
+	require.NoError(t, engine.releaseLog(time.Now().Add(time.Hour)))
+	require.NotZero(t, engine.db.Metrics().Flush.Count)
+	require.Less(t, engine.db.Metrics().Levels[0].TableBytesFlushed, uint64(100<<10))
+}
+
+func TestLogIsBounded(t *testing.T) {
+	engine := mustOpenPebble(t, vfs.NewMem())
+	defer engine.Close()
+	for index := range 4000 {
+		require.NoError(t, writeKey(engine, index, index%4 == 0))
+		engine.writeMutex.Lock()
+		size := engine.log.End() - engine.releasedPosition
+		engine.writeMutex.Unlock()
+		require.LessOrEqual(t, size, 2*engine.maxLogSize)
+	}
+}
+
+func TestIdleEngineReclaimsDeadKeys(t *testing.T) {
+	const keyCount, liveSize = 2000, 1000 * 4000
+	engine, err := OpenPebble(testDirectory, PebbleOptions{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer engine.Close()
+	// Three versions of each key are too few for Pebble to compact them.
+	for range 3 {
+		for index := 0; index < keyCount; index += 2 {
+			require.NoError(t, writeKey(engine, index, false))
+		}
+		require.NoError(t, engine.db.Flush())
+	}
+	require.Eventually(t, func() bool { return engine.db.Metrics().DiskSpaceUsage() < liveSize*21/20 }, 30*time.Second, 50*time.Millisecond)
+}

@@ -1,0 +1,174 @@
+// Package wal is a write-ahead log in segment files, with group commit.
+//
+// A position counts the bytes appended since the log was created. Sync writes all
+// pending appends as one record and waits for the disk, so at most the last record is
+// torn by a crash, and any other invalid record is damage. A Log is safe for concurrent use.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// firstSegmentDivisor keeps the first segment small, because it is not filled with zeros.
+	firstSegmentDivisor = 8
+	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
+	maxRetainedSize = 8 << 20
+)
+
+// Options configures a Log. All fields are required.
+type Options struct {
+	FS          vfs.FS
+	SegmentSize int64
+	// ReportError receives the failures to create or delete a segment. Meanwhile the current one grows.
+	ReportError func(error)
+}
+
+// Log is an open write-ahead log.
+type Log struct {
+	options       Options
+	directory     string
+	directoryFile vfs.File
+	closing       chan struct{}
+	manager       sync.WaitGroup
+	spareRequests chan struct{}
+	spare         chan *openSegment
+	// After Open, only the manager uses lastNumber.
+	lastNumber uint64
+
+	// syncMutex guards the following fields, and is locked before mutex.
+	syncMutex   sync.Mutex
+	active      *openSegment
+	syncedEnd   uint64
+	spareBuffer []byte
+	err         error
+
+	mutex sync.Mutex
+	// pending is the next record: room for its header, and the data up to end.
+	pending          []byte
+	end              uint64
+	sealed, recycled []segment
+}
+
+// Open continues recovered in a new segment. The caller must have locked directory.
+func Open(directory string, recovered Recovered, options Options) (*Log, error) {
+	l := &Log{
+		options: options, directory: directory, closing: make(chan struct{}), spareRequests: make(chan struct{}, 1), spare: make(chan *openSegment, 1),
+		syncedEnd: recovered.end, pending: make([]byte, headerSize), end: recovered.end, sealed: recovered.segments,
+	}
+	if count := len(l.sealed); count > 0 {
+		l.lastNumber = l.sealed[count-1].number
+	}
+	// After a crash of the process, the last record may be only in the page cache.
+	err := l.syncSegment(recovered.lastWrittenName)
+	if err == nil {
+		l.directoryFile, err = options.FS.OpenDir(directory)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open write-ahead log in %s: %w", directory, err)
+	}
+	if l.active, err = l.createSegment(nil, 0); err != nil {
+		return nil, errors.Join(err, l.directoryFile.Close())
+	}
+	l.active.capacity /= firstSegmentDivisor
+	l.manager.Go(l.runSegmentManager)
+	return l, nil
+}
+
+func (l *Log) syncSegment(name string) error {
+	if name == "" {
+		return nil
+	}
+	file, err := l.options.FS.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// Append copies data to memory. It returns the position after data, and the number of bytes that await Sync.
+func (l *Log) Append(data []byte) (end uint64, pendingSize int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pending, l.end = append(l.pending, data...), l.end+uint64(len(data))
+	return l.end, len(l.pending) - headerSize
+}
+
+// End returns the position after the last append.
+func (l *Log) End() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// Sync makes all earlier appends durable. After an error it fails for ever, because the
+// operating system may have discarded the pages that it could not write.
+func (l *Log) Sync() error {
+	requiredEnd := l.End()
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if l.err != nil || l.syncedEnd >= requiredEnd {
+		return l.err
+	}
+	l.mutex.Lock()
+	record, end := l.pending, l.end
+	l.pending, l.spareBuffer = append(l.spareBuffer[:0], make([]byte, headerSize)...), nil
+	l.mutex.Unlock()
+	if err := l.writeRecord(record); err != nil {
+		l.err = fmt.Errorf("write %s: %w", l.getPath(l.active.getName()), err)
+		return l.err
+	}
+	if l.syncedEnd = end; cap(record) <= maxRetainedSize {
+		l.spareBuffer = record
+	}
+	return nil
+}
+
+func (l *Log) writeRecord(record []byte) error {
+	if l.active.offset+int64(len(record)) > l.active.capacity && len(l.spare) > 0 {
+		if err := l.rotateSegment(); err != nil {
+			return err
+		}
+	}
+	active := l.active
+	sealRecord(record, active.salt, l.syncedEnd)
+	if _, err := active.file.WriteAt(record, active.offset); err != nil {
+		return err
+	}
+	if active.offset += int64(len(record)); active.offset >= active.capacity/2 && len(l.spare) == 0 {
+		select {
+		case l.spareRequests <- struct{}{}:
+		default:
+		}
+	}
+	return active.file.SyncData()
+}
+
+func (l *Log) rotateSegment() error {
+	previous := l.active
+	l.active, previous.Boundary = <-l.spare, Boundary{End: l.syncedEnd, SealTime: time.Now()}
+	err := previous.file.Close()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sealed = append(l.sealed, previous.segment)
+	return err
+}
+
+// Close syncs the log and deletes the files that hold no records. It must be called once.
+func (l *Log) Close() error {
+	close(l.closing)
+	l.manager.Wait()
+	err := l.Sync()
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if len(l.spare) > 0 {
+		spare := <-l.spare
+		err = errors.Join(err, spare.file.Close(), l.deleteSegments([]segment{spare.segment}))
+	}
+	return errors.Join(err, l.deleteRecycled(time.Now()), l.active.file.Close(), l.directoryFile.Close())
+}

@@ -1,0 +1,82 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wistera/lineal/internal/eventlog"
+)
+
+// Recovered is the content of a log's directory. The zero value is an empty log.
+type Recovered struct {
+	// Records are consecutive.
+	Records  []Record
+	end      uint64
+	segments []segment
+	// lastWrittenName is the segment that holds the last of Records.
+	lastWrittenName string
+}
+
+// Read returns the records after the position start, and changes no file. The log must
+// reach at least minEnd. Damage gives an error that wraps eventlog.ErrCorrupt.
+func Read(files vfs.FS, directory string, start, minEnd uint64) (Recovered, error) {
+	names, err := files.List(directory)
+	if err != nil {
+		return Recovered{}, err
+	}
+	slices.Sort(names)
+	result := Recovered{end: start}
+	// A gap lies in or after the segment with the last intact record.
+	var suspectNames []string
+	for _, name := range names {
+		current, isSegment := parseSegmentName(name)
+		if !isSegment {
+			continue
+		}
+		content, err := readFile(files, files.PathJoin(directory, name))
+		if err != nil {
+			return Recovered{}, fmt.Errorf("read write-ahead log %s: %w", name, err)
+		}
+		suspectNames = append(suspectNames, name)
+		for _, record := range findRecords(content, current.salt) {
+			if record.End() <= start {
+				continue
+			}
+			// A record is written only once its predecessor is durable, so no crash leaves a gap.
+			if record.Start != result.end {
+				return Recovered{}, newGapError(suspectNames, result.end, record.Start)
+			}
+			result.Records, result.end, result.lastWrittenName = append(result.Records, record), record.End(), name
+			suspectNames = suspectNames[len(suspectNames)-1:]
+		}
+		current.End = result.end
+		result.segments = append(result.segments, current)
+	}
+	if result.end < minEnd {
+		return Recovered{}, newGapError(suspectNames, result.end, minEnd)
+	}
+	return result, nil
+}
+
+func newGapError(suspectNames []string, start, end uint64) error {
+	return fmt.Errorf("write-ahead log lacks the positions %d to %d, so a file is lost, or the MANIFEST or one of [%s] is damaged: %w",
+		start, end, strings.Join(suspectNames, " "), eventlog.ErrCorrupt)
+}
+
+func readFile(files vfs.FS, path string) (content []byte, err error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		content = make([]byte, info.Size())
+		_, err = io.ReadFull(file, content)
+	}
+	return content, errors.Join(err, file.Close())
+}

@@ -1,0 +1,189 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentNameFormat = "%012d-%016x.wal"
+	// recycledLifetime is how long a released file waits for its reuse.
+	recycledLifetime = 20 * time.Second
+	zeroChunkSize    = 256 << 10
+)
+
+// Boundary is the end of a segment that receives no more records.
+type Boundary struct {
+	End uint64
+	// SealTime is zero for a segment from before Open.
+	SealTime time.Time
+}
+
+// segment is one file. Its name holds its number, which orders the files, and its salt.
+type segment struct {
+	Boundary
+	number, salt uint64
+	releaseTime  time.Time
+}
+
+func (s segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.number, s.salt) }
+
+func parseSegmentName(name string) (parsed segment, isSegment bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.salt)
+	return parsed, err == nil && parsed.getName() == name
+}
+
+// openSegment is a segment that receives, or will receive, records.
+type openSegment struct {
+	segment
+	file vfs.File
+	// The log moves to the next segment, if one is ready, once offset has reached capacity.
+	offset, capacity int64
+}
+
+func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.directory, name) }
+
+// createSegment returns an empty segment with a durable name, in the file of recycled if that is not nil.
+func (l *Log) createSegment(recycled *segment, zeroedSize int64) (created *openSegment, err error) {
+	l.lastNumber++
+	created = &openSegment{segment: segment{number: l.lastNumber, salt: rand.Uint64()}, capacity: l.options.SegmentSize}
+	path := l.getPath(created.getName())
+	if recycled == nil {
+		created.file, err = l.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	} else if err = l.options.FS.Rename(l.getPath(recycled.getName()), path); err == nil {
+		created.file, err = l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		zeroedSize = 0
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create write-ahead log %s: %w", path, err)
+	}
+	// A sync that allocates no block and changes no size needs no commit of the file
+	// system's journal, which makes it a third faster. Each chunk is synced by itself,
+	// so that it delays the log's own syncs only briefly.
+	zeros := make([]byte, min(zeroedSize, zeroChunkSize))
+	for offset := int64(0); offset < zeroedSize && err == nil; offset += zeroChunkSize {
+		if _, err = created.file.WriteAt(zeros, offset); err == nil {
+			err = created.file.SyncData()
+		}
+	}
+	if err == nil {
+		err = l.directoryFile.Sync()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("prepare write-ahead log %s: %w", path, errors.Join(err, created.file.Close(), l.options.FS.Remove(path)))
+	}
+	return created, nil
+}
+
+// runSegmentManager keeps the creation and the deletion of files off the path of Sync.
+func (l *Log) runSegmentManager() {
+	ticker := time.NewTicker(recycledLifetime / 10)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case <-l.closing:
+			return
+		case <-l.spareRequests:
+			err = l.prepareSpare()
+		case <-ticker.C:
+			err = l.deleteRecycled(time.Now().Add(-recycledLifetime))
+		}
+		if err != nil {
+			l.options.ReportError(err)
+		}
+	}
+}
+
+func (l *Log) prepareSpare() error {
+	if len(l.spare) > 0 {
+		return nil
+	}
+	var recycled *segment
+	l.mutex.Lock()
+	if count := len(l.recycled); count > 0 {
+		recycled, l.recycled = new(l.recycled[count-1]), l.recycled[:count-1]
+	}
+	l.mutex.Unlock()
+	spare, err := l.createSegment(recycled, l.options.SegmentSize)
+	if err == nil {
+		l.spare <- spare
+	}
+	return err
+}
+
+// deleteRecycled deletes the files that were released by maxReleaseTime.
+func (l *Log) deleteRecycled(maxReleaseTime time.Time) error {
+	l.mutex.Lock()
+	expired := takePrefix(&l.recycled, func(s segment) bool { return !s.releaseTime.After(maxReleaseTime) })
+	l.mutex.Unlock()
+	return l.deleteSegments(expired)
+}
+
+func (l *Log) deleteSegments(segments []segment) (err error) {
+	for _, deleted := range segments {
+		err = errors.Join(err, l.options.FS.Remove(l.getPath(deleted.getName())))
+	}
+	return err
+}
+
+// takePrefix removes and returns the leading segments that match.
+func takePrefix(segments *[]segment, isMatch func(segment) bool) []segment {
+	count := 0
+	for count < len(*segments) && isMatch((*segments)[count]) {
+		count++
+	}
+	prefix := slices.Clone((*segments)[:count])
+	*segments = (*segments)[count:]
+	return prefix
+}
+
+// ListBoundaries returns the positions that Release accepts, in ascending order.
+func (l *Log) ListBoundaries() (boundaries []Boundary) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sealed := range l.sealed {
+		boundaries = append(boundaries, sealed.Boundary)
+	}
+	return boundaries
+}
+
+// Release gives up the segments that end by position. No later Read may start before it.
+func (l *Log) Release(position uint64) error {
+	var unusable []segment
+	l.mutex.Lock()
+	released := takePrefix(&l.sealed, func(s segment) bool { return s.End <= position })
+	l.mutex.Unlock()
+	for _, current := range released {
+		info, err := l.options.FS.Stat(l.getPath(current.getName()))
+		if err != nil || info.Size() < l.options.SegmentSize || info.Size() > l.options.SegmentSize*3/2 {
+			unusable = append(unusable, current)
+			continue
+		}
+		l.mutex.Lock()
+		current.releaseTime = time.Now()
+		l.recycled = append(l.recycled, current)
+		l.mutex.Unlock()
+	}
+	return l.deleteSegments(unusable)
+}
+
+// DiskUsage returns the size of the log's files in bytes.
+func (l *Log) DiskUsage() (size uint64, err error) {
+	names, err := l.options.FS.List(l.directory)
+	for _, name := range names {
+		if _, isSegment := parseSegmentName(name); !isSegment {
+			continue
+		}
+		// The file may have been renamed or deleted meanwhile.
+		if info, err := l.options.FS.Stat(l.getPath(name)); err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	return size, err
+}
