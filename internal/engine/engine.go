@@ -227,7 +227,7 @@ func (e *Engine) updateLeadership(now time.Time, leadership replication.Leadersh
 		e.Leader.SetServing(leadership.Group, e.Host.HasMajorityContact(leadership.Group))
 		e.Leader.CloseTerm(now, leadership.Group)
 	} else if e.Leader.GetTerm(leadership.Group) != leadership.Term {
-		e.Leader.StartTerm(leadership.Group, leadership.Term)
+		e.Leader.StartTerm(now, leadership.Group, leadership.Term)
 	}
 	e.Relay.UpdateLocation(now, &peerwire.Location{Partition: leadership.Group, NodeId: leadership.Leader, Term: leadership.Term})
 }

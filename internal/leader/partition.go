@@ -67,7 +67,11 @@ type entry struct {
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
-func (l *Leader) StartTerm(partitionID, term uint64) {
+func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
+	if l.partitions[partitionID] != nil {
+		// The closing term's last results may have arrived since the last flush.
+		l.Flush(now)
+	}
 	l.endTerm(partitionID)
 	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
 }

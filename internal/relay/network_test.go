@@ -70,7 +70,7 @@ func (n *network) elect(nodeID uint64) {
 // electWithoutNotice leaves the previous leader unaware that it is deposed.
 func (n *network) electWithoutNotice(nodeID uint64) {
 	n.leaderID, n.term, n.unapplied = nodeID, n.term+1, nil
-	n.leaders[nodeID].StartTerm(testPartition, n.term)
+	n.leaders[nodeID].StartTerm(n.now, testPartition, n.term)
 }
 
 func (n *network) transmit(deliver func()) {

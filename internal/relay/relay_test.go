@@ -124,6 +124,20 @@ func TestLeaderChangeFailsOnlyTheAppendsWithAnUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestTermThatDirectlyFollowsAHandoverFailsNoAppend(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.isLogStalled = true
+	proposed := n.submitAppend(testStoreID, "proposed")
+	n.run(settleDuration)
+	n.leaders[1].CloseTerm(n.now, testPartition)
+	n.isLogStalled = false
+	n.applyEntries()
+	n.elect(1)
+	n.run(settleDuration)
+	require.NoError(t, proposed.err)
+	require.EqualValues(t, 1, proposed.response.GetAppendResult().GetFirstSeq())
+}
+
 func TestOwnPauseExpiresNoTimeout(t *testing.T) {
 	for _, isHandover := range []bool{false, true} {
 		n := newNetwork(t, 1)
