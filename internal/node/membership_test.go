@@ -70,6 +70,23 @@ func TestEveryInitialNodeIsReplacedUnderLoad(t *testing.T) {
 	writes.verify(t, c, 3, 4, 5)
 }
 
+func TestMovesMakeNoPartitionUnavailable(t *testing.T) {
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 32, SpareNodeCount: 1, Configure: tolerateStalls}), newLoad()
+	c.Restart(3)
+	writes.start(t, listNodes(c, 1, 2, 3)...)
+	writes.waitForProgress(c)
+	changeNode(c, 1, placement.ActionDrain, 0)
+	// WaitUntil would poll too rarely to see a handover.
+	for isDrained, start := false, time.Now(); !isDrained; {
+		require.Less(t, time.Since(start), testcluster.Timeout)
+		status := c.Node(1).DescribeCluster(t.Context())
+		require.Empty(t, status.UnavailablePartitions)
+		isDrained = status.Nodes[0].AssignedReplicaCount == 0
+	}
+	writes.verify(t, c, 1, 2, 3)
+	require.Empty(t, writes.failures)
+}
+
 func TestLostNodeIsRebuiltAfterTheDelay(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: func(config *node.Config) { config.RebuildDelay = time.Second }})

@@ -19,6 +19,8 @@ const (
 	maxConcurrentQueryCount = 64
 	// storeQueryTimeout is short, because a store is inspected while its nodes fail.
 	storeQueryTimeout = time.Second
+	// firstRequeryDelay is about the duration of a handover.
+	firstRequeryDelay = 20 * time.Millisecond
 )
 
 // ClusterStatus combines what all reachable nodes know.
@@ -26,7 +28,8 @@ type ClusterStatus struct {
 	ClusterID      string         `json:"cluster_id"`
 	PartitionCount int            `json:"partition_count"`
 	Nodes          []MemberStatus `json:"nodes"`
-	// UnavailablePartitions have no reachable leader. PartitionsAtRisk have one, but not all their replicas.
+	// UnavailablePartitions have had no reachable leader for longer than a handover takes.
+	// PartitionsAtRisk have one, but not all their replicas.
 	UnavailablePartitions []uint64               `json:"unavailable_partitions"`
 	PartitionsAtRisk      []uint64               `json:"partitions_at_risk"`
 	BusiestStores         []leader.StoreActivity `json:"busiest_stores"`
@@ -144,25 +147,16 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 		UnavailablePartitions: []uint64{}, PartitionsAtRisk: []uint64{}, BusiestStores: []leader.StoreActivity{}, Problems: []string{},
 	}
 	members := slices.DeleteFunc(current.Nodes(), func(member placement.Node) bool { return member.ID == omittedID })
-	status.Nodes = mapConcurrently(members, func(member placement.Node) MemberStatus {
-		described := MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain, State: member.State}
-		if own, err := n.operations.describeNode(ctx, member.ID, struct{}{}); err != nil {
-			described.Error = err.Error()
-		} else {
-			described.Status = &own
-		}
-		return described
-	})
+	for _, member := range members {
+		status.Nodes = append(status.Nodes, MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain, State: member.State})
+	}
+	isLed, isTroubled := n.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}
 	assignedCounts := countAssignedReplicas(current)
-	isLed, isTroubled := map[uint64]bool{}, map[uint64]bool{}
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
 		status.Problems = append(status.Problems, member.listProblems()...)
 		if member.Status == nil {
 			continue
-		}
-		for _, partition := range member.LedPartitions {
-			isLed[partition] = true
 		}
 		for _, replica := range member.TroubledReplicas {
 			isTroubled[replica.Group] = true
@@ -179,6 +173,45 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status
+}
+
+// queryMembers sets the Status or the Error of each member, and reports which partitions had a
+// leader. Nodes answer at different times, and a partition has no leader during a handover,
+// so the replicas of such a partition are asked again for as long as a handover may take.
+func (n *Node) queryMembers(ctx context.Context, current *placement.Map, members []MemberStatus) (isLed map[uint64]bool) {
+	isLed = map[uint64]bool{}
+	var queried []*MemberStatus
+	for index := range members {
+		queried = append(queried, &members[index])
+	}
+	endTime := time.Now().Add(cmp.Or(n.config.Replication.PeerTimeout, replication.DefaultPeerTimeout))
+	for delay := time.Duration(0); len(queried) > 0; delay = max(2*delay, firstRequeryDelay) {
+		time.Sleep(min(delay, time.Until(endTime)))
+		// A node that does not answer can make the first round outlast endTime.
+		isLastRound := delay > 0 && !time.Now().Before(endTime)
+		for _, ledPartitions := range mapConcurrently(queried, func(member *MemberStatus) []uint64 { return n.queryMember(ctx, member) }) {
+			for _, partition := range ledPartitions {
+				isLed[partition] = true
+			}
+		}
+		mayLead := map[uint64]bool{}
+		for partition := range uint64(current.PartitionCount()) {
+			for _, nodeID := range current.Replicas(partition) {
+				mayLead[nodeID] = mayLead[nodeID] || !isLed[partition]
+			}
+		}
+		queried = slices.DeleteFunc(queried, func(member *MemberStatus) bool { return isLastRound || member.Status == nil || !mayLead[member.NodeID] })
+	}
+	return isLed
+}
+
+// queryMember returns the partitions that member leads.
+func (n *Node) queryMember(ctx context.Context, member *MemberStatus) []uint64 {
+	own, err := n.operations.describeNode(ctx, member.NodeID, struct{}{})
+	if member.Status = &own; err != nil {
+		member.Status, member.Error = nil, err.Error()
+	}
+	return own.LedPartitions
 }
 
 func countAssignedReplicas(current *placement.Map) map[uint64]int {

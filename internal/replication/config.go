@@ -9,6 +9,9 @@ import (
 // MetadataGroup is the Raft group that holds membership and placement. Partition p is group p.
 const MetadataGroup uint64 = 1 << 32
 
+// DefaultPeerTimeout is the default of Tuning.PeerTimeout.
+const DefaultPeerTimeout = time.Second
+
 // formatVersion is the version of envelopes, replica records and metadata entries.
 const formatVersion = 1
 
@@ -63,7 +66,7 @@ type Tuning struct {
 func (t Tuning) fillDefaults() Tuning {
 	return Tuning{
 		PingInterval:          cmp.Or(t.PingInterval, 200*time.Millisecond),
-		PeerTimeout:           cmp.Or(t.PeerTimeout, time.Second),
+		PeerTimeout:           cmp.Or(t.PeerTimeout, DefaultPeerTimeout),
 		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
 		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),
 		ElectionStagger:       cmp.Or(t.ElectionStagger, 50*time.Millisecond),
