@@ -68,6 +68,9 @@ type Tuning struct {
 	DisableShedding bool
 	// DisableBlockCache reads every block from storage, which saves its memory.
 	DisableBlockCache bool
+	// DisableUploadMetering forwards the pending events of returning devices at once.
+	// They commit sooner, and live pushes wait behind them when a storm starts.
+	DisableUploadMetering bool
 	// DisableMoves keeps a device on its node for the whole catch-up, which saves
 	// reconnecting but lets the busiest node decide when a storm ends.
 	DisableMoves bool

@@ -83,6 +83,15 @@ func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
 
 	f.connect(startCursor, "")
 	f.waitUntil(func() bool { return countWaiters() == expectedCount+1 })
+
+	// Only the large first push of a device is a backlog.
+	headCursor := f.backend.cursors[len(f.backend.cursors)-1]
+	live, returning := f.connect(headCursor, ""), f.connect(headCursor, "")
+	returning.send(newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
+	f.waitUntil(func() bool { return countWaiters() == expectedCount+2 })
+	live.waitUntilLive()
+	live.send(newPush(f.backend.newRecords(maxLivePushCount, 1)...), newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
+	live.receiveUntil(func(*wire.ServerMessage) bool { return live.cursor.Seq == headCursor.Seq+2*maxLivePushCount+1 })
 }
 
 func TestMessageOvertakesBacklog(t *testing.T) {

@@ -13,8 +13,10 @@ const (
 	targetSchedulingDelay = 1500 * time.Microsecond
 	// maxSchedulingDelay caps each sample, so that one pause of the process is not taken for load.
 	maxSchedulingDelay = 4 * targetSchedulingDelay
-	// rateGain doubles the rate of an idle node in about six periods.
-	rateGain = 0.2
+	// rateGain doubles the rate of an idle node in about six periods. initialRateGain
+	// applies until the first sign of load.
+	rateGain        = 0.2
+	initialRateGain = 0.8
 
 	maxNetworkDelay = 20 * time.Millisecond
 	// The network's delay is known only after some round trips. So the rate falls
@@ -31,6 +33,7 @@ const (
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
 	bytesPerS, minBytesPerS float64
+	gain                    float64
 
 	// Sums over the ticks of the current period.
 	tickCount, exhaustedCount int
@@ -45,7 +48,7 @@ type rateController struct {
 
 func newRateController() rateController {
 	minBytesPerS := float64(minRatePerCore * runtime.GOMAXPROCS(0))
-	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS}
+	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, gain: initialRateGain}
 }
 
 // update takes the observations of one tick. isExhausted means that the rate was the limit.
@@ -59,7 +62,10 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 	}
 
 	load := float64(c.schedulingDelay) / float64(periodTickCount*targetSchedulingDelay)
-	factor := math.Exp2(rateGain * (1 - load))
+	if load > 1 || networkDelay > maxNetworkDelay/2 {
+		c.gain = rateGain
+	}
+	factor := math.Exp2(c.gain * (1 - load))
 	switch {
 	case networkDelay > maxNetworkDelay && networkDelay >= c.previousNetworkDelay:
 		factor = min(factor, networkRateDecrease)

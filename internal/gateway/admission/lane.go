@@ -14,6 +14,8 @@ const (
 	tickInterval = 4 * time.Millisecond
 	// laneIdleTimeout ends the ticks of a lane without reads.
 	laneIdleTimeout = time.Second
+	// initialCreditDuration, at the least rate, lets a short download on an idle lane pass without a wait.
+	initialCreditDuration = 500 * time.Millisecond
 	// estimatedReadSize is charged on admission and corrected when the read finishes.
 	estimatedReadSize = 64 << 10
 	// minReadSize is the least charge, for the fixed costs of a read.
@@ -60,7 +62,7 @@ func (l *Lane) Admit(ctx context.Context, storeID string) error {
 	l.usedAt = time.Now()
 	if !l.isTicking {
 		l.isTicking, l.controller = true, newRateController()
-		l.credit = l.controller.bytesPerS * tickInterval.Seconds()
+		l.credit = l.controller.minBytesPerS * initialCreditDuration.Seconds()
 		go l.runTicks()
 	}
 	store := l.stores[storeID]
@@ -164,7 +166,7 @@ func (l *Lane) runTicks() {
 		l.mutex.Lock()
 		l.controller.update(elapsed-tickInterval, networkDelay, l.credit <= 0)
 		refill := l.controller.bytesPerS * min(elapsed, 4*tickInterval).Seconds()
-		l.credit = min(l.credit, 0) + refill
+		l.credit = max(l.credit, min(l.credit, 0)+refill)
 		l.dispatch()
 		isTicking = l.waiterCount > 0 || now.Sub(l.usedAt) < laneIdleTimeout
 		l.isTicking = isTicking
