@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/sequencer"
@@ -18,7 +19,15 @@ import (
 
 const (
 	// silenceTimeout is how long a silent outage goes unnoticed.
-	silenceTimeout = 3 * time.Second
+	silenceTimeout = 7 * time.Second
+	// A device is live again once it has missed at most maxResumeSize bytes.
+	maxResumeSize = 16 << 10
+	// preloadedEventSize is the size of an event in a compressed block.
+	preloadedEventSize = 100
+	// The bounds of the unresolved bytes, as in syncstate.
+	minInFlightSize, maxInFlightSize = 16 << 10, 256 << 10
+	// starvationTimeout is as in the harness's count of starved writers.
+	starvationTimeout = 5 * time.Second
 	// loopInterval batches the leader's input, as a busy node does.
 	loopInterval = time.Millisecond
 	// One device in receiverStride records latencies.
@@ -32,15 +41,22 @@ type device struct {
 	clientID string
 	link     *link.Model
 	up, down link.Queue
+	// backlogCount is the number of preloaded events that it has yet to receive.
+	backlogCount int
+	// returnTime is the end of its offline period, until it has caught up at liveTime.
+	returnTime, liveTime  time.Duration
+	hasWaited, hasOutcome bool
 	// origin.NodeID is the device's index, and origin.ID counts its connections.
 	origin       sequencer.Origin
 	isSubscribed bool
+	isInStep     bool
 	outbox       []*wire.ServerMessage
 
 	snapshot *snapshot // the latest that has arrived
 	pending  []*event
 	// The first sentCount pending events are in the chain.
 	sentCount        int
+	resolvedSize     int // on this connection
 	chain, nextIndex uint64
 	offer            *wire.Offer
 	minSeq           uint64
@@ -52,12 +68,19 @@ type device struct {
 func newDevice(m *model, index int) *device {
 	description := m.store.GetDevice(index)
 	d := &device{
-		model: m, clientID: description.ID, snapshot: m.snapshot, isSubscribed: true,
+		model: m, clientID: description.ID, snapshot: m.snapshot, isSubscribed: true, isInStep: true,
 		link: link.NewModel(m.store.Store, &description), origin: sequencer.Origin{NodeID: uint64(index)},
 	}
 	d.up, d.down = d.link.NewQueue(link.Up), d.link.NewQueue(link.Down)
 	for _, outage := range d.link.Outages {
 		m.schedule(outage.Start, func() { d.startOutage(outage) })
+	}
+	if description.StartsOffline {
+		d.isInStep, d.backlogCount, d.returnTime = false, m.store.PreloadCount-description.StartSeq, description.OfflinePeriods[0].End
+		offlineApp := m.store.NewDevice(description.StartSeq, m.actor)
+		for index := range description.PendingCount {
+			d.commit(offlineApp, new(m.store.GetPendingEvent(&description, index)))
+		}
 	}
 	return d
 }
@@ -67,10 +90,10 @@ func (d *device) isPoor() bool { return d.link.Network.Name == "poor" }
 func (d *device) startOutage(outage link.Outage) {
 	m, closed, noticeTime := d.model, d.origin, outage.Start
 	d.origin.ID++
-	d.isSubscribed = false
+	d.isSubscribed, d.isInStep = false, false
 	d.up.Clear()
 	d.down.Clear()
-	d.sentCount, d.offer = 0, nil
+	d.sentCount, d.resolvedSize, d.offer = 0, 0, nil
 	if outage.IsSilent {
 		noticeTime += silenceTimeout
 	}
@@ -78,11 +101,30 @@ func (d *device) startOutage(outage link.Outage) {
 		m.sequencer.Disconnect(closed)
 		m.flushSequencer()
 	})
+	opened := d.origin
 	m.schedule(d.link.GetConnectTime(max(outage.End, noticeTime)), func() {
-		if !d.isSubscribed && !d.link.IsDown(m.now) {
-			d.isSubscribed = true
-			missedCount := len(m.log) - int(d.snapshot.headSeq) + len(m.queue.Entries)
-			d.deliver(nil, missedCount*m.frameSize/max(len(m.log), 1))
+		if d.origin == opened {
+			d.catchUp(d.snapshot.headSeq)
+		}
+	})
+}
+
+// catchUp sends the log after seq, and then subscribes the device.
+func (d *device) catchUp(seq uint64) {
+	m, headSeq := d.model, d.model.snapshot.headSeq
+	eventSize := max(m.frameSize/max(len(m.log), 1), preloadedEventSize)
+	size := d.backlogCount*preloadedEventSize + int(headSeq-seq)*eventSize
+	if size <= maxResumeSize {
+		d.isSubscribed = true
+		d.deliver(nil, size+proto.Size(m.queue.Snapshot())*eventSize/(m.logSize/max(len(m.log), 1)+1))
+		return
+	}
+	connection := d.origin
+	// The next blocks follow without a pause.
+	m.schedule(d.down.Send(m.now, size)-d.link.GetRoundTrip(m.now)/2, func() {
+		if d.origin == connection {
+			d.backlogCount = 0
+			d.catchUp(headSeq)
 		}
 	})
 }
@@ -121,7 +163,7 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 			d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
 		}
 		defer d.spendCPU(int(delivered.revision - d.snapshot.revision + delivered.headSeq - d.snapshot.headSeq))
-		d.snapshot = delivered
+		d.snapshot, d.isInStep = delivered, true
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
 				d.offer = offer
@@ -137,14 +179,16 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 	})
 }
 
-func (d *device) commit(scheduled *workload.Event) {
+func (d *device) commit(author *app.Device, scheduled *workload.Event) {
 	m := d.model
-	original := m.app.NewEvent(view{d, nil}, scheduled)
+	original := author.NewEvent(view{d, nil}, scheduled)
 	// The prefix has the length and the entropy of an SDK's.
 	original.ClientID, original.ID = d.clientID, d.clientID[24:]+"."+strconv.Itoa(m.scheduledCount)
-	added := &event{original: eventlog.NewRecord(&original), writer: d, commitTime: m.now, isConditional: scheduled.Type.IsConditional()}
+	added := &event{original: eventlog.NewRecord(&original), writer: d, commitTime: scheduled.Time, isConditional: scheduled.Type.IsConditional()}
 	m.events[original.ID] = added
 	m.scheduledCount++
+	w := m.store.Workload
+	d.hasWaited = d.hasWaited || (m.now >= w.Warmup && d.link.GetFloor(m.now)+starvationTimeout < w.Duration)
 	d.pending = append(d.pending, added)
 	d.replayEvent(added)
 	d.flush()
@@ -158,8 +202,14 @@ func (d *device) flush() {
 		return
 	}
 	for len(d.pending) > 0 && (d.pending[0].isDropped || (d.pending[0].seq != 0 && d.pending[0].seq <= d.snapshot.headSeq)) {
+		d.resolvedSize += len(d.pending[0].version)
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
-		d.model.resolvedCount++
+		d.hasOutcome = d.hasOutcome || (m.now >= m.store.Workload.Warmup && m.now < m.store.Workload.Duration)
+		m.resolvedCount++
+	}
+	if d.returnTime > 0 && d.isInStep && (len(d.pending) == 0 || d.pending[0].commitTime >= d.returnTime) {
+		m.catchUpTimes.Add((m.now - d.returnTime).Seconds())
+		d.returnTime, d.liveTime = 0, m.now
 	}
 	if d.sentCount == 0 {
 		d.offer = nil
@@ -167,7 +217,7 @@ func (d *device) flush() {
 	if d.offer != nil && d.snapshot.revision >= d.offer.GetMinRevision() && d.snapshot.headSeq >= d.offer.GetMinSeq() {
 		d.answerOffer()
 	}
-	if d.isSubscribed && d.sentCount < len(d.pending) && d.snapshot.headSeq >= d.minSeq && d.model.now >= d.retryTime {
+	if d.isInStep && d.sentCount < len(d.pending) && d.snapshot.headSeq >= d.minSeq && d.model.now >= d.retryTime {
 		d.push()
 	}
 }
@@ -184,11 +234,22 @@ func (d *device) answerOffer() {
 }
 
 func (d *device) push() {
+	room := min(minInFlightSize+d.resolvedSize, maxInFlightSize)
+	for _, sent := range d.pending[:d.sentCount] {
+		room -= len(sent.version)
+	}
+	if room <= 0 {
+		return
+	}
 	if d.sentCount == 0 {
 		d.chain, d.nextIndex = d.chain+1, 0
 	}
 	push := &wire.Push{Chain: d.chain, BaseSeq: d.snapshot.headSeq}
 	for _, unsent := range d.pending[d.sentCount:min(len(d.pending), wire.MaxChainEventCount)] {
+		if room <= 0 {
+			break
+		}
+		room -= len(unsent.original.Bytes)
 		unsent.index = d.nextIndex
 		d.nextIndex++
 		d.sentCount++
@@ -197,13 +258,15 @@ func (d *device) push() {
 			return queued.ClientID != d.clientID && unsent.original.ConflictKeys.DependsOn(queued.ConflictKeys)
 		})
 	}
-	d.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	if len(push.Versions) > 0 {
+		d.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	}
 }
 
 func (d *device) recordLatencies(confirmed []*event) {
 	m := d.model
 	for _, e := range confirmed {
-		if e.commitTime < m.store.Workload.Warmup || e.writer.link.IsDown(e.commitTime) || d.link.IsDown(e.commitTime) {
+		if e.commitTime < m.store.Workload.Warmup || e.commitTime < d.liveTime || d.returnTime > 0 || e.writer.link.IsDown(e.commitTime) || d.link.IsDown(e.commitTime) {
 			continue
 		}
 		latencies := &m.latencies[0]

@@ -57,15 +57,21 @@ type model struct {
 	log      []*event
 	snapshot *snapshot
 	// revisions lists the confirmed events that set each key of the view.
-	revisions  map[string][]*event
-	app        *app.Device
+	revisions map[string][]*event
+	app       *app.Device
+	actor     *history.ActorRecorder
+	// versions caches the event and the effect of each published version, by ref.
+	versions   []queuedVersion
 	compressed bytes.Buffer
 	encoder    *zstd.Encoder
 
 	events map[string]*event // by ID
 	// latencies are in milliseconds: between good links, and from poor to good links.
-	latencies                                [2]report.Distribution
-	scheduledCount, resolvedCount, frameSize int
+	latencies                     [2]report.Distribution
+	catchUpTimes                  report.Distribution // in seconds
+	scheduledCount, resolvedCount int
+	// frameSize counts the compressed bytes, logSize the plain bytes of the confirmed events.
+	frameSize, logSize int
 }
 
 func newModel(store *app.Store, config sequencer.Config, options options) *model {
@@ -73,9 +79,10 @@ func newModel(store *app.Store, config sequencer.Config, options options) *model
 	m := &model{
 		store: store, options: options, queue: tentative.Queue{Term: 1, Head: head},
 		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, events: map[string]*event{}, revisions: map[string][]*event{},
-		app:      store.NewDevice(0, new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0)),
+		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
 		snapshot: &snapshot{},
 	}
+	m.app = store.NewDevice(store.PreloadCount, m.actor)
 	m.sequencer = sequencer.New(config, 1, head, m)
 	m.encoder = must(zstd.NewWriter(&m.compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
 	for index := range store.Group.DeviceCount {
@@ -120,7 +127,7 @@ func (m *model) scheduleDeadline(wakeTime *time.Time, deadline time.Time, flush 
 func (m *model) run() {
 	w := m.store.Workload
 	for _, event := range m.store.LiveEvents() {
-		m.schedule(event.Time, func() { m.devices[event.Writer].commit(&event) })
+		m.schedule(event.Time, func() { m.devices[event.Writer].commit(m.app, &event) })
 	}
 	m.flushGateway()
 	for m.now < w.Duration || (m.resolvedCount < m.scheduledCount && m.now < w.Duration+w.DrainTimeout) {
@@ -128,6 +135,15 @@ func (m *model) run() {
 		m.now = next.at
 		next.run()
 	}
+}
+
+func (m *model) countStarvedWriters() (count int) {
+	for _, d := range m.devices {
+		if d.hasWaited && !d.hasOutcome {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *model) flushSequencer() {

@@ -64,17 +64,32 @@ type queuedEffect struct {
 	value    []byte
 }
 
+type queuedVersion struct {
+	event  *event
+	effect effect
+}
+
+func (m *model) findVersion(entry tentative.Entry) (*event, effect) {
+	for uint64(len(m.versions)) <= entry.Ref {
+		m.versions = append(m.versions, queuedVersion{})
+	}
+	cached := &m.versions[entry.Ref]
+	if cached.event == nil {
+		*cached = queuedVersion{m.events[entry.ID], m.findEffect(&entry.Event)}
+	}
+	return cached.event, cached.effect
+}
+
 func (m *model) takeSnapshot(confirmed []eventlog.Record) {
 	for _, record := range confirmed {
 		e := m.events[record.ID]
 		e.seq, e.confirmedEffect = record.Seq, m.findEffect(&record.Event)
-		m.log = append(m.log, e)
+		m.log, m.logSize = append(m.log, e), m.logSize+len(record.Bytes)
 		m.revisions[e.confirmedEffect.key] = append(m.revisions[e.confirmedEffect.key], e)
 	}
 	s := &snapshot{m.queue.Head.Seq, m.queue.Revision, slices.Clone(m.queue.Entries), map[*event]int{}, map[string][]queuedEffect{}}
 	for position, entry := range s.queue {
-		if e := m.events[entry.ID]; e.isConditional {
-			written := m.findEffect(&entry.Event)
+		if e, written := m.findVersion(entry); e.isConditional {
 			s.positions[e], s.effects[written.key] = position, append(s.effects[written.key], queuedEffect{e, position, written.value})
 		}
 	}

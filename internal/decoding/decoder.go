@@ -67,13 +67,14 @@ type transition struct {
 func (u Update) Apply(queue *tentative.Queue, confirmed []eventlog.Record, expectedCount int) ([]eventlog.Record, error) {
 	if t := u.transition; t != nil {
 		t.once.Do(func() {
-			t.before.CopyFrom(queue)
-			t.after.CopyFrom(queue)
-			t.confirmed, t.err = t.after.Apply(u.Update, make([]eventlog.Record, 0, expectedCount))
+			t.before = queue.Share()
+			after := t.before
+			t.confirmed, t.err = after.Apply(u.Update, make([]eventlog.Record, 0, expectedCount))
+			t.after = after.Share()
 			internClientIDs(t.confirmed)
 		})
 		if queue.Equal(&t.before) {
-			queue.CopyFrom(&t.after)
+			*queue = t.after
 			return Concatenate(confirmed, t.confirmed), t.err
 		}
 	}

@@ -55,6 +55,7 @@ func (s *Sequencer) proposeItem(proposed *item, chainID uint64) {
 // proposeFirstItem proposes the first item of c, queued or not.
 func (s *Sequencer) proposeFirstItem(c *chain) {
 	first := c.items[0]
+	s.unstageItem(first)
 	if first.ref != 0 {
 		s.window.recordProposal(first, s.config.WindowEntryCount)
 		s.releaseWindow(first)

@@ -31,6 +31,8 @@ type item struct {
 	// supersededCount counts the earlier attempts at the event that gave way to a later one.
 	supersededCount int
 
+	// stagedRef is 0 unless the item waits and the devices have its record.
+	stagedRef uint64
 	// ref is the published version, or 0 outside the queue.
 	ref              uint64
 	endsEntry        bool
@@ -56,10 +58,10 @@ type chain struct {
 
 	// items are the unproposed events, from chain index firstIndex. The first
 	// queuedCount are in the queue and the others wait beyond the window.
-	items            []*item
-	firstIndex       uint64
-	queuedCount      int
-	size, queuedSize int
+	items                        []*item
+	firstIndex                   uint64
+	queuedCount                  int
+	size, queuedSize, stagedSize int
 
 	offers          []offer // outstanding, oldest first
 	lastOfferNumber uint64
@@ -70,8 +72,10 @@ type chain struct {
 	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
 	// isDeferred marks a chain that is too slow to enter now. It gets probes.
-	isDeferred    bool
-	groupEndIndex uint64 // the chain index after its part of the last slow group
+	isDeferred bool
+	// Its part of the last slow group ends before chain index groupEndIndex, and must be valid by groupDeadline.
+	groupEndIndex uint64
+	groupDeadline time.Time
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
 	activeTime          time.Time
@@ -92,12 +96,14 @@ func (s *Sequencer) startChain(now time.Time, origin Origin, link *link, number 
 // endChain discards the unproposed items of c. The chain stays in s.chains, so
 // that its pipelined pushes are ignored.
 func (s *Sequencer) endChain(c *chain) {
+	c.isEnded = true
 	s.dequeueItems(c, 0)
 	for _, discarded := range c.items {
+		s.unstageItem(discarded)
 		delete(s.unproposed, discarded.record.Key())
 	}
 	s.unproposedSize -= c.size
-	c.items, c.size, c.offers, c.needsOffer, c.isEnded = nil, 0, nil, false, true
+	c.items, c.size, c.offers, c.needsOffer = nil, 0, nil, false
 }
 
 // restartChain ends c and tells its author. The message follows the confirmation

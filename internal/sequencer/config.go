@@ -23,17 +23,19 @@ type Config struct {
 	WindowEntryCount, WindowSize int
 	// ChainWindowSize bounds one device's share of the window, in bytes.
 	ChainWindowSize int
+	// StagingSize bounds the bytes of waiting events that are published ahead of their admission.
+	StagingSize int
 	// MaxSize bounds the unconfirmed events of a store, in bytes.
 	MaxSize int
 	// MaxProposedSize is the number of unconfirmed bytes at which proposing pauses. With
-	// one more push and the window, an update must stay below eventlog.MaxPlainSize.
+	// one more push, the window and the staged events, an update must stay below eventlog.MaxPlainSize.
 	MaxProposedSize int
 	// GenerationKeyCount bounds each of the two generations of remembered conflict keys.
 	GenerationKeyCount int
 	// MaxLagEventCount is the distance from the head beyond which a conflicting
 	// push gets a plain rejection.
 	MaxLagEventCount uint64
-	// MaxOfferCount bounds the outstanding offers of a device.
+	// MaxOfferCount bounds the outstanding offers of a device, except those that start at an earlier event.
 	MaxOfferCount int
 	// OfferInterval is the least time between two offers to a device.
 	OfferInterval time.Duration
@@ -46,6 +48,8 @@ type Config struct {
 	// when an event has waited for AgingInterval, and grows on to an exclusive turn.
 	GroupFactor   float64
 	AgingInterval time.Duration
+	// A member of a group that others wait for is evicted after GroupRoundCount times its limit.
+	GroupRoundCount float64
 	// An offer's timeout is TimeoutFactor times the device's round trip or the
 	// threshold, whichever is longer. It doubles with each consecutive eviction.
 	TimeoutFactor float64
@@ -59,11 +63,11 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
-		WindowEntryCount: 1000, WindowSize: 768 << 10, ChainWindowSize: 64 << 10,
+		WindowEntryCount: 1000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,
-		GroupFactor: 1.5, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
+		GroupFactor: 1.5, GroupRoundCount: 3, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }

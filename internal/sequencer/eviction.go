@@ -3,6 +3,8 @@ package sequencer
 import (
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/deadline"
 )
 
 // getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
@@ -10,6 +12,22 @@ import (
 // may stay overdue for its whole catch-up.
 func (s *Sequencer) getNextSearchTime() time.Time {
 	return s.searchTime.Add(time.Duration(len(s.queue)/100) * time.Millisecond)
+}
+
+// getEvictionTime is the earlier of the offer's deadline and the group's. Each change
+// within a group costs the members behind it another slow round trip, so timeouts of
+// single offers would not bound the time for which a group stops the store.
+func (s *Sequencer) getEvictionTime(c *chain, minTimeout time.Duration) time.Time {
+	offerDeadline := s.getOfferDeadline(c, minTimeout)
+	switch {
+	case c.firstIndex >= c.groupEndIndex || c.firstIndex+uint64(c.findInvalidOffset()) >= c.groupEndIndex:
+		return offerDeadline
+	case c.lastOfferTime.Add(c.link.sample).After(c.groupDeadline):
+		// Its answer would be late. Leaving now overlaps the replays that this causes with those in progress.
+		return c.lastOfferTime
+	default:
+		return deadline.Earliest(offerDeadline, c.groupDeadline)
+	}
 }
 
 func (s *Sequencer) getOfferDeadline(c *chain, minTimeout time.Duration) time.Time {
@@ -36,7 +54,7 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	var overdue []*chain
 	minTimeout := s.getMinTimeout(now)
 	for _, c := range s.active {
-		if c.canTimeOut() && !s.getOfferDeadline(c, minTimeout).After(now) && c.findInvalidOffset() < c.queuedCount {
+		if c.canTimeOut() && !s.getEvictionTime(c, minTimeout).After(now) && c.findInvalidOffset() < c.queuedCount {
 			overdue = append(overdue, c)
 		}
 	}
@@ -52,13 +70,10 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	}
 	for _, c := range overdue {
 		s.config.Counters.EvictionCount++
-		// From the second miss on, a device stays out for several times the delay
-		// that it caused, which bounds its share of the store's time.
-		if c.link.missCount > 0 {
-			c.link.admissionTime = now.Add(4 * c.timeout)
+		if !s.getOfferDeadline(c, minTimeout).After(now) {
+			c.link.recordMiss(now, c.timeout)
 		}
-		c.link.missCount++
-		c.isEvicted = true
+		c.isEvicted, c.groupEndIndex = true, 0
 		s.releaseItems(c, c.findInvalidOffset())
 		s.markWaiting(c)
 	}
@@ -78,9 +93,9 @@ func (s *Sequencer) scheduleEvictions(now time.Time) {
 		if !c.canTimeOut() {
 			continue
 		}
-		deadline := s.getOfferDeadline(c, minTimeout)
-		if deadline.After(now) || ((needsSearch || deadline.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
-			s.setDeadline(slices.MaxFunc([]time.Time{now, deadline, s.getNextSearchTime()}, time.Time.Compare))
+		evictionTime := s.getEvictionTime(c, minTimeout)
+		if evictionTime.After(now) || ((needsSearch || evictionTime.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
+			s.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))
 		}
 	}
 }

@@ -55,6 +55,16 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 
 func (l *link) recordProgress() { l.missCount, l.progressTime = 0, l.activeTime }
 
+// recordMiss keeps a link out of the queue from its second consecutive timeout on: for
+// once, twice and then four times the delay that it caused, which bounds its share of
+// the store's time.
+func (l *link) recordMiss(now time.Time, timeout time.Duration) {
+	if l.missCount > 0 {
+		l.admissionTime = now.Add(timeout << min(l.missCount-1, 2))
+	}
+	l.missCount++
+}
+
 // growTimeout doubles timeout for each miss, up to limit.
 func (l *link) growTimeout(timeout, limit time.Duration) time.Duration {
 	return min(timeout<<min(l.missCount, 8), limit)

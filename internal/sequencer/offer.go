@@ -30,9 +30,17 @@ func (c *chain) findInvalidOffset() int {
 	return c.queuedCount
 }
 
+// isLatestOfferIncomplete reports whether an item that the latest outstanding offer lets
+// the device keep has become invalid. The reducer may fail on that version, and the
+// device can then answer only an offer that includes it.
+func (c *chain) isLatestOfferIncomplete() bool {
+	offset := c.findInvalidOffset()
+	return offset < c.queuedCount && c.firstIndex+uint64(offset) < c.offers[len(c.offers)-1].message.GetFirstIndex()
+}
+
 func (s *Sequencer) sendOffers(now time.Time) {
 	s.active = slices.DeleteFunc(s.active, func(c *chain) bool {
-		if c.needsOffer && len(c.offers) < s.config.MaxOfferCount {
+		if c.needsOffer && (len(c.offers) < s.config.MaxOfferCount || c.isLatestOfferIncomplete()) {
 			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); now.Before(sendTime) {
 				s.setDeadline(sendTime)
 			} else {
@@ -51,6 +59,9 @@ func (s *Sequencer) sendOffer(now time.Time, c *chain) {
 	offset := c.findInvalidOffset()
 	if offset == c.queuedCount && !c.isDeferred {
 		return
+	}
+	if c.isDeferred {
+		s.stageItems(c)
 	}
 	c.lastOfferNumber++
 	c.lastOfferTime = now

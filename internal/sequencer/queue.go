@@ -34,7 +34,7 @@ func (s *Sequencer) enqueueItem(c *chain) *item {
 	}
 	added.ref = s.incrementRevision()
 	added.minRevision, added.minSeq = added.ref, s.reorderedSeq
-	s.changes.AddEnqueue(added.ref, added.record.Bytes)
+	s.publishEnqueue(added)
 	s.queue = append(s.queue, added)
 	c.queuedCount++
 	c.queuedSize += len(added.record.Bytes)
@@ -66,7 +66,7 @@ func (s *Sequencer) dequeueItems(c *chain, offset int) {
 // that one call of removeReleasedItems can follow it for many chains.
 func (s *Sequencer) releaseItems(c *chain, offset int) {
 	for _, queued := range c.items[offset:c.queuedCount] {
-		s.changes.AddRemove(queued.ref)
+		s.publishDequeue(queued)
 		s.releaseWindow(queued)
 		queued.isRemoved = true
 		s.released = append(s.released, queued)

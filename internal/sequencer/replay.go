@@ -104,6 +104,7 @@ func (s *Sequencer) applyReplay(c *chain, firstOffset int, replay *wire.Replay, 
 
 func (s *Sequencer) replaceItem(replaced *item, version replacement) {
 	s.config.Counters.ReplacementCount++
+	s.unstageItem(replaced)
 	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
 	c.size += growth
 	s.unproposedSize += growth

@@ -142,6 +142,8 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		s.startTerm(s.sequencer.term)
 	case "fail-over":
 		s.startTerm(s.sequencer.term + 1)
+	case "show-staged":
+		return s.formatStaged(t)
 	case "is-idle":
 		return fmt.Sprint(s.sequencer.IsIdle())
 	case "confirm":
@@ -220,4 +222,18 @@ func (s *testStore) formatQueue() string {
 		parts = append(parts, cmp.Or(event.ID, event.ClientID)+"/"+event.State)
 	}
 	return fmt.Sprintf("queue %v", parts)
+}
+
+func (s *testStore) formatStaged(t *testing.T) string {
+	var parts []string
+	for _, change := range s.queue.Snapshot().GetChanges() {
+		records, err := eventlog.DecodeRecords(change.GetRecords())
+		require.NoError(t, err)
+		for _, record := range records {
+			if change.GetKind() == wire.ChangeKind_CHANGE_KIND_STAGE {
+				parts = append(parts, fmt.Sprintf("%s=%s", record.ID, record.Data))
+			}
+		}
+	}
+	return fmt.Sprintf("staged %v", parts)
 }

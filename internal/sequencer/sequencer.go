@@ -55,6 +55,7 @@ type Sequencer struct {
 	entryCount   int // of the unproposed items in queue
 	queuedSize   int
 	window       window
+	staged       stagingArea
 	released     []*item  // see releaseItems
 	isQueueDirty bool     // an item may have become ready
 	waiting      []*chain // chains with items beyond the window, oldest first
@@ -163,6 +164,7 @@ func (s *Sequencer) Snapshot() *wire.Update {
 			changes.AddEnqueue(queued.ref, queued.record.Bytes)
 		}
 	}
+	s.staged.addSnapshot(&changes)
 	return &wire.Update{ResetTerm: s.term, Changes: changes.Take(), HeadSeq: s.head.Seq, HeadHash: s.head.Hash, Revision: s.revision}
 }
 

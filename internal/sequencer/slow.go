@@ -50,8 +50,11 @@ func (c *chain) estimateDelay(now time.Time) time.Duration {
 
 // isSlow reports whether c would delay the whole store by a slow round trip.
 func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
-	return (max(c.estimateDelay(now), c.link.roundTrip) > s.getSlowThreshold(now) || c.link.missCount > 1) &&
-		slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() })
+	return (max(c.estimateDelay(now), c.link.roundTrip) > s.getSlowThreshold(now) || c.link.missCount > 1) && c.hasWaitingWholeStoreItem()
+}
+
+func (c *chain) hasWaitingWholeStoreItem() bool {
+	return slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() })
 }
 
 // getDelayLimit returns the longest round trip that the store waits for on behalf
@@ -105,6 +108,9 @@ func (s *Sequencer) admitSlowChains(now time.Time, chains []*chain) {
 	for _, c := range chains {
 		// A group has a window of its own, which fast links cannot keep full.
 		s.enqueueEntry(now, c, min(s.queuedSize+s.config.WindowSize/len(chains)+1, 2*s.config.WindowSize))
+		// The store waits this long for the slowest member anyway.
+		c.timeout = max(c.timeout, scaleDuration(s.getMinTimeout(now), s.config.GroupFactor))
+		c.groupDeadline = now.Add(scaleDuration(max(s.getDelayLimit(now, c), c.estimateDelay(now)), s.config.GroupRoundCount))
 		c.groupEndIndex = c.firstIndex + uint64(c.queuedCount)
 		s.slowGroup = append(s.slowGroup, c)
 	}

@@ -66,7 +66,7 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 		s.log = append(s.log, parseEvents(c.words)...)
 	case "truncate":
 		s.log = s.log[:c.getNumber("seq")]
-	case "confirm", "enqueue", "replace", "promote", "remove":
+	case "confirm", "enqueue", "replace", "promote", "remove", "stage", "admit", "evict", "unstage":
 		s.addChange(c)
 	case "frame":
 		frame := &wire.Frame{}
@@ -117,6 +117,8 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 var changeKinds = map[string]wire.ChangeKind{
 	"confirm": wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS, "promote": wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED,
 	"enqueue": wire.ChangeKind_CHANGE_KIND_ENQUEUE, "replace": wire.ChangeKind_CHANGE_KIND_REPLACE, "remove": wire.ChangeKind_CHANGE_KIND_REMOVE,
+	"stage": wire.ChangeKind_CHANGE_KIND_STAGE, "admit": wire.ChangeKind_CHANGE_KIND_ENQUEUE_STAGED,
+	"evict": wire.ChangeKind_CHANGE_KIND_STAGE_QUEUED, "unstage": wire.ChangeKind_CHANGE_KIND_REMOVE_STAGED,
 }
 
 func (s *scriptedServer) addChange(c command) {
@@ -132,6 +134,10 @@ func (s *scriptedServer) addChange(c command) {
 			if record := s.queued[ref+offset]; !record.IsTombstone() {
 				s.log = append(s.log, record)
 			}
+		}
+	case "admit", "evict":
+		for offset := range c.getNumber("count") {
+			s.queued[ref+offset] = s.queued[c.getNumber("old")+offset]
 		}
 	default:
 		for offset, record := range records {

@@ -45,6 +45,37 @@ func (c *ChangeList) AddRemove(ref uint64) {
 	c.extend(wire.ChangeKind_CHANGE_KIND_REMOVE, ref, ref+1).Count++
 }
 
+// AddStage stages one record as stagedRef.
+func (c *ChangeList) AddStage(stagedRef uint64, record []byte) {
+	change := c.extend(wire.ChangeKind_CHANGE_KIND_STAGE, stagedRef, stagedRef+1)
+	change.Records = append(change.Records, record...)
+}
+
+// AddEnqueueStaged appends the record stagedRef to the queue as version ref.
+func (c *ChangeList) AddEnqueueStaged(stagedRef, ref uint64) {
+	c.addMove(wire.ChangeKind_CHANGE_KIND_ENQUEUE_STAGED, stagedRef, ref)
+}
+
+// AddStageQueued removes version ref from the queue and stages it as stagedRef.
+func (c *ChangeList) AddStageQueued(ref, stagedRef uint64) {
+	c.addMove(wire.ChangeKind_CHANGE_KIND_STAGE_QUEUED, ref, stagedRef)
+}
+
+// AddRemoveStaged discards the record stagedRef.
+func (c *ChangeList) AddRemoveStaged(stagedRef uint64) {
+	c.extend(wire.ChangeKind_CHANGE_KIND_REMOVE_STAGED, stagedRef, stagedRef+1).Count++
+}
+
+func (c *ChangeList) addMove(kind wire.ChangeKind, sourceRef, ref uint64) {
+	change := c.extend(kind, ref, ref+1)
+	if change.Count > 0 && change.ReplacedRef+uint64(change.Count) != sourceRef {
+		change = &wire.Change{Kind: kind, Ref: ref}
+		c.changes = append(c.changes, change)
+	}
+	change.ReplacedRef = sourceRef - uint64(change.Count)
+	change.Count++
+}
+
 // Take returns the changes and empties the list.
 func (c *ChangeList) Take() []*wire.Change {
 	changes := c.changes

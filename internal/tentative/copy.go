@@ -5,18 +5,36 @@ import (
 	"slices"
 )
 
-// Equal reports whether every update has the same effect on q as on other.
+// Equal reports whether every update has the same effect on q as on other. It takes
+// constant time if they are copies from Share.
 func (q *Queue) Equal(other *Queue) bool {
 	return q.Term == other.Term && q.Revision == other.Revision && q.Head == other.Head &&
-		slices.EqualFunc(q.Entries, other.Entries, func(a, b Entry) bool {
-			return a.Ref == b.Ref && (a.Record == b.Record || bytes.Equal(a.Bytes, b.Bytes))
-		})
+		areEqual(q.Entries, other.Entries) && areEqual(q.staged.entries, other.staged.entries)
 }
 
-// CopyFrom makes q equal to source. They share only the records, which are immutable.
-func (q *Queue) CopyFrom(source *Queue) {
-	entries := q.Entries
-	*q = *source
-	clear(entries[min(len(entries), len(source.Entries)):])
-	q.Entries = append(entries[:0], source.Entries...)
+func areEqual(a, b []Entry) bool {
+	if len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] {
+		return true
+	}
+	return slices.EqualFunc(a, b, func(a, b Entry) bool {
+		return a.Ref == b.Ref && (a.Record == b.Record || bytes.Equal(a.Bytes, b.Bytes))
+	})
+}
+
+// Share returns a copy of q that may be copied further by assignment. Each copy,
+// and q, gets arrays of its own when an update is applied to it.
+func (q *Queue) Share() Queue {
+	q.isShared = true
+	return *q
+}
+
+func (q *Queue) unshare() {
+	if q.isShared {
+		q.Entries, q.staged.entries, q.isShared = cloneWithRoom(q.Entries), cloneWithRoom(q.staged.entries), false
+	}
+}
+
+// cloneWithRoom leaves room for the entries of a typical update.
+func cloneWithRoom(entries []Entry) []Entry {
+	return append(make([]Entry, 0, len(entries)+len(entries)/8), entries...)
 }

@@ -24,6 +24,9 @@ type Queue struct {
 	// Head is the confirmed position that Entries follow.
 	Head    eventlog.Cursor
 	Entries []Entry
+	staged  stagedList
+	// isShared means that the arrays belong to several queues; see Share.
+	isShared bool
 }
 
 // Apply applies update and appends the events that it confirms to confirmed. A
@@ -35,6 +38,7 @@ func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]event
 	if q.Term == 0 {
 		return confirmed, fmt.Errorf("update precedes the first reset: %w", eventlog.ErrInvalid)
 	}
+	q.unshare()
 	previousCount := len(confirmed)
 	confirmed = slices.Grow(confirmed, min(countQueuedConfirmations(update), len(q.Entries)))
 	var err error
@@ -49,6 +53,7 @@ func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]event
 		return confirmed[:previousCount], fmt.Errorf("update leads to seq %d and hash %016x, expected %d and %016x: %w",
 			head.Seq, head.Hash, update.GetHeadSeq(), update.GetHeadHash(), eventlog.ErrCorrupt)
 	}
+	q.staged.compact()
 	q.Revision = update.GetRevision()
 	return confirmed, nil
 }
@@ -99,6 +104,37 @@ func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([
 			}
 			q.removeEntries(start, end)
 		}
+	case wire.ChangeKind_CHANGE_KIND_STAGE:
+		for ref := change.GetRef(); reader.Next(); ref++ {
+			if err := q.staged.add(ref, new(reader.Record)); err != nil {
+				return confirmed, err
+			}
+		}
+	case wire.ChangeKind_CHANGE_KIND_STAGE_QUEUED:
+		for offset := range uint64(change.GetCount()) {
+			index := q.findIndex(change.GetReplacedRef() + offset)
+			if index < 0 {
+				return confirmed, fmt.Errorf("ref %d is not queued: %w", change.GetReplacedRef()+offset, eventlog.ErrInvalid)
+			}
+			if err := q.staged.add(change.GetRef()+offset, q.Entries[index].Record); err != nil {
+				return confirmed, err
+			}
+			q.removeEntries(index, index+1)
+		}
+	case wire.ChangeKind_CHANGE_KIND_ENQUEUE_STAGED:
+		for offset := range uint64(change.GetCount()) {
+			record, err := q.staged.take(change.GetReplacedRef() + offset)
+			if err != nil {
+				return confirmed, err
+			}
+			q.Entries = append(q.Entries, Entry{change.GetRef() + offset, record})
+		}
+	case wire.ChangeKind_CHANGE_KIND_REMOVE_STAGED:
+		for offset := range uint64(change.GetCount()) {
+			if _, err := q.staged.take(change.GetRef() + offset); err != nil {
+				return confirmed, err
+			}
+		}
 	default:
 		return confirmed, fmt.Errorf("unknown change kind: %w", eventlog.ErrInvalid)
 	}
@@ -125,6 +161,9 @@ func (q *Queue) Snapshot() *wire.Update {
 	var changes ChangeList
 	for _, entry := range q.Entries {
 		changes.AddEnqueue(entry.Ref, entry.Bytes)
+	}
+	for _, entry := range q.staged.entries {
+		changes.AddStage(entry.Ref, entry.Bytes)
 	}
 	return &wire.Update{ResetTerm: q.Term, Changes: changes.Take(), HeadSeq: q.Head.Seq, HeadHash: q.Head.Hash, Revision: q.Revision}
 }

@@ -93,6 +93,17 @@ const (
 	ChangeKind_CHANGE_KIND_REPLACE ChangeKind = 4
 	// Remove the versions ref to ref + count - 1 from the queue.
 	ChangeKind_CHANGE_KIND_REMOVE ChangeKind = 5
+	// Keep records for a later ENQUEUE_STAGED, under the staged refs ref, ref + 1,
+	// and so on. Staged records are not in the queue and have refs of their own.
+	ChangeKind_CHANGE_KIND_STAGE ChangeKind = 6
+	// Move count staged records, from replaced_ref on, to the end of the queue, as
+	// the versions ref, ref + 1, and so on.
+	ChangeKind_CHANGE_KIND_ENQUEUE_STAGED ChangeKind = 7
+	// Move count versions, from replaced_ref on, out of the queue, and keep them
+	// under the staged refs ref, ref + 1, and so on.
+	ChangeKind_CHANGE_KIND_STAGE_QUEUED ChangeKind = 8
+	// Forget the staged records ref to ref + count - 1.
+	ChangeKind_CHANGE_KIND_REMOVE_STAGED ChangeKind = 9
 )
 
 // Enum value maps for ChangeKind.
@@ -104,6 +115,10 @@ var (
 		3: "CHANGE_KIND_ENQUEUE",
 		4: "CHANGE_KIND_REPLACE",
 		5: "CHANGE_KIND_REMOVE",
+		6: "CHANGE_KIND_STAGE",
+		7: "CHANGE_KIND_ENQUEUE_STAGED",
+		8: "CHANGE_KIND_STAGE_QUEUED",
+		9: "CHANGE_KIND_REMOVE_STAGED",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED":     0,
@@ -112,6 +127,10 @@ var (
 		"CHANGE_KIND_ENQUEUE":         3,
 		"CHANGE_KIND_REPLACE":         4,
 		"CHANGE_KIND_REMOVE":          5,
+		"CHANGE_KIND_STAGE":           6,
+		"CHANGE_KIND_ENQUEUE_STAGED":  7,
+		"CHANGE_KIND_STAGE_QUEUED":    8,
+		"CHANGE_KIND_REMOVE_STAGED":   9,
 	}
 )
 
@@ -1200,8 +1219,8 @@ func (x *Frame) GetData() []byte {
 // Changes to the confirmed log and to the rebase queue.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not 0, the receiver empties its copy of the queue before it applies the
-	// changes, which belong to the leader of this Raft term.
+	// If not 0, the receiver empties its queue and its staged records before it
+	// applies the changes, which belong to the leader of this Raft term.
 	ResetTerm uint64    `protobuf:"varint,1,opt,name=reset_term,json=resetTerm,proto3" json:"reset_term,omitempty"`
 	Changes   []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The state after the changes.
@@ -2042,7 +2061,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_ZSTD\x10\x01\x12\x1e\n" +
 	"\x1aENCODING_ZSTD_STREAM_START\x10\x02\x12\x1d\n" +
-	"\x19ENCODING_ZSTD_STREAM_NEXT\x10\x03*\xb4\x01\n" +
+	"\x19ENCODING_ZSTD_STREAM_NEXT\x10\x03*\xa8\x02\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1f\n" +
@@ -2050,7 +2069,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x1aCHANGE_KIND_CONFIRM_QUEUED\x10\x02\x12\x17\n" +
 	"\x13CHANGE_KIND_ENQUEUE\x10\x03\x12\x17\n" +
 	"\x13CHANGE_KIND_REPLACE\x10\x04\x12\x16\n" +
-	"\x12CHANGE_KIND_REMOVE\x10\x05B)Z'github.com/wistera/lineal/internal/wireb\x06proto3"
+	"\x12CHANGE_KIND_REMOVE\x10\x05\x12\x15\n" +
+	"\x11CHANGE_KIND_STAGE\x10\x06\x12\x1e\n" +
+	"\x1aCHANGE_KIND_ENQUEUE_STAGED\x10\a\x12\x1c\n" +
+	"\x18CHANGE_KIND_STAGE_QUEUED\x10\b\x12\x1d\n" +
+	"\x19CHANGE_KIND_REMOVE_STAGED\x10\tB)Z'github.com/wistera/lineal/internal/wireb\x06proto3"
 
 var (
 	file_lineal_v1_sync_proto_rawDescOnce sync.Once

@@ -16,6 +16,8 @@ export class TentativeQueue {
   term = 0n;
   revision = 0n;
   entries: QueueEntry[] = [];
+  /** The records that wait outside the queue, by staged ref. */
+  readonly #staged = new Map<number, LogRecord>();
   #stream: ZstdStream | undefined;
 
   /** Whether the connection delivers live updates. */
@@ -26,6 +28,7 @@ export class TentativeQueue {
   invalidate(): void {
     this.term = this.revision = 0n;
     this.entries = [];
+    this.#staged.clear();
   }
 
   /** Applies the update in frame and returns the verified events that it confirms after cursor. */
@@ -85,9 +88,34 @@ export class TentativeQueue {
           }
         }
         return;
+      case ChangeKind.STAGE:
+        // A copy, because a staged record may outlive many frames and would keep its own in memory.
+        for (const record of decodeRecords(change.records.slice())) this.#staged.set(ref++, record);
+        return;
+      case ChangeKind.ENQUEUE_STAGED:
+        for (let offset = 0; offset < change.count; offset++) {
+          this.entries.push({ ref: ref + offset, record: this.#takeStaged(Number(change.replacedRef) + offset) });
+        }
+        return;
+      case ChangeKind.STAGE_QUEUED:
+        for (let offset = 0; offset < change.count; offset++) {
+          const [entry] = this.entries.splice(this.#findIndex(Number(change.replacedRef) + offset), 1);
+          this.#staged.set(ref + offset, (entry as QueueEntry).record);
+        }
+        return;
+      case ChangeKind.REMOVE_STAGED:
+        for (let offset = 0; offset < change.count; offset++) this.#takeStaged(ref + offset);
+        return;
       default:
         throw new LinealError("corrupt", `update has the unknown change kind ${change.kind}`);
     }
+  }
+
+  #takeStaged(ref: number): LogRecord {
+    const record = this.#staged.get(ref);
+    if (!record) throw new LinealError("corrupt", `ref ${ref} is not staged`);
+    this.#staged.delete(ref);
+    return record;
   }
 
   #findIndex(ref: number): number {

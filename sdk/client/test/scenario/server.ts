@@ -13,6 +13,10 @@ const CHANGE_KINDS: Record<string, ChangeKind> = {
   enqueue: ChangeKind.ENQUEUE,
   replace: ChangeKind.REPLACE,
   remove: ChangeKind.REMOVE,
+  stage: ChangeKind.STAGE,
+  admit: ChangeKind.ENQUEUE_STAGED,
+  evict: ChangeKind.STAGE_QUEUED,
+  unstage: ChangeKind.REMOVE_STAGED,
 };
 
 /** One line of a step. */
@@ -120,6 +124,11 @@ export class ScriptedServer {
     });
     if (kind === ChangeKind.CONFIRM_RECORDS) this.log.push(...records);
     else for (const [offset, record] of records.entries()) this.#queued.set(ref + offset, record);
+    const isMove = kind === ChangeKind.ENQUEUE_STAGED || kind === ChangeKind.STAGE_QUEUED;
+    for (let offset = 0; isMove && offset < count; offset++) {
+      const record = this.#queued.get(command.getNumber("old") + offset);
+      if (record) this.#queued.set(ref + offset, record);
+    }
     for (let offset = 0; kind === ChangeKind.CONFIRM_QUEUED && offset < count; offset++) {
       const record = this.#queued.get(ref + offset);
       if (record && !record.isTombstone) this.log.push(record);

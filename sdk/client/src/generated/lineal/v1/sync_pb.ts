@@ -37,6 +37,23 @@ export enum ChangeKind {
   REPLACE = 4,
   /** REMOVE - Remove the versions ref to ref + count - 1 from the queue. */
   REMOVE = 5,
+  /**
+   * STAGE - Keep records for a later ENQUEUE_STAGED, under the staged refs ref, ref + 1,
+   * and so on. Staged records are not in the queue and have refs of their own.
+   */
+  STAGE = 6,
+  /**
+   * ENQUEUE_STAGED - Move count staged records, from replaced_ref on, to the end of the queue, as
+   * the versions ref, ref + 1, and so on.
+   */
+  ENQUEUE_STAGED = 7,
+  /**
+   * STAGE_QUEUED - Move count versions, from replaced_ref on, out of the queue, and keep them
+   * under the staged refs ref, ref + 1, and so on.
+   */
+  STAGE_QUEUED = 8,
+  /** REMOVE_STAGED - Forget the staged records ref to ref + count - 1. */
+  REMOVE_STAGED = 9,
 }
 
 /** One binary WebSocket message from a device. */
@@ -161,8 +178,8 @@ export interface Frame {
 /** Changes to the confirmed log and to the rebase queue. */
 export interface Update {
   /**
-   * If not 0, the receiver empties its copy of the queue before it applies the
-   * changes, which belong to the leader of this Raft term.
+   * If not 0, the receiver empties its queue and its staged records before it
+   * applies the changes, which belong to the leader of this Raft term.
    */
   resetTerm: bigint;
   changes: Change[];
