@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -79,6 +80,8 @@ func (n *benchmarkNode) replicate(commitsByGroup ...[]StoreCommit) {
 		update := RaftUpdate{Group: group, Entries: []*raftpb.Entry{newEntry(index, testTerm, EncodeCommand(Command{Term: testTerm, Commits: commits}))}}
 		if index%truncationInterval == 0 {
 			update.Truncate = EntryID{index - 1, testTerm}
+		} else if checkpointIndex := n.GetCheckpointIndex(group); checkpointIndex > 0 {
+			update.Truncate = EntryID{checkpointIndex, testTerm}
 		}
 		updates, requests = append(updates, update), append(requests, ApplyRequest{Group: group, Entries: update.Entries})
 	}
@@ -228,6 +231,51 @@ func BenchmarkSmallCommits(b *testing.B) {
 			})
 			require.NoError(b, node.Verify(b.Context(), 0))
 			node.reportTableSizes(eventCount)
+		})
+	}
+}
+
+// BenchmarkFootprint writes 100 events to each of the fleet's crew stores one by one, in
+// simulated time, and then waits in real time until the engine has reclaimed its space.
+func BenchmarkFootprint(b *testing.B) {
+	const storeCount, eventsPerStore, groupCount, storesPerBatch = 20_000, 100, 256, 1000
+	fleet, err := workload.Load("../../workloads/fleet.json")
+	require.NoError(b, err)
+	generator, records := workload.NewGenerator(fleet), make([][]eventlog.Record, storeCount)
+	for index := range records {
+		store := generator.NewStore(len(fleet.Groups)-1, index)
+		store.PreloadCount = eventsPerStore
+		_, err = app.NewStore(store, "crew", app.KeyScope).Preload(b.Context(), func(chunk []byte, _ int) (err error) {
+			records[index], err = eventlog.DecodeRecords(chunk)
+			return err
+		})
+		require.NoError(b, err)
+	}
+	for _, eventInterval := range []time.Duration{2500 * time.Millisecond, time.Minute} {
+		b.Run(eventInterval.String(), func(b *testing.B) {
+			node, heads, now := newBenchmarkNode(b), make([]eventlog.Cursor, storeCount), startTime
+			measure(b, "commit", storeCount*eventsPerStore, func() {
+				for eventIndex := range eventsPerStore {
+					for firstIndex := 0; firstIndex < storeCount; firstIndex += storesPerBatch {
+						commitsByGroup := make([][]StoreCommit, groupCount)
+						for index := firstIndex; index < firstIndex+storesPerBatch; index++ {
+							storeID := fmt.Sprint("crew-", index)
+							block := eventlog.NewBlock(cmp.Or(heads[index], eventlog.StartCursor(storeID)), records[index][eventIndex].Bytes, 1)
+							heads[index] = block.End
+							commitsByGroup[index%groupCount] = append(commitsByGroup[index%groupCount], StoreCommit{storeID, eventlog.Commit{Block: block}})
+						}
+						node.replicate(commitsByGroup...)
+						now = now.Add(eventInterval * storesPerBatch / storeCount)
+						maintainFully(b, node.DB, now)
+					}
+				}
+				releaseStores(b, node.DB)
+			})
+			for group, index := range node.lastIndexes {
+				require.NoError(b, node.WriteRaft([]RaftUpdate{{Group: group, Truncate: EntryID{index, testTerm}}}, true))
+			}
+			time.Sleep(45 * time.Second)
+			node.reportTableSizes(storeCount * eventsPerStore)
 		})
 	}
 }

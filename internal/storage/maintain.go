@@ -14,6 +14,8 @@ const (
 	maxMaintenanceStepCount = 16
 	// minCompressedSize is the size below which compression saves too little for an open tail.
 	minCompressedSize = 512
+	// maxMergeRatio trades compression work for space: each separate segment costs about 600 B.
+	maxMergeRatio = 4
 )
 
 // Maintain does a bounded amount of background work: it takes checkpoints, seals full
@@ -213,11 +215,11 @@ func (db *DB) readRun(store *activeStore) (result run, err error) {
 }
 
 // selectCompaction returns the suffix of an incomplete run that is worth merging.
-// A compressed segment is merged again only with as many newer bytes, so each event
-// is compressed a logarithmic number of times however slowly the store grows.
+// A compressed segment is merged again only with newer bytes of 1/maxMergeRatio its size,
+// so each event is compressed a logarithmic number of times however slowly the store grows.
 func selectCompaction(segments []segment) []segment {
 	startIndex, size := len(segments), 0
-	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= size) {
+	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= maxMergeRatio*size) {
 		startIndex--
 		size += segments[startIndex].PlainSize
 	}

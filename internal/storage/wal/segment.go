@@ -13,7 +13,7 @@ import (
 const (
 	segmentNameFormat = "%012d-%016x.wal"
 	// recycledLifetime is how long a released file waits for its reuse.
-	recycledLifetime = 20 * time.Second
+	recycledLifetime = 15 * time.Second
 	zeroChunkSize    = 256 << 10
 )
 
