@@ -19,13 +19,10 @@ export function decodeText(bytes: Uint8Array, startOffset = 0, endOffset = bytes
   if (size <= MAX_INLINE_TEXT_SIZE) {
     codeArrays[size] ??= Array.from({ length: size }, () => 0);
     const codes = codeArrays[size];
-    let bits = 0;
-    for (let index = 0; index < size; index++) {
-      const code = bytes[startOffset + index] as number;
-      codes[index] = code;
-      bits |= code;
-    }
-    if (bits < 0x80) return String.fromCharCode(...codes);
+    let index = 0;
+    for (; index < size && (bytes[startOffset + index] as number) < 0x80; index++)
+      codes[index] = bytes[startOffset + index] as number;
+    if (index === size) return String.fromCharCode(...codes);
   }
   return decoder.decode(bytes.subarray(startOffset, endOffset));
 }

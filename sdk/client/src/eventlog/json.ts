@@ -31,7 +31,15 @@ export function parseJson(text: string): Json {
 // Unlike freezeJson, it accepts the Infinity that a valid payload such as 1e999 parses to.
 function freezeParsed(value: Json): Json {
   if (typeof value !== "object" || value === null) return value;
-  for (const member of Array.isArray(value) ? value : Object.values(value)) freezeParsed(member);
+  if (Array.isArray(value)) {
+    for (const element of value) freezeParsed(element);
+  } else {
+    // Object.values would allocate an array for each object.
+    for (const key in value) {
+      const member = (value as Record<string, Json>)[key] as Json;
+      if (typeof member === "object" && Object.hasOwn(value, key)) freezeParsed(member);
+    }
+  }
   return Object.freeze(value);
 }
 
@@ -49,13 +57,23 @@ export function areValuesEqual(first: unknown, second: unknown): boolean {
   );
 }
 
+/** Returns the index of the quote that closes the string at startIndex, or the length of text. */
+function findStringEnd(text: string, startIndex: number): number {
+  for (let index = text.indexOf('"', startIndex + 1); index >= 0; index = text.indexOf('"', index + 1)) {
+    let backslashCount = 0;
+    while (text[index - 1 - backslashCount] === "\\") backslashCount++;
+    if (backslashCount % 2 === 0) return index;
+  }
+  return text.length;
+}
+
 /** Calls visit for each of `[]{},:` outside the strings of text. The outermost brackets have depth 1. */
 function visitPunctuation(text: string, visit: (index: number, depth: number) => void): void {
   let depth = 0;
   for (let index = 0; index < text.length; index++) {
     const character = text[index];
     if (character === '"') {
-      while (++index < text.length && text[index] !== '"') if (text[index] === "\\") index++;
+      index = findStringEnd(text, index);
     } else if (character === "{" || character === "[") visit(index, ++depth);
     else if (character === "}" || character === "]") visit(index, depth--);
     else if (character === "," || character === ":") visit(index, depth);
