@@ -4,8 +4,10 @@ import "time"
 
 const (
 	// roundTripDivisor sets the share of the writers' round trip that pacing may add.
-	roundTripDivisor    = 4
-	maxProposalInterval = 12 * time.Millisecond
+	roundTripDivisor = 4
+	maxHiddenDelay   = 12 * time.Millisecond
+	// maxProposalInterval bounds what an overloaded node costs the devices of the others.
+	maxProposalInterval = 20 * time.Millisecond
 	// minProposalInterval is about one round of Raft, which batches by itself.
 	minProposalInterval = time.Millisecond
 	// maxPacedRoundTrip keeps a few stalled links from dominating the average.
@@ -32,7 +34,7 @@ func (p *pacer) recordInput(roundTrip, flushInterval time.Duration) {
 // scheduleCommit returns the time by which a new commit must be proposed.
 func (p *pacer) scheduleCommit(now time.Time) time.Time {
 	if p.dueTime.Before(now) {
-		interval := min(max(p.roundTrip/roundTripDivisor, p.flushInterval), maxProposalInterval)
+		interval := max(min(p.roundTrip/roundTripDivisor, maxHiddenDelay), p.flushInterval)
 		if p.dueTime = p.dueTime.Add(interval); p.dueTime.Before(now) || interval < minProposalInterval {
 			p.dueTime = now
 		}

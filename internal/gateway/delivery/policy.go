@@ -11,6 +11,7 @@ const (
 	maxIdleFactor = 24
 	// roundTripDivisor sets the share of the devices' round trip that coalescing may add.
 	roundTripDivisor = 4
+	maxHiddenDelay   = 12 * time.Millisecond
 	// Bounds of the wait for a batch. A feed that takes 1% of a core is not worth delaying.
 	maxBatchInterval = 100 * time.Millisecond
 	maxBatchFactor   = 100
@@ -43,7 +44,7 @@ func (p *FlushPolicy) RecordFlush(start time.Time, duration time.Duration, event
 // ChooseInterval returns the interval for devices with a typical roundTrip, on a
 // node that can afford one flush for batchSize events.
 func (p *FlushPolicy) ChooseInterval(roundTrip time.Duration, batchSize float64) time.Duration {
-	interval := min(max(roundTrip/roundTripDivisor, minIdleFactor*p.duration), maxIdleFactor*p.duration, maxFlushInterval)
+	interval := min(max(min(roundTrip/roundTripDivisor, maxHiddenDelay), minIdleFactor*p.duration), maxIdleFactor*p.duration, maxFlushInterval)
 	batchInterval := time.Duration((batchSize - 1) * float64(p.spacing) / max(p.eventCount, 1))
 	interval = max(interval, min(batchInterval, maxBatchFactor*p.duration, maxBatchInterval))
 	if interval < minFlushInterval {
