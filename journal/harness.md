@@ -13,7 +13,9 @@ A depot is 600,000 deliveries a second to 300 copies of the real SDK. In store s
 | Split a store's devices over processes and compare wall clocks | Rejected. An excess of 30 ms cannot be measured across unsynchronised clocks, and estimating offsets would add an error and a protocol. |
 | Keep each store in one process (chosen) | Every latency is a difference on one monotonic clock, and each process can check its own stores. The cost: one store cannot use more than one machine's cores. |
 
-Every process computes the same greedy assignment, by deliveries per second, with a cap on devices. Without the cap, the processes that have no depot would get the crews of those that have one, and exceed their descriptor limit.
+Every process computes the same greedy assignment, by estimated CPU time, with a cap on devices. Without the cap, the processes that have no depot would get the crews of those that have one, and exceed their descriptor limit.
+
+Each process checks its own stores, so only reports need to be collected. A fleet's histories would be gigabytes; a report is about 4 KB for each window of each group.
 
 ## Statistics
 
@@ -44,7 +46,9 @@ A generator can be the bottleneck far below its core count, because all devices 
 
 ## Links
 
-The model is pure and draws each link's timeline in advance, so the floor, the simulator and the sockets share one definition. The socket wrapper runs inside the generator: a proxy process would double the system calls and the descriptors. A goroutine reads each socket eagerly and stamps the bytes with their arrival time. Stamping them when the SDK reads would add the SDK's processing time to the link's delay. It borrows a buffer only when the socket is readable, so an idle connection holds none. Links without delay skip all this.
+The model is pure and draws each link's timeline in advance, so the floor, the simulator and the sockets share one definition. The socket wrapper runs inside the generator: a proxy process would double the system calls and the descriptors. The socket is read eagerly and the bytes are stamped with their arrival time. Stamping them when the SDK reads would add the SDK's processing time to the link's delay. Links without delay skip all this.
+
+The first version had a goroutine and two runtime timers for each connection. A frame cost two reads (one that found nothing), two goroutine wake-ups and often a thread wake-up; the runtime's timer heap alone was 7% of the profile. Bulk data arrived in segments of 2 ms, each with a wake-up. Now one poller for three cores serves all sockets and a timing wheel once per millisecond, segments take up to 20 ms, and buffers are pooled. The kernel's receive timestamp starts a segment's delay, so the poller's own lateness does not add to it. The socket is a duplicate that the runtime does not poll, or every packet would still wake a thread.
 
 The floor is that of an empty message on an idle link. It leaves out reconnecting, and the wait behind earlier bytes when the round trip falls, so the excess errs on the high side.
 
@@ -54,9 +58,36 @@ Payloads are a pure function of the event's index, so chunks are formatted in pa
 
 Five million events still took 31 to 48 s here. No stage dominates. For two million events, the generator used 20 CPU seconds (half for compression) and the three nodes 63: one validates every payload, the leader decompresses each block on its node loop to look up duplicates, and every replica decompresses it again for its index.
 
-## What limits the generator now
+## Sharing decoded messages
 
-On `lan.json` at 10,000 events/s (3 million deliveries a second) the generator saturated, on 10 cores that it shared with the nodes. A delivery cost about 2 µs, of which the harness's recording took 0.2 µs and the SDK's zstd decoding 0.7 µs. So 30,000 events/s to 300 devices needs about 20 such cores in one machine. Decoding each frame once for all devices would remove a third of that, but the devices would no longer be the real SDK. Splitting a store over machines would remove the limit, at the price of clock offsets in the latencies. Neither is built.
+On `lan.json` a delivery cost about 2 µs, so 30,000 events/s to 300 devices needed about 20 cores. In the storm, the generator saturated and its lag was 60 ms to 1.5 s. The profile of a storm run had 32% in zstd, 10% in allocation and 3% in the prefix hash, all on bytes that hundreds of devices receive alike.
+
+| Option | Verdict |
+|---|---|
+| Lighter devices that only count bytes | Rejected: nothing would be checked. |
+| Split a store over machines | Rejected, as above. |
+| Memoize decoding by the received bytes (chosen) | Every device still runs the SDK on its own connection. Decoding is a pure function, so a device that receives other bytes gets its own result, and its own error. |
+
+Package `decoding` keys an envelope or a block by a 128-bit hash of its bytes, and a frame of a zstd stream by that hash chained over the stream. Two nodes' streams often begin with the same frames and then differ; the second device to continue from one position decodes the stream again from its start. A first design with child pointers would have kept every stream's decoded frames alive from its first frame. The effect of an update on the rebase queue is shared only if the device's queue equals the first device's. A property test compares shared and private decoding under forks, evictions and lost frames. The history hashes a shared batch once, by its address.
+
+The runs below use `storm.json --scale 0.005` (one depot, one regional store and 25 crews in one process), cut to 25 s with the return at 5 s and preloads of 50,000 and 100,000 events, on 3 server cores and 5 generator cores. They are single runs with the same server binary.
+
+| Change | Generator cores | Lag p99 | Depot excess p99 |
+|---|---|---|---|
+| Before | 4.6 (saturated) | 104 ms | 430 ms |
+| Shared blocks and frames, statistics sharded by core | 3.4 | 14 ms | 74 ms |
+| Pollers (see Links), shared envelopes and digests, interned client IDs | 2.3 | 1.5 ms | 62 ms |
+
+I expected the first step to give most of the gain. It left a profile of cache misses: comparing a record's client ID with the device's own cost 138 ns per event, because it was the first access to the record's bytes. What remains is flat: system calls 17%, the scheduler 10%, the stream readers 7%, and the first access to each device's structures after a frame.
+
+| Other loads, single runs | Before | After |
+|---|---|---|
+| `lan.json` at 30,000 events/s, 10 cores | 9.7 cores, lag p99 187 ms, latency p99 1,464 ms | 4.6 cores, 1.6 ms, 54 ms |
+| 2,500 crews, 17,500 devices (no sharing, so the pollers alone) | 1.41 cores, lag at most 327 ms | 0.69 cores, 21 ms |
+
+An idle device holds about 30 KiB: a stack of 8, the WebSocket library's two buffers of 4 each, and the SDK's state. That was not worth reducing at 4 GiB per core.
+
+The runtime's timers are up to 1 ms late when the process is idle. I tried waiting for arrivals on a timerfd. On `lan.json` the lag's p99 fell from 1.2 ms to 0.6 to 0.8 ms in three runs each, but its median was 0.1 ms either way and the latency's median (5.9 to 6.4 ms against 5.7 to 6.5) did not change, so I removed it.
 
 ## Many stores
 

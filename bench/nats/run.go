@@ -120,7 +120,9 @@ func (r *run) prepareStores(ctx context.Context) error {
 // applyLoad runs the load, the faults and the drain. stop ends ctx.
 func (r *run) applyLoad(ctx context.Context, stop func()) (err error) {
 	w, group := r.workload, r.workload.Groups[0]
-	defer runtime.KeepAlive(runner.PrepareHeap(group.EventRate * float64(len(r.devices))))
+	// The heap lasts for a few seconds of deliveries.
+	const heapSizePerDeliveryRate = 5 << 10
+	defer runtime.KeepAlive(runner.PrepareHeap(group.EventRate * float64(len(r.devices)) * heapSizePerDeliveryRate))
 	r.clock.SetOrigin(time.Now().Add(startDelay))
 	defer time.AfterFunc(w.Duration+w.DrainTimeout-r.clock.Now(), stop).Stop()
 	var tasks sync.WaitGroup

@@ -78,7 +78,7 @@ func requireSmokeResults(t *testing.T, result *report.Report) {
 func TestSmokePassesAndCheckRepeatsItsReport(t *testing.T) {
 	t.Parallel()
 	historyPath := filepath.Join(t.TempDir(), "history")
-	result := runExpectingPass(t, "run", smokePath, "--history", historyPath)
+	result := runExpectingPass(t, "run", smokePath, "--history", historyPath, "--private-decoders")
 	requireSmokeResults(t, result)
 	checked := runExpectingPass(t, "check", historyPath)
 	require.Equal(t, result.Verdicts, checked.Verdicts)
@@ -94,6 +94,24 @@ func TestSmokePassesWithKeysTLSAndSeveralGenerators(t *testing.T) {
 	result := runExpectingPass(t, "run", smokePath, "--conflict-scope", "keys", "--secure", "--generator-count", "3")
 	requireSmokeResults(t, result)
 	require.Len(t, result.Generator.Shares, 3)
+}
+
+func TestMergeCombinesReportsOfGroups(t *testing.T) {
+	t.Parallel()
+	var paths []string
+	for _, group := range []string{"depot", "crew"} {
+		paths = append(paths, filepath.Join(t.TempDir(), "report.json"))
+		output, err := runHarness(t, "run", smokePath, "--groups", group, "--report", paths[len(paths)-1])
+		require.NoError(t, err, output)
+		require.Contains(t, output, "of the workload's 11 stores")
+	}
+	result := runExpectingPass(t, "merge", paths[0], paths[1])
+	requireSmokeResults(t, result)
+	require.NotContains(t, strings.Join(result.Notes, " "), "covers only")
+
+	output, err := runHarness(t, "merge", paths[0], paths[1], paths[1])
+	require.Error(t, err)
+	require.Contains(t, output, "also from generator 0 of 1 for crew")
 }
 
 func TestShortChaosPasses(t *testing.T) {
@@ -140,6 +158,7 @@ func TestRunNamesCauseOfBadInput(t *testing.T) {
 		"directory of missing/report.json":  {"run", smokePath, "--report", "missing/report.json"},
 		"scale is -1":                       {"run", smokePath, "--scale=-1"},
 		`names "wifi"`:                      {"run", smokePath, "--report-networks", "lte,wifi"},
+		`names "office"`:                    {"run", smokePath, "--groups", "office"},
 		`missing key "at_s"`:                {"run", smokePath, "--fault", "{}"},
 		"--generator-index requires --urls": {"run", smokePath, "--generator-index", "0"},
 		"exited by itself":                  {"run", smokePath, "--server-flag=--unknown-flag"},

@@ -69,6 +69,7 @@ func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eve
 	for _, replay := range a.openReplays[event.ID] {
 		isAtOtherPosition := kind == Confirmed && event.ConflictKeys == nil && replay.Position+1 != event.Seq
 		if replay.Hash == outcome.Hash && !isAtOtherPosition {
+			replay.ID = outcome.ID // Its own is part of the event, and would keep that in memory.
 			a.actor.Replays = append(a.actor.Replays, replay)
 		}
 	}

@@ -150,3 +150,29 @@ func TestSilentOutageNotifiesNeitherEnd(t *testing.T) {
 		require.NoError(t, device.Close())
 	}
 }
+
+func TestEndOfStreamFollowsBytesThatWaitedForReader(t *testing.T) {
+	model := newTestModel(2, nil)
+	model.Network.DownMbitRate = 800
+	_, device, server := connectPair(t, model)
+	const size = 16 * QueueSize
+	go func() { _, _ = server.Write(make([]byte, size)); server.Close() }()
+	time.Sleep(100 * millisecond)
+	receivedSize, err := io.Copy(io.Discard, device)
+	require.NoError(t, err)
+	require.EqualValues(t, size, receivedSize)
+}
+
+func TestMessagesArriveNoEarlierThanTheirFloor(t *testing.T) {
+	link, device, server := connectPair(t, newTestModel(6, nil))
+	for _, ends := range [][2]net.Conn{{device, server}, {server, device}} {
+		for range 50 {
+			sendTime := link.clock.Now()
+			_, err := ends[0].Write([]byte{1})
+			require.NoError(t, err)
+			_, err = ends[1].Read(make([]byte, 1))
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, link.clock.Now()-sendTime, 3*millisecond)
+		}
+	}
+}

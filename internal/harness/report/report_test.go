@@ -79,6 +79,20 @@ func TestMergeReportFiles(t *testing.T) {
 	require.EqualValues(t, 2400, group.Networks["office>lte"].LatencyMs.Count())
 }
 
+func TestWindowSummariesExcludeWarmupFaultsAndCatchUp(t *testing.T) {
+	report := buildReport()
+	depot := report.Groups["depot"]
+	for index, excessMs := range []float64{900, 900, 10, 50, 400, 50, 50, 12, 50, 50, 50, 14} {
+		depot.Windows[index].ExcessMs.Add(excessMs)
+	}
+	report.GetGroup("regional").CatchUpPeriod = Period{StartS: 45, EndS: 52}
+	report.Finish()
+	require.InDelta(t, 20, depot.WorstWindow.StartS, 0)
+	require.InEpsilon(t, 400, depot.WorstWindow.ExcessP99Ms, 0.01)
+	require.EqualValues(t, 3, depot.SteadyExcessMs.Count())
+	require.InDelta(t, 14, depot.SteadyExcessMs.Max(), 0)
+}
+
 func TestHTMLShowsVerdictsFaultsAndEscapedEvents(t *testing.T) {
 	path, report := filepath.Join(t.ArtifactDir(), "report.html"), buildReport()
 	report.AddViolation(checker.Violation{Rule: checker.P6, StoreID: "depot-0", Seq: 7, TimeS: 24, Message: "stale replay",

@@ -91,14 +91,14 @@ func (g *generator) prepare(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	deliveryRate := 0.0
+	heapSize := 0.0
 	for _, s := range g.stores {
-		deliveryRate += s.EventRate * float64(len(s.devices))
+		heapSize += s.estimateHeapSize()
 		if err := s.openReaders(); err != nil {
 			return err
 		}
 	}
-	g.ballast = PrepareHeap(deliveryRate)
+	g.ballast = PrepareHeap(heapSize)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
@@ -162,6 +162,7 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 		s.recordEnd()
 	}
 	g.close()
+	g.ballast = nil
 
 	replicas := &replicaReader{
 		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},

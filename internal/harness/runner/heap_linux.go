@@ -10,8 +10,8 @@ func getMachineMemorySize() int64 {
 	return int64(info.Totalram) * int64(info.Unit)
 }
 
-// requestHugePages helps because hundreds of devices, each with its own decoder
-// window, miss the TLB all the time. Many systems give huge pages only on request.
+// requestHugePages helps because thousands of devices, each with its own
+// buffers, miss the TLB all the time. Many systems give huge pages only on request.
 func requestHugePages(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without them the generator is only slower.
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// minSharingDeviceCount is the size from which a store's devices share decoded messages.
-	minSharingDeviceCount = 16
+	minSharingDeviceCount = 8
 	// maxCachedBlocksSize covers a backlog of about 200,000 events.
 	maxCachedBlocksSize = 128 << 20
 	// The cached frames cover about 10 s of three nodes' streams, for the slowest links.
