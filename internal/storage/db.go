@@ -2,7 +2,7 @@
 // the Raft logs of its groups and their state machines, which hold the stores.
 // docs/storage-format.md describes the keys and values.
 //
-// Only WriteRaft, Sync and the node values wait for the disk. The state machines are
+// Only WriteRaft, Sync and the node values must wait for the disk. The state machines are
 // derived from the Raft log: Apply changes memory, and a checkpoint writes a group's
 // changes atomically with its applied index. A checkpoint precedes every truncation
 // and a crash keeps a prefix of all writes, so the log always covers what was lost.
