@@ -155,7 +155,9 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
     // the eighth, the seventh then rolls it back, once.
     const readTimelineWithout = async (panel: Panel, lastChange: string) => {
       const [rows, change] = [await panel.readTimeline(), `${lastChange} to On site`];
-      return rows.filter((row, index) => !(index === 2 && rows[0] === `8 ${change}` && row === `${change} Rolled back`));
+      return rows.filter(
+        (row, index) => !(index === 2 && rows[0] === `8 ${change}` && row === `${change} Rolled back`),
+      );
     };
     const readAliceTimeline = () => readTimelineWithout(alice, `Alice set “${BOILER}”`);
     await expect.poll(readAliceTimeline).toHaveLength(8);
