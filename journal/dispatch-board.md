@@ -11,3 +11,5 @@
 **Ctrl-C.** The first script sent SIGTERM to `lineal dev` on exit. After Ctrl-C that was its second signal, so it ended at once, and `make` returned while all three nodes were still running. The script now repeats SIGINT, which a background job ignores while it has no handler.
 
 **A gap in the SDK.** A commit was durable at once, but the view that it was made on only after 200 ms to 1 s. Going offline, committing and reloading within that time restored an older view, with no server to repair it. A test reopened such a store at `seq` 0 instead of 3. The SDK now starts the scheduled checkpoint when the connection ends. A checkpoint with every commit would also cover a reload while the connection still looks live; it was not tried, because it adds view writes to each commit on a busy store.
+
+The Go SDK had the same gap, with the same result in a test that copies the open database, and has the same fix.

@@ -32,6 +32,20 @@ The balancer moves leaders without any fault. Ending the term at once failed the
 
 Repeating every append at the next leader would be simpler, but a client would then be told `duplicate` for an event that it sent once. A first design drained all partitions before a shutdown; the closing term made that unnecessary. It also opened a hole, which the simulator found: a replica that was rebuilt while its term closed applied old entries again, and they confirmed newer proposals.
 
+**Pauses.** That test once failed while its process was being paused. With six `SIGSTOP`s in each run:
+
+| Pause | Failed runs before | After |
+|---|---|---|
+| 0.1 to 0.7 s | 1 of 18 | 0 of 218 |
+| 0.85 to 1.8 s | 0 of 18 | Not run |
+| 2.1 to 3 s | 18 of 18 | 0 of 18 |
+
+Only the Raft host ignored its own pauses. The relay counted them against its links (2 s, or 0.8 s once it knows a new leader), and the leader against sessions, closing terms and offers. All three now use the same clock. In an earlier batch of 60 short-pause runs after the fix, 2 processes ended without any output, for an unknown reason.
+
+Reading for other causes found one that needs no timeout: if a node's next term started in the flush that applied the last entries of its closing one, their answers were discarded. Either may have caused the failure with short pauses.
+
+**Status.** `lineal status` showed unavailable partitions in 54 of 1,923, 92 of 3,074 and 141 of 1,842 polls during a drain, while no append failed and the slowest took 94 ms. It asked each node once, and a leadership in transit is on none. Counting a node that is handing over would still miss the election itself. It now asks the replicas of such a partition again, for up to the timeout of a handover, and three drains showed none. A status during a real outage takes 1 s longer.
+
 ## The loop
 Inputs are closures in one slice under a mutex. The loop takes all of them, flushes the engine once and sends one envelope to each peer, so batches grow with the load and no timer delays a push. I rejected letting the submitting goroutine run the turn itself: it saves one wake-up, but the gateway calls the backend under its own locks, which the updates then need.
 

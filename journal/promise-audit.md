@@ -70,6 +70,19 @@ The two handover tests no longer run with the default timeouts, so they would mi
 
 ## A repeat on later code
 
-Seed 1 found a wrong answer. A deposed leader, one event behind, answered the retry of a committed event with `server_ahead`, so an HTTP writer could have taken the event for uncommitted. A rejection is now reported only if its head is at least that of a fresh read. That adds one read to every HTTP rejection and turn; the LiveStore figures were measured without it.
+Seed 1 found a wrong answer. A deposed leader, one event behind, answered the retry of a committed event with `server_ahead`, so an HTTP writer could have taken the event for uncommitted. The first fix compared each HTTP rejection with a fresh read of the head. It missed imports, and tombstones, which do not move the head. On a busy store the head had always moved, so the push was submitted twice.
 
-Seed 2 on five nodes failed in the tool: the balancer moved a replica while the tool was reading that node's own copy, and the 404 `no_replica` counted as a violation. The tool is unchanged, so that can recur with more than three nodes.
+Now the leader holds `server_ahead`, a duplicate and an unknown base until a majority has confirmed its term after the request arrived. An applied entry that was proposed after the request proves that for free; otherwise the answer joins the partition's next read. If the term ends by a handover first, the relay repeats the request. The SDK's pushes pay one assignment for each Raft entry, since no rejection is final for them. A leader lease would save the read, but would rest safety on clocks. The audit and the simulator now check every rejection like a read; without the fix, 3,000 seeds still pass, so `TestDeposedLeaderRejectsNothing` is the test that guards it.
+
+Seed 2 on five nodes failed in the tool: the balancer moved a replica while the tool was reading that node's own copy, and the 404 `no_replica` counted as a violation. That answer is now excused only once the placement no longer lists the node. What was read until then is still checked, and the pass is repeated until three replicas have been read whole. Seed 2 on five nodes then passed (2 stores, 60 s, 18,304 events).
+
+## Second reading of changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestStreamSurvivesFaults` | Faults go to the node that serves the stream | Stricter: the second fault could miss the stream before. |
+| `TestLostAcknowledgement` | A connection that lost a message delivers no later one | Same assertions. `TestRejectionWithoutLiveNotification` still loses frames within a connection. |
+| The dispatch board's claim test | Ignored a rollback row after the last reload | **Weaker**: any number, anywhere, on either device. Now one row, on the author of event 8, directly before event 7. It appeared in 6 of 10 runs, always there. |
+| The audit's drop check (finding 3) | Uses recorded replays, not the reason | **Weaker**: nothing checked the reason any more. It must now be the general one or come from a replay of that event. |
+| `TestHeartbeatsKeepAnnouncedInterval` | Follows the 5 s interval and the rarer pings | As strict: each new wait has a bound. |
+| `TestDelayMeter` | More samples | As strict: it still fixes the window's size from both sides. |

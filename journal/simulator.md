@@ -42,7 +42,7 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 9 | Availability | 2 of 100,000 | The controller removed a failed node on a leader's report from before the failure. A group with two voters then had no majority, and a removed node cannot return. | The report must be newer than the failure. |
 | 10 | Availability | 1 of 100,000 | A node without replicas came back with an old map, all of whose other nodes had been removed. Nobody addressed it again. | The controller contacts silent members. |
 | 11 | P7 | Seed 1201093 | A device's outdated version was ahead of another device's event, and its next event was behind it. The reducer failed on both, and a replay covers the whole chain, so each device waited for the other until an eviction. Two such waits of 8 s and the 32 s penalty for the second eviction followed 12 s without a leader. | The device restarts its chain. |
-| 12 | Availability | Seed 1127469 | A voter's own acknowledgement committed its demotion, so only one of the two remaining voters had the entry. That disk rolled back, and neither could be elected. | The leader ignores that acknowledgement. The first attempt missed a demotion inherited from the previous leader. Open: the demoted voter may itself become the leader. |
+| 12 | Availability | Seed 1127469 | A voter's own acknowledgement committed its demotion, so only one of the two remaining voters had the entry. That disk rolled back, and neither could be elected. | [Joint consensus](membership-changes.md). The first fix ignored that acknowledgement, which missed a demoted voter that becomes the leader. |
 
 Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
 events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads). After its fix, 57,777 new
@@ -56,7 +56,7 @@ the queue never waits for another device now. A replay of a part of the chain wo
 needs a new protocol field. After the fix, seeds 1 to 3,000 and 1,190,000 to 1,201,999 passed.
 
 Bugs 11 and 12 were the failures of a third run, of 102,000 seeds. After their fixes, the 100,000 seeds from 2,020,000
-passed. Bug 12's regression test is its seed.
+passed. Bug 12 has directed tests, because its seed stopped reproducing it when the membership changes did.
 
 ## False alarms
 These failures were the simulator's mistakes.
