@@ -32,8 +32,11 @@ append an entry that the Host does not know of, and so start no retransmission t
 ## Evidence
 The three directed tests in `reconfigure_test.go` fail with single-step changes and pass with joint ones.
 
+After the change, 20,000 simulator seeds from 3,000,000 passed, as did 400 of `TestRandomFaults` and 60 of the
+placement controller's fault test.
+
 A seeded test that cut links during the few round trips of a move and then wiped a disk found neither case in 256
-seeds, so it was not kept. The promotion needs a slow voter, two cuts within a millisecond of the right entries, and a
+seeds, so it was not kept. The promotion's test uses a slow voter, two cuts directly after the right entries, and a
 third cut after the loss. The simulator had not reported it in more than 300,000 seeds.
 
 `spec/recovery.pml` now has the joint stage and a promotion, and asserts that a replica which can campaign holds every

@@ -56,7 +56,7 @@ the queue never waits for another device now. A replay of a part of the chain wo
 needs a new protocol field. After the fix, seeds 1 to 3,000 and 1,190,000 to 1,201,999 passed.
 
 Bugs 11 and 12 were the failures of a third run, of 102,000 seeds. After their fixes, the 100,000 seeds from 2,020,000
-passed. Bug 12 has directed tests, because its seed stopped reproducing it when the membership changes did.
+passed. Bug 12 has directed tests, because a seed reproduces a bug only while the schedule stays the same.
 
 ## False alarms
 These failures were the simulator's mistakes.
