@@ -54,8 +54,8 @@ type Backend interface {
 	// NewConnectionID returns an ID that this node has not used before.
 	NewConnectionID() uint64
 	// Send forwards a Push or Replay that passed wire.ValidateMessage
-	// to the leader of a subscribed store. It does not block. Messages keep their
-	// order; a loss is followed by an update with ResetTerm.
+	// to the leader of a subscribed store. It does not wait for the network, but may
+	// call a Listener. Messages keep their order; a loss is followed by an update with ResetTerm.
 	Send(storeID string, connection Connection, message *wire.ClientMessage)
 	// Disconnect releases the leader's state for a connection that called Send.
 	Disconnect(storeID string, connectionID uint64)

@@ -34,6 +34,7 @@ import (
 	"github.com/wistera/lineal/internal/gateway/delivery"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
 	"github.com/wistera/lineal/internal/logread"
+	"github.com/wistera/lineal/internal/rawsocket"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -146,7 +147,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	accepted.socket.open(conn, accepted)
-	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, bufio.NewReaderSize(conn, readBufferSize), request); err != nil {
+	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize), request); err != nil {
 		g.removeConnection(accepted)
 		return
 	}

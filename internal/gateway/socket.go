@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wistera/lineal/internal/rawsocket"
 )
 
 const (
@@ -41,37 +43,31 @@ type socket struct {
 	queuedSize atomic.Int64
 
 	mutex     sync.Mutex
-	raw       syscall.RawConn // nil with TLS
+	direct    rawsocket.Writer
 	queue     [][]byte
 	isWriting bool // the goroutine is running
 	// isFinished discards further writes. isClosing also closes Conn once the queue is empty.
 	isFinished, isClosing bool
-
-	// The arguments and the result of writeVector, kept here to avoid allocations.
-	header      [10]byte
-	vector      [3][]byte
-	writtenSize int
-	writeFunc   func(descriptor uintptr)
+	// header is kept here to avoid an allocation.
+	header [10]byte
 }
 
 func (s *socket) open(conn net.Conn, owner *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.Conn, s.owner, s.writeFunc = conn, owner, s.writeVector
+	s.Conn, s.owner = conn, owner
+	s.direct.Open(conn)
 	transport := conn
 	if wrapper, isTLS := conn.(interface{ NetConn() net.Conn }); isTLS {
 		transport = wrapper.NetConn()
 	}
-	if direct, hasDescriptor := transport.(syscall.Conn); hasDescriptor {
-		if raw, err := direct.SyscallConn(); err == nil {
+	if source, hasDescriptor := transport.(syscall.Conn); hasDescriptor {
+		if raw, err := source.SyscallConn(); err == nil {
 			// Neither option affects correctness. Heartbeats make TCP's keep-alives redundant.
 			_ = raw.Control(func(descriptor uintptr) {
 				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 				_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
 			})
-			if transport == conn {
-				s.raw = raw
-			}
 		}
 	}
 	if s.isFinished {
@@ -113,12 +109,11 @@ func (s *socket) write(header, prefix, suffix []byte) {
 	if s.isFinished {
 		return
 	}
-	s.vector, s.writtenSize = [...][]byte{header, prefix, suffix}, 0
-	if s.raw != nil && !s.isWriting {
-		_ = s.raw.Control(s.writeFunc) // runWriter meets any error again
+	writtenSize := 0
+	if !s.isWriting {
+		writtenSize = s.direct.TryWrite(header, prefix, suffix)
 	}
-	s.vector = [3][]byte{}
-	if s.writtenSize == len(header)+len(prefix)+len(suffix) {
+	if writtenSize == len(header)+len(prefix)+len(suffix) {
 		return
 	}
 	if s.queuedSize.Load() > maxQueuedSize || len(s.queue) > maxQueuedChunkCount {
@@ -126,8 +121,8 @@ func (s *socket) write(header, prefix, suffix []byte) {
 		return
 	}
 	for _, part := range [...][]byte{append([]byte(nil), header...), prefix, suffix} {
-		skipSize := min(s.writtenSize, len(part))
-		s.writtenSize -= skipSize
+		skipSize := min(writtenSize, len(part))
+		writtenSize -= skipSize
 		if part = part[skipSize:]; len(part) > 0 {
 			s.queue = append(s.queue, part)
 			s.addQueuedSize(len(part))
@@ -138,8 +133,6 @@ func (s *socket) write(header, prefix, suffix []byte) {
 		go s.runWriter()
 	}
 }
-
-func (s *socket) writeVector(descriptor uintptr) { s.writtenSize = sendVector(descriptor, &s.vector) }
 
 func (s *socket) addQueuedSize(size int) {
 	s.queuedSize.Add(int64(size))

@@ -12,18 +12,24 @@ import (
 	"github.com/wistera/lineal/internal/peer"
 )
 
-// inputOverhead is charged for each input from a peer or a device, besides its payload.
-const inputOverhead = 256
+const (
+	// inputOverhead is charged for each input from a peer or a device, besides its payload.
+	inputOverhead = 256
+	// maxDirectWriteCount bounds the writes to peers that one turn makes itself.
+	maxDirectWriteCount = 4
+)
 
 var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
 
-// input runs on the loop's goroutine, which owns the engine.
+// input runs in a turn of the loop, which owns the engine.
 type input func(now time.Time)
 
 // inbox is the queue of the loop. The loop takes all inputs at once, so batches
 // grow with the load and no timer delays an input.
 type inbox struct {
 	wake chan struct{}
+	// turns is set before any input can arrive from a peer, a device or a disk.
+	turns *turnRunner
 	// maxSize bounds the bytes from peers and devices that wait for the loop.
 	maxSize int
 
@@ -46,39 +52,53 @@ func newInbox(maxSize int) *inbox {
 // connection or request.
 func (i *inbox) add(added input) {
 	i.mutex.Lock()
-	i.appendAndUnlock(added, 0)
+	if i.appendAndUnlock(added, 0) {
+		signal(i.wake)
+	}
 }
 
-// addBlocking waits while the inbox is full.
+// addAndRun is like add, but may run a turn. The caller must hold no lock.
+func (i *inbox) addAndRun(added input) {
+	i.mutex.Lock()
+	i.appendAndRun(added, 0)
+}
+
+// addBlocking waits while the inbox is full. It may run a turn.
 func (i *inbox) addBlocking(added input, size int) {
 	i.mutex.Lock()
 	for i.size >= i.maxSize && !i.isClosed {
 		i.hasRoom.Wait()
 	}
-	i.appendAndUnlock(added, size+inputOverhead)
+	i.appendAndRun(added, size+inputOverhead)
 }
 
 // addOrMarkLoss queues the result of newMarker in the place of added if the inbox is
 // full. One marker covers the store's further losses until the loop takes the batch.
+// It may run a turn.
 func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
 	i.mutex.Lock()
 	if i.size < i.maxSize {
-		i.appendAndUnlock(added, size+inputOverhead)
+		i.appendAndRun(added, size+inputOverhead)
 	} else if _, isMarked := i.lossyStores[storeID]; !isMarked {
 		i.lossyStores[storeID] = struct{}{}
-		i.appendAndUnlock(newMarker(), 0)
+		i.appendAndRun(newMarker(), 0)
 	} else {
 		i.mutex.Unlock()
 	}
 }
 
-func (i *inbox) appendAndUnlock(added input, size int) {
-	wasEmpty := len(i.inputs) == 0
+// appendAndUnlock reports whether the caller must cause a turn.
+func (i *inbox) appendAndUnlock(added input, size int) bool {
+	defer i.mutex.Unlock()
 	if !i.isClosed {
 		i.inputs, i.size = append(i.inputs, added), i.size+size
 	}
-	i.mutex.Unlock()
-	if wasEmpty {
+	return len(i.inputs) == 1
+}
+
+// appendAndRun unlocks the mutex.
+func (i *inbox) appendAndRun(added input, size int) {
+	if i.appendAndUnlock(added, size) && !i.turns.tryRun() {
 		signal(i.wake)
 	}
 }
@@ -110,22 +130,15 @@ func (i *inbox) close() {
 	i.hasRoom.Broadcast()
 }
 
-// runLoop drives the engine until the node stops.
-func (n *Node) runLoop() {
-	defer n.inbox.close()
+// startLoop drives the engine until the node stops.
+func (n *Node) startLoop() {
 	timer := time.NewTimer(0)
-	defer timer.Stop()
 	var inputs []input
 	var timerDeadline time.Time
-	for {
-		select {
-		case <-n.inbox.wake:
-		case <-timer.C:
-			timerDeadline = time.Time{}
-		case <-n.ctx.Done():
+	turns := newTurnRunner(func(now time.Time) {
+		if n.ctx.Err() != nil {
 			return
 		}
-		now := time.Now()
 		inputs = n.inbox.take(inputs)
 		for _, next := range inputs {
 			next(now)
@@ -136,24 +149,43 @@ func (n *Node) runLoop() {
 		}
 		n.dispatchOutput(n.engine.Flush(now))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
-		if next := n.engine.Deadline(); timerDeadline.IsZero() || next.Before(timerDeadline) {
+		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
 			timer.Reset(time.Until(next))
 		}
-		n.metrics.loopTurnDuration.Observe(time.Since(now).Seconds())
-	}
+	}, func(duration time.Duration) { n.metrics.loopTurnDuration.Observe(duration.Seconds()) })
+	n.inbox.turns = turns
+	n.goroutines.Go(func() {
+		defer turns.close()
+		defer n.inbox.close()
+		for {
+			select {
+			case <-n.inbox.wake:
+			case <-timer.C:
+			case <-n.ctx.Done():
+				return
+			}
+			turns.run()
+		}
+	})
 }
 
 func (n *Node) dispatchOutput(output engine.Output) {
+	for _, task := range output.Tasks {
+		n.diskLanes[task.Lane] <- task
+	}
+	// A busy loop has no time for writes, and many writes are faster in parallel.
+	canWrite := !n.inbox.turns.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
 	for _, message := range output.Messages {
 		lane := peer.LaneLive
 		if message.IsBulk {
 			lane = peer.LaneBulk
 		}
-		n.transport.Send(message.To, lane, message.Envelope)
-	}
-	for _, task := range output.Tasks {
-		n.diskLanes[task.Lane] <- task
+		if canWrite && lane == peer.LaneLive {
+			n.transport.SendDirectly(message.To, message.Envelope)
+		} else {
+			n.transport.Send(message.To, lane, message.Envelope)
+		}
 	}
 	if output.Placement != nil {
 		n.publishPlacement(output.Placement)
@@ -177,7 +209,7 @@ func (n *Node) runDiskLane(lane int) {
 			start := time.Now()
 			n.engine.Disk.Run(task)
 			durations.Observe(time.Since(start).Seconds())
-			n.inbox.add(func(now time.Time) {
+			n.inbox.addAndRun(func(now time.Time) {
 				if err := n.engine.Complete(now, task); err != nil {
 					n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
 				}

@@ -1,9 +1,9 @@
 // Package node runs one server: it connects the engine to a clock, a disk, its peers
 // and the client-facing servers.
 //
-// One goroutine, the loop, owns the engine. Everything else hands it functions
-// through the inbox. Disk writes, block reads, sockets and encoding for clients run
-// on other goroutines. A Node is safe for concurrent use.
+// The loop owns the engine, and runs one turn at a time. Everything else hands it
+// functions through the inbox. Disk writes, block reads and encoding for clients run
+// outside of it. A Node is safe for concurrent use.
 package node
 
 import (
@@ -127,7 +127,7 @@ func (n *Node) startGoroutines() {
 		n.diskLanes[lane] = make(chan *replication.Task, 1)
 		n.goroutines.Go(func() { n.runDiskLane(lane) })
 	}
-	n.goroutines.Go(n.runLoop)
+	n.startLoop()
 	n.goroutines.Go(n.runMaintenance)
 	n.goroutines.Go(n.monitorDisk)
 	n.goroutines.Go(n.runScrubber)

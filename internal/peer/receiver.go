@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/wistera/lineal/internal/rawsocket"
 )
 
 const (
@@ -39,7 +41,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			if t.config.TLS != nil {
 				connection = tls.Server(socket, t.config.TLS)
 			}
-			reader := bufio.NewReaderSize(connection, readBufferSize)
+			reader := bufio.NewReaderSize(rawsocket.NewReader(connection), readBufferSize)
 			hello, err := t.answerHandshake(connection, reader)
 			<-handshakeSlots
 			if err != nil {

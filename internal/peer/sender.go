@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/rawsocket"
 )
 
 const (
@@ -18,6 +21,10 @@ const (
 	maxQueueSize = 32 << 20
 	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
 	maxRetainedSize = 1 << 20
+	// maxDirectSize bounds the time that a direct write takes from its caller.
+	maxDirectSize = 64 << 10
+	// directPeriod is how long direct writes can postpone a ping.
+	directPeriod = 50 * time.Millisecond
 
 	startupPeriod  = 3 * time.Second
 	idleTimeout    = time.Minute
@@ -41,6 +48,10 @@ type sender struct {
 	mutex     sync.Mutex
 	queue     []byte // encoded frames
 	isRunning bool
+	// Until directEndTime, the goroutine has nothing to write and needs no ping, so
+	// enqueue may write through direct.
+	direct        *rawsocket.Writer
+	directEndTime time.Time
 
 	// isFailing limits the log to changes. Only the goroutine uses it.
 	isFailing bool
@@ -50,7 +61,7 @@ func newSender(transport *Transport, key senderKey) *sender {
 	return &sender{senderKey: key, transport: transport, queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1)}
 }
 
-func (s *sender) enqueue(message proto.Message) bool {
+func (s *sender) enqueue(message proto.Message, canWrite bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	start := len(s.queue)
@@ -64,12 +75,34 @@ func (s *sender) enqueue(message proto.Message) bool {
 	}
 	sealFrame(queue[start:])
 	s.queue = queue
+	if canWrite && start == 0 && s.writeDirectly() {
+		return true
+	}
 	if !s.isRunning {
 		s.isRunning = true
 		s.transport.startUnlessClosed(s.run)
 	}
 	signal(s.queued)
 	return true
+}
+
+// writeDirectly reports whether it has written the whole queue. It requires the mutex.
+func (s *sender) writeDirectly() bool {
+	if len(s.queue) > maxDirectSize || !time.Now().Before(s.directEndTime) {
+		return false
+	}
+	size := s.direct.TryWrite(s.queue, nil, nil)
+	if size > 0 {
+		s.transport.Counters.recordWrite(size)
+	}
+	s.queue = slices.Delete(s.queue, 0, size)
+	return len(s.queue) == 0
+}
+
+func (s *sender) allowDirectWrites(direct *rawsocket.Writer, endTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.direct, s.directEndTime = direct, endTime
 }
 
 // swapQueue returns the queued frames and continues with the memory of spare.
@@ -80,7 +113,9 @@ func (s *sender) swapQueue(spare []byte) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queue
-	s.queue = spare[:0]
+	if s.queue = spare[:0]; len(frames) > 0 {
+		s.directEndTime = time.Time{}
+	}
 	return frames
 }
 
@@ -157,6 +192,10 @@ func (s *sender) writeFrames(connection net.Conn) error {
 
 	idleTicker := time.NewTicker(idleTimeout)
 	defer idleTicker.Stop()
+	var direct rawsocket.Writer
+	direct.Open(connection)
+	// The rest of a partly written frame is discarded with the queue, after this.
+	defer s.allowDirectWrites(nil, time.Time{})
 	var frames []byte
 	var pingTime time.Time
 	for {
@@ -188,8 +227,8 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			cancel(err)
 			return context.Cause(ctx)
 		}
-		counters.Writes.Add(1)
-		counters.SentBytes.Add(uint64(len(frames)))
+		counters.recordWrite(len(frames))
+		s.allowDirectWrites(&direct, now.Add(directPeriod))
 	}
 }
 

@@ -65,6 +65,11 @@ type Counters struct {
 	OpenConnections atomic.Int64
 }
 
+func (c *Counters) recordWrite(size int) {
+	c.Writes.Add(1)
+	c.SentBytes.Add(uint64(size))
+}
+
 type senderKey struct {
 	nodeID uint64
 	lane   Lane
@@ -107,7 +112,17 @@ func (t *Transport) Serve(listener net.Listener) {
 // Send encodes message and queues it without blocking. It returns false if it
 // dropped the message because the queue is full.
 func (t *Transport) Send(nodeID uint64, lane Lane, message proto.Message) bool {
-	isQueued := t.getSender(senderKey{nodeID, lane}).enqueue(message)
+	return t.send(senderKey{nodeID, lane}, message, false)
+}
+
+// SendDirectly is Send on LaneLive, but writes on the caller's goroutine if it can
+// without blocking. That costs the caller the write, and saves waking a thread.
+func (t *Transport) SendDirectly(nodeID uint64, message proto.Message) bool {
+	return t.send(senderKey{nodeID, LaneLive}, message, true)
+}
+
+func (t *Transport) send(key senderKey, message proto.Message, canWrite bool) bool {
+	isQueued := t.getSender(key).enqueue(message, canWrite)
 	if !isQueued {
 		t.Counters.DroppedMessages.Add(1)
 	}

@@ -92,6 +92,32 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	require.Equal(t, "answer", string(receive(t, sender.received[LaneLive])))
 }
 
+func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
+	t.Parallel()
+	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize
+	sender, receiver := startPair(t)
+	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxDirectSize-1000-index) }
+	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("opens the connection")))
+	receive(t, receiver.received[LaneLive])
+	for index := range messageCount {
+		require.True(t, sender.SendDirectly(2, wrapperspb.Bytes(newPayload(index))))
+	}
+	for index := range messageCount {
+		require.True(t, bytes.Equal(newPayload(index), receive(t, receiver.received[LaneLive])), "message %d", index)
+	}
+}
+
+func TestDirectWritesDoNotHideASilentPeer(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("the last that is read")))
+	receive(t, receiver.received[LaneLive])
+	require.Eventually(t, func() bool {
+		sender.SendDirectly(2, wrapperspb.Bytes([]byte("never read")))
+		return len(sender.unreachable) > 0
+	}, testTimeout, 5*time.Millisecond)
+}
+
 func TestBlockedBulkLaneIsBoundedAndDoesNotDelayTheLiveLane(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)

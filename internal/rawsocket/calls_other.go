@@ -1,8 +1,12 @@
 //go:build !(linux && (amd64 || arm64))
 
-package gateway
+package rawsocket
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // sendVector returns how many bytes the socket accepts without blocking.
 func sendVector(descriptor uintptr, parts *[3][]byte) int {
@@ -11,4 +15,10 @@ func sendVector(descriptor uintptr, parts *[3][]byte) int {
 		return 0
 	}
 	return size
+}
+
+func receive(descriptor uintptr, buffer []byte) (int, unix.Errno) {
+	size, err := unix.Read(int(descriptor), buffer)
+	errno, _ := errors.AsType[unix.Errno](err)
+	return size, errno
 }

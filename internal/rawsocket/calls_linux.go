@@ -1,6 +1,6 @@
 //go:build amd64 || arm64
 
-package gateway
+package rawsocket
 
 import (
 	"unsafe"
@@ -9,10 +9,6 @@ import (
 )
 
 // sendVector returns how many bytes the socket accepts without blocking.
-//
-// The call cannot block, so it does not inform the Go scheduler, whose monitor
-// would otherwise wake up and hand the processor to another thread during a
-// fan-out. That saves a quarter of the cost of a write (journal/fan-out.md).
 func sendVector(descriptor uintptr, parts *[3][]byte) int {
 	var vector [len(parts)]unix.Iovec
 	for index, part := range parts {
@@ -24,4 +20,9 @@ func sendVector(descriptor uintptr, parts *[3][]byte) int {
 		return 0
 	}
 	return int(size)
+}
+
+func receive(descriptor uintptr, buffer []byte) (int, unix.Errno) {
+	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
+	return int(size), errno
 }

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	loadPeriod = 50 * time.Millisecond
+	// maxLightLoad is the share of the time in turns above which the loop is busy.
+	maxLightLoad = 0.4
+)
+
+// turnRunner runs the turns of the loop, one at a time, for any goroutine.
+//
+// Waking another thread costs more than a turn with one input, so under light load
+// the goroutine with the input runs the turn. Turns are a coroutine, because they
+// would otherwise grow the stack of every connection. Under heavy load they are left
+// to the loop's own goroutine, whose batches grow. See journal/fan-out.md.
+type turnRunner struct {
+	isBusy atomic.Bool
+
+	mutex       sync.Mutex
+	resume      func() (struct{}, bool)
+	stop        func()
+	periodStart time.Time
+	busyTime    time.Duration
+}
+
+// newTurnRunner takes the function of one turn, and one that observes its duration.
+func newTurnRunner(runTurn func(now time.Time), observe func(time.Duration)) *turnRunner {
+	r := &turnRunner{}
+	r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
+		for isOpen := true; isOpen; isOpen = yield(struct{}{}) {
+			now := time.Now()
+			runTurn(now)
+			duration := time.Since(now)
+			observe(duration)
+			r.recordTurn(now, duration)
+		}
+	})
+	return r
+}
+
+func (r *turnRunner) recordTurn(now time.Time, duration time.Duration) {
+	r.busyTime += duration
+	if elapsed := now.Sub(r.periodStart); elapsed >= loadPeriod {
+		r.isBusy.Store(r.busyTime.Seconds() > maxLightLoad*elapsed.Seconds())
+		r.periodStart, r.busyTime = now, 0
+	}
+}
+
+// run waits for a running turn, and runs the next.
+func (r *turnRunner) run() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.resume()
+}
+
+// tryRun runs a turn unless one is running or the loop is busy. The caller must hold no lock.
+func (r *turnRunner) tryRun() (hasRun bool) {
+	if r.isBusy.Load() || !r.mutex.TryLock() {
+		return false
+	}
+	defer r.mutex.Unlock()
+	r.resume()
+	return true
+}
+
+// close waits for a running turn. No turn runs after it.
+func (r *turnRunner) close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stop()
+}
