@@ -11,14 +11,36 @@ import (
 	"github.com/wistera/lineal/internal/syncstate"
 )
 
-// checkpointDelay is how long changes accumulate before a checkpoint stores them.
-const checkpointDelay = 200 * time.Millisecond
+const (
+	// checkpointDelay is how long changes accumulate before a checkpoint stores them.
+	checkpointDelay = 200 * time.Millisecond
+	// maxViewChangesCount bounds the overwritten values that wait for a stalled disk.
+	maxViewChangesCount = 512
+)
+
+// summedCheckpoint is the sum of consecutive checkpoints. Their view changes stay
+// apart, so that the saver and not the sync goroutine merges them.
+type summedCheckpoint struct {
+	syncstate.Checkpoint
+	viewChanges []map[string][]byte
+}
+
+func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
+	c.Cursor, c.ViewSize = next.Cursor, next.ViewSize
+	c.Outcomes = append(c.Outcomes, next.Outcomes...)
+	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
+	if len(c.viewChanges) == maxViewChangesCount {
+		maps.Copy(c.viewChanges[maxViewChangesCount-1], next.ViewChanges)
+	} else if len(next.ViewChanges) > 0 {
+		c.viewChanges = append(c.viewChanges, next.ViewChanges)
+	}
+}
 
 // saveState is the work that waits for the storage. The Store's mutex guards it.
 type saveState struct {
 	group *commitGroup
 	// checkpoint is the sum of the checkpoints since the last one that was saved.
-	checkpoint      *syncstate.Checkpoint
+	checkpoint      *summedCheckpoint
 	isCheckpointDue bool
 	isSaving        bool
 	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
@@ -49,13 +71,10 @@ func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
 		return
 	}
 	if s.checkpoint == nil {
-		s.checkpoint = &syncstate.Checkpoint{ViewChanges: map[string][]byte{}}
+		s.checkpoint = &summedCheckpoint{}
 		time.AfterFunc(checkpointDelay, s.requestCheckpoint)
 	}
-	s.checkpoint.Cursor = checkpoint.Cursor
-	maps.Copy(s.checkpoint.ViewChanges, checkpoint.ViewChanges)
-	s.checkpoint.Outcomes = append(s.checkpoint.Outcomes, checkpoint.Outcomes...)
-	s.checkpoint.DeferredOutcomes = append(s.checkpoint.DeferredOutcomes, checkpoint.DeferredOutcomes...)
+	s.checkpoint.add(checkpoint)
 	s.saveCheckpointIfDisconnected()
 }
 

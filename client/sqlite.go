@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"modernc.org/sqlite"
 	sqlitecodes "modernc.org/sqlite/lib"
@@ -24,14 +22,12 @@ import (
 
 const (
 	sqliteApplicationID = 0x4c4e454c // "LNEL"
-	sqliteSchemaVersion = 1
-	// viewRowsPerStatement amortizes the cost of a statement over several rows.
-	viewRowsPerStatement = 64
+	sqliteSchemaVersion = 2
 )
 
 const sqliteSchema = `
 CREATE TABLE device (store_id TEXT NOT NULL, client_id TEXT NOT NULL, cursor TEXT NOT NULL);
-CREATE TABLE view (key TEXT PRIMARY KEY, value BLOB) WITHOUT ROWID;
+CREATE TABLE view (position INTEGER PRIMARY KEY, shard INTEGER NOT NULL, changes BLOB NOT NULL);
 CREATE TABLE pending (
 	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL,
 	outcome_kind TEXT NOT NULL DEFAULT '', outcome_record BLOB, outcome_seq INTEGER NOT NULL DEFAULT 0,
@@ -60,6 +56,7 @@ type sqliteDatabase struct {
 	pool *sql.DB
 	// connection is the only one. It holds the file's lock until close.
 	connection *sql.Conn
+	view       viewLog
 }
 
 func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
@@ -87,8 +84,10 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	err = d.runTransaction(func(t *sqliteTransaction) {
 		if tableCount == 0 {
 			t.createState(initial)
+			d.view.appendChanges(t, initial.View)
 		} else {
 			state = t.loadState(initial.storeID)
+			state.View = d.view.loadView(t)
 		}
 	})
 	return state, err
@@ -135,8 +134,9 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 		for _, receipt := range change.commits {
 			t.insertPending(&receipt.record)
 		}
-		if change.checkpoint != nil {
-			t.saveCheckpoint(change.checkpoint)
+		if checkpoint := change.checkpoint; checkpoint != nil {
+			t.saveCheckpoint(&checkpoint.Checkpoint)
+			d.view.saveChanges(t, checkpoint.viewChanges, checkpoint.ViewSize)
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
 		}
 	})
@@ -166,22 +166,27 @@ type sqliteTransaction struct {
 	err         error
 }
 
-func (t *sqliteTransaction) execute(query string, arguments ...any) {
+// prepareStatement reports whether the transaction is still without an error.
+func (t *sqliteTransaction) prepareStatement(query string) bool {
 	if t.err == nil && t.statements[query] == nil {
 		t.statements[query], t.err = t.transaction.Prepare(query)
 	}
-	if t.err == nil {
+	return t.err == nil
+}
+
+func (t *sqliteTransaction) execute(query string, arguments ...any) {
+	if t.prepareStatement(query) {
 		_, t.err = t.statements[query].Exec(arguments...)
 	}
 }
 
 // scanRows stores each row of query in columns and then calls handleRow.
-func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func() error) {
-	if t.err != nil {
+func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func() error, arguments ...any) {
+	if !t.prepareStatement(query) {
 		return
 	}
 	var rows *sql.Rows
-	if rows, t.err = t.transaction.Query(query); t.err != nil {
+	if rows, t.err = t.statements[query].Query(arguments...); t.err != nil {
 		return
 	}
 	for t.err == nil && rows.Next() {
@@ -195,7 +200,6 @@ func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func
 func (t *sqliteTransaction) createState(state *storedState) {
 	t.execute(fmt.Sprintf("PRAGMA application_id = %d; PRAGMA user_version = %d;", sqliteApplicationID, sqliteSchemaVersion) + sqliteSchema)
 	t.execute(`INSERT INTO device VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
-	t.saveView(state.View)
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record)
@@ -208,7 +212,6 @@ func (t *sqliteTransaction) insertPending(record *Record) {
 
 func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	t.execute(`UPDATE device SET cursor = ?`, checkpoint.Cursor.String())
-	t.saveView(checkpoint.ViewChanges)
 	for _, outcome := range checkpoint.DeferredOutcomes {
 		t.execute(`UPDATE pending SET outcome_kind = ?, outcome_record = ?, outcome_seq = ?, outcome_is_replaced = ?,
 			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, eventlog.AppendRecord(nil, &outcome.Event), outcome.Event.Seq,
@@ -221,26 +224,6 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 			t.execute(`DELETE FROM drops WHERE position <= last_insert_rowid() - ?`, eventstream.MaxDropCount)
 		}
 	}
-}
-
-// saveView writes in key order, so that it visits each page of the table once.
-func (t *sqliteTransaction) saveView(changes map[string][]byte) {
-	var arguments []any
-	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		if value := changes[key]; value == nil {
-			t.execute(`DELETE FROM view WHERE key = ?`, key)
-		} else if arguments = append(arguments, key, value); len(arguments) == 2*viewRowsPerStatement {
-			t.upsertView(arguments)
-			arguments = arguments[:0]
-		}
-	}
-	if len(arguments) > 0 {
-		t.upsertView(arguments)
-	}
-}
-
-func (t *sqliteTransaction) upsertView(keysAndValues []any) {
-	t.execute(`INSERT OR REPLACE INTO view VALUES (?, ?)`+strings.Repeat(", (?, ?)", len(keysAndValues)/2-1), keysAndValues...)
 }
 
 func (t *sqliteTransaction) saveConfirmed(batches []confirmedBatch, retainedAfterSeq uint64) {
@@ -256,22 +239,14 @@ func (t *sqliteTransaction) saveConfirmed(batches []confirmedBatch, retainedAfte
 }
 
 func (t *sqliteTransaction) loadState(storeID string) *storedState {
-	state := &storedState{State: syncstate.State{View: map[string][]byte{}}}
+	state := &storedState{}
 	var text string
-	var data []byte
 	t.scanRows(`SELECT store_id, client_id, cursor FROM device`, []any{&state.storeID, &state.clientID, &text}, func() error {
 		return state.Cursor.UnmarshalText([]byte(text))
 	})
 	if t.err == nil && state.storeID != storeID {
 		t.err = fmt.Errorf("the database belongs to store %q: %w", state.storeID, ErrInvalid)
 	}
-	t.scanRows(`SELECT key, value FROM view`, []any{&text, &data}, func() error {
-		if data == nil {
-			data = []byte{} // The driver reads an empty value as nil, which would mean a deletion.
-		}
-		state.View[text] = data
-		return nil
-	})
 	var drop eventstream.Drop
 	t.scanRows(`SELECT event_id, kind, reason FROM drops ORDER BY position`, []any{&drop.EventID, &drop.Kind, &drop.Reason}, func() error {
 		state.drops = append(state.drops, drop)

@@ -163,7 +163,7 @@ func TestSQLiteRefusesForeignFiles(t *testing.T) {
 	for expected, statement := range map[string]string{
 		`belongs to store "other"`:  `UPDATE device SET store_id = 'other'`,
 		`belongs to client "other"`: `UPDATE device SET client_id = 'other'`,
-		"schema version is 2":       `PRAGMA user_version = 2`,
+		"schema version is 1":       `PRAGMA user_version = 1`,
 		"another application":       `PRAGMA application_id = 0`,
 	} {
 		path := newPath(t)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"fmt"
-	"maps"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/eventstream"
@@ -47,7 +46,7 @@ type storedState struct {
 type storageChange struct {
 	commits []*Receipt
 	// checkpoint may be nil. The fields below belong to it.
-	checkpoint *syncstate.Checkpoint
+	checkpoint *summedCheckpoint
 	// confirmed holds consecutive batches that end at the checkpoint's cursor.
 	confirmed []confirmedBatch
 	// retainedAfterSeq is the last confirmed event that need not be kept.
@@ -63,7 +62,12 @@ func newStoredState(options *Options) (*storedState, error) {
 	start := cmp.Or(options.Start, &Snapshot{})
 	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
 	state.View = make(map[string][]byte, len(start.View))
-	maps.Copy(state.View, start.View)
+	for key, value := range start.View {
+		// Elsewhere a nil value means a deletion.
+		if state.View[key] = value; value == nil {
+			state.View[key] = []byte{}
+		}
+	}
 	isUsed := make(map[string]bool, len(start.Pending))
 	for _, event := range start.Pending {
 		if err := event.Validate(); err != nil {

@@ -188,9 +188,10 @@ func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime ti
 	}
 	s.attachConnection(connection, token)
 	var welcomeTime time.Time
+	envelopes := envelopeReader{connection: connection, cache: s.options.DecodeCache}
 	for err == nil {
 		var messages []*wire.ServerMessage
-		if messages, err = connection.receive(s.options.DecodeCache); err != nil {
+		if messages, err = envelopes.receive(); err != nil {
 			err = cmp.Or(context.Cause(connection.ctx), err)
 			break
 		}

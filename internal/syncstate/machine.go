@@ -70,6 +70,9 @@ func New(config Config, state State) *Machine {
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
 		confirmed: &layer{stored: state.View},
 	}
+	for key, value := range state.View {
+		m.confirmed.storedSize += len(key) + len(value)
+	}
 	m.local.base, m.scratch.base = m.confirmed, m.confirmed
 	for _, pending := range state.Pending {
 		m.addPending(pending)
@@ -125,7 +128,8 @@ func (m *Machine) takeCheckpoint() *Checkpoint {
 	}
 	m.checkpointCursor = m.cursor
 	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
-	return &Checkpoint{Cursor: m.cursor, ViewChanges: m.confirmed.mergeIntoStored(), Outcomes: outcomes, DeferredOutcomes: deferred}
+	changes := m.confirmed.mergeIntoStored()
+	return &Checkpoint{Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.storedSize, Outcomes: outcomes, DeferredOutcomes: deferred}
 }
 
 // ConfirmedView returns the state at the cursor. It is valid until the next input.

@@ -93,6 +93,8 @@ type Checkpoint struct {
 	Cursor eventlog.Cursor
 	// ViewChanges maps keys to their new values; nil deletes a key.
 	ViewChanges map[string][]byte
+	// ViewSize is the bytes of all keys and values after ViewChanges.
+	ViewSize int
 	// Outcomes are final and in commit order. Their events leave State.Pending.
 	Outcomes []Outcome
 	// DeferredOutcomes become the Pending.Outcome of their events. Each appears

@@ -18,7 +18,9 @@ const maxRetainedWriteCount = 256
 type layer struct {
 	base   *layer
 	stored map[string][]byte
-	values map[string]slot
+	// storedSize is the bytes of the keys and values in stored.
+	storedSize int
+	values     map[string]slot
 	// undo lists the writes that can be rolled back. The first has the number
 	// firstWrite, and the others follow consecutively.
 	undo       []undoRecord
@@ -154,10 +156,13 @@ func (l *layer) mergeIntoStored() map[string][]byte {
 	for key, written := range l.values {
 		// A key or value that is part of an event would keep its whole block in memory.
 		key, value := strings.Clone(key), bytes.Clone(written.value)
+		if previous, isFound := l.stored[key]; isFound {
+			l.storedSize -= len(key) + len(previous)
+		}
 		if changes[key] = value; value == nil {
 			delete(l.stored, key)
 		} else {
-			l.stored[key] = value
+			l.stored[key], l.storedSize = value, l.storedSize+len(key)+len(value)
 		}
 	}
 	l.clear()

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	viewShardCount = 256
+	// viewRowOverhead is what loading a row costs besides its bytes. It bounds the number of small rows.
+	viewRowOverhead = 256
+	// The log is compacted while it exceeds twice the view's size by viewSlackSize.
+	viewSlackSize = 1 << 20
+	// compactionRate is the bytes that a checkpoint may compact for each byte that it adds.
+	compactionRate = 4
+)
+
+// viewEntry is one change of the view. A nil value deletes the key.
+type viewEntry struct {
+	key   string
+	value []byte
+}
+
+// viewLog stores the view as rows of changes, because a row for each key would cost each
+// change a page write and more time than a reducer needs; see journal/client-storage.md.
+// Each key belongs to one shard. The shards are compacted in turn, so that no transaction
+// rewrites the whole view while a commit waits.
+type viewLog struct {
+	shards    [viewShardCount]viewShard
+	totalSize int
+	// lastPosition is the greatest row ID so far.
+	lastPosition   int64
+	nextShardIndex int
+}
+
+type viewShard struct {
+	positions []int64
+	size      int
+}
+
+func appendViewEntry(row []byte, entry viewEntry) []byte {
+	row = append(binary.AppendUvarint(row, uint64(len(entry.key))), entry.key...)
+	if entry.value == nil {
+		return append(row, 0)
+	}
+	return append(binary.AppendUvarint(row, uint64(len(entry.value))+1), entry.value...)
+}
+
+// decodeViewRow appends the entries of row, whose values are slices of it, to entries.
+func decodeViewRow(entries []viewEntry, row []byte) ([]viewEntry, error) {
+	for len(row) > 0 {
+		keySize, keyOffset := binary.Uvarint(row)
+		if keyOffset <= 0 || keySize > uint64(len(row)-keyOffset) {
+			return nil, fmt.Errorf("view row has a malformed key %d bytes before its end", len(row))
+		}
+		entry := viewEntry{key: string(row[keyOffset : keyOffset+int(keySize)])}
+		row = row[keyOffset+int(keySize):]
+		tag, valueOffset := binary.Uvarint(row)
+		if valueOffset <= 0 || tag > uint64(len(row)-valueOffset)+1 {
+			return nil, fmt.Errorf("view row has a malformed value %d bytes before its end", len(row))
+		}
+		if row = row[valueOffset:]; tag > 0 {
+			entry.value, row = row[:tag-1], row[tag-1:]
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// encodeViewRow keeps the last entry of each key.
+func encodeViewRow(entries []viewEntry, keepsDeletions bool) []byte {
+	isSeen, kept, size := make(map[string]bool, len(entries)), make([]viewEntry, 0, len(entries)), 0
+	for _, entry := range slices.Backward(entries) {
+		if !isSeen[entry.key] && (entry.value != nil || keepsDeletions) {
+			kept, size = append(kept, entry), size+len(entry.key)+len(entry.value)+2*binary.MaxVarintLen32
+		}
+		isSeen[entry.key] = true
+	}
+	row := make([]byte, 0, size)
+	for _, entry := range kept {
+		row = appendViewEntry(row, entry)
+	}
+	return row
+}
+
+func (l *viewLog) recordRow(position int64, shardIndex int, row []byte) {
+	shard, size := &l.shards[shardIndex], len(row)+viewRowOverhead
+	shard.positions, shard.size = append(shard.positions, position), shard.size+size
+	l.lastPosition, l.totalSize = position, l.totalSize+size
+}
+
+func (l *viewLog) insertRow(t *sqliteTransaction, shardIndex int, row []byte) {
+	if len(row) > 0 {
+		l.recordRow(l.lastPosition+1, shardIndex, row)
+		t.execute(`INSERT INTO view VALUES (?, ?, ?)`, l.lastPosition, shardIndex, row)
+	}
+}
+
+// appendChanges stores changes, which are in order, and returns the size that they add.
+func (l *viewLog) appendChanges(t *sqliteTransaction, changes ...map[string][]byte) (addedSize int) {
+	var entriesByShard [viewShardCount][]viewEntry
+	for _, values := range changes {
+		for key, value := range values {
+			entries := &entriesByShard[xxh3.HashString(key)%viewShardCount]
+			*entries = append(*entries, viewEntry{key, value})
+		}
+	}
+	previousSize := l.totalSize
+	for shardIndex, entries := range entriesByShard {
+		if len(entries) > 0 {
+			l.insertRow(t, shardIndex, encodeViewRow(entries, true))
+		}
+	}
+	return l.totalSize - previousSize
+}
+
+// saveChanges takes the size of the view after changes.
+func (l *viewLog) saveChanges(t *sqliteTransaction, changes []map[string][]byte, viewSize int) {
+	budget := compactionRate * l.appendChanges(t, changes...)
+	maxSize := 2*viewSize + viewSlackSize
+	for visitCount := 0; visitCount < viewShardCount && budget > 0 && l.totalSize > maxSize; visitCount++ {
+		budget -= l.shards[l.nextShardIndex].size
+		l.compactShard(t, l.nextShardIndex)
+		l.nextShardIndex = (l.nextShardIndex + 1) % viewShardCount
+	}
+}
+
+func (l *viewLog) compactShard(t *sqliteTransaction, shardIndex int) {
+	var entries []viewEntry
+	var row []byte
+	shard := l.shards[shardIndex]
+	for _, position := range shard.positions {
+		t.scanRows(`DELETE FROM view WHERE position = ? RETURNING changes`, []any{&row}, func() (err error) {
+			entries, err = decodeViewRow(entries, row)
+			return err
+		}, position)
+	}
+	l.shards[shardIndex], l.totalSize = viewShard{}, l.totalSize-shard.size
+	l.insertRow(t, shardIndex, encodeViewRow(entries, false))
+}
+
+func (l *viewLog) loadView(t *sqliteTransaction) map[string][]byte {
+	var (
+		view       = map[string][]byte{}
+		position   int64
+		shardIndex uint8
+		row        []byte
+		entries    []viewEntry
+	)
+	// Short runs of an app must not all compact the same shards.
+	l.nextShardIndex = rand.IntN(viewShardCount)
+	t.scanRows(`SELECT position, shard, changes FROM view ORDER BY position`, []any{&position, &shardIndex, &row}, func() (err error) {
+		l.recordRow(position, int(shardIndex), row)
+		entries, err = decodeViewRow(entries[:0], row)
+		for _, entry := range entries {
+			if entry.value == nil {
+				delete(view, entry.key)
+			} else {
+				// A slice of row would keep its obsolete values in memory.
+				view[entry.key] = bytes.Clone(entry.value)
+			}
+		}
+		return err
+	})
+	return view
+}
