@@ -14,6 +14,8 @@ const (
 	// memory, and so the entries that Raft applies again after a restart.
 	maxGroupBufferSize = 2 << 20
 	maxBufferSize      = 32 << 20
+
+	checkpointPhaseCount = 20
 )
 
 // groupBuffer is the part of a group's applied state that the engine lacks. The Raft
@@ -34,6 +36,13 @@ func (db *DB) getBuffer(group uint64) *groupBuffer {
 		db.buffers[group] = buffer
 	}
 	return buffer
+}
+
+// isDue reports whether the group's phase of interval has passed since the buffer's start. The
+// phases spread the checkpoints of groups that became busy together, which would delay a sync.
+func (b *groupBuffer) isDue(now time.Time, interval time.Duration) bool {
+	phase := interval / checkpointPhaseCount * time.Duration(b.space.group%checkpointPhaseCount)
+	return now.Add(phase).Truncate(interval).After(b.startTime.Add(phase))
 }
 
 // addStore must precede a change to store.

@@ -67,7 +67,7 @@ type Options struct {
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
 	// which Maintain releases them early. The default is 64 MiB.
 	MaxActiveSize int64
-	// CheckpointInterval is the time after which Maintain writes applied commits to the
+	// CheckpointInterval is the time within which Maintain writes applied commits to the
 	// engine. The default is 2 s.
 	CheckpointInterval time.Duration
 	// ChunkSize is the size at which a snapshot chunk ends. The default is 1 MiB.

@@ -29,7 +29,7 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
-	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return now.Sub(buffer.startTime) >= db.options.CheckpointInterval }); err != nil {
+	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return buffer.isDue(now, db.options.CheckpointInterval) }); err != nil {
 		return false, err
 	}
 	for range maxMaintenanceStepCount {

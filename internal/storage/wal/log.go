@@ -36,17 +36,18 @@ type Log struct {
 	directoryFile vfs.File
 	closing       chan struct{}
 	manager       sync.WaitGroup
-	spareRequests chan struct{}
+	// A request says whether a new file should be filled with zeros.
+	spareRequests chan bool
 	spare         chan *openSegment
 	// After Open, only the manager uses lastNumber.
 	lastNumber uint64
 
 	// syncMutex guards the following fields, and is locked before mutex.
-	syncMutex   sync.Mutex
-	active      *openSegment
-	syncedEnd   uint64
-	spareBuffer []byte
-	err         error
+	syncMutex               sync.Mutex
+	active                  *openSegment
+	syncedEnd               uint64
+	spareBuffer, compressed []byte
+	err                     error
 
 	mutex sync.Mutex
 	// pending is the next record: room for its header, and the data up to end.
@@ -58,7 +59,7 @@ type Log struct {
 // Open continues recovered in a new segment. The caller must have locked directory.
 func Open(directory string, recovered Recovered, options Options) (*Log, error) {
 	l := &Log{
-		options: options, directory: directory, closing: make(chan struct{}), spareRequests: make(chan struct{}, 1), spare: make(chan *openSegment, 1),
+		options: options, directory: directory, closing: make(chan struct{}), spareRequests: make(chan bool, 1), spare: make(chan *openSegment, 1),
 		syncedEnd: recovered.end, pending: make([]byte, headerSize), end: recovered.end, sealed: recovered.segments,
 	}
 	if count := len(l.sealed); count > 0 {
@@ -72,7 +73,7 @@ func Open(directory string, recovered Recovered, options Options) (*Log, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log in %s: %w", directory, err)
 	}
-	if l.active, err = l.createSegment(nil, 0); err != nil {
+	if l.active, err = l.createSegment(nil, false); err != nil {
 		return nil, errors.Join(err, l.directoryFile.Close())
 	}
 	l.active.capacity /= firstSegmentDivisor
@@ -123,13 +124,17 @@ func (l *Log) Sync() error {
 		l.err = fmt.Errorf("write %s: %w", l.getPath(l.active.getName()), err)
 		return l.err
 	}
-	if l.syncedEnd = end; cap(record) <= maxRetainedSize {
-		l.spareBuffer = record
+	if l.syncedEnd, l.spareBuffer = end, record; cap(record) > maxRetainedSize {
+		l.spareBuffer, l.compressed = nil, nil
 	}
 	return nil
 }
 
 func (l *Log) writeRecord(record []byte) error {
+	if len(record)-headerSize >= minCompressedSize {
+		l.compressed = compressRecord(l.compressed, record)
+		record = l.compressed
+	}
 	if l.active.offset+int64(len(record)) > l.active.capacity && len(l.spare) > 0 {
 		if err := l.rotateSegment(); err != nil {
 			return err
@@ -140,9 +145,10 @@ func (l *Log) writeRecord(record []byte) error {
 	if _, err := active.file.WriteAt(record, active.offset); err != nil {
 		return err
 	}
-	if active.offset += int64(len(record)); active.offset >= active.capacity/2 && len(l.spare) == 0 {
+	active.offset, active.recordCount = active.offset+int64(len(record)), active.recordCount+1
+	if active.offset >= active.capacity/2 && len(l.spare) == 0 {
 		select {
-		case l.spareRequests <- struct{}{}:
+		case l.spareRequests <- active.offset/active.recordCount < maxZeroedRecordSize:
 		default:
 		}
 	}

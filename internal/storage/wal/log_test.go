@@ -41,7 +41,7 @@ func openLog(t *testing.T, files vfs.FS, start uint64) (*Log, []byte) {
 func drawData(random *rand.Rand, maxSize int) []byte {
 	data := make([]byte, 1+random.IntN(maxSize))
 	for index := range data {
-		data[index] = byte(random.Uint32())
+		data[index] = byte(random.Uint32() * uint32(index/64%2))
 	}
 	return data
 }
@@ -82,7 +82,7 @@ func TestPowerLossKeepsPrefixWithEverySyncedAppend(t *testing.T) {
 				require.NoError(t, log.Release(released))
 			}
 			syncedSize = len(expected)
-			expected = append(expected, drawData(random, 12<<10)...)
+			expected = append(expected, drawData(random, 2<<10<<random.IntN(6))...)
 			log.Append(expected[syncedSize:])
 			isArmed.Store(remaining == 0)
 			syncWithSpare(t, log)

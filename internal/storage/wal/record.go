@@ -3,17 +3,32 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/wistera/lineal/internal/eventlog"
 )
 
 // A record is its segment's salt (8 bytes), a CRC-32C of the rest (4), the position of
-// its payload (8), the payload's size (4) and the payload. Numbers are little-endian.
+// its payload (8), the size of its body (4), an encoding (1) and the body. Numbers are little-endian.
 const (
 	checksumOffset = 8
 	positionOffset = 12
 	sizeOffset     = 20
-	headerSize     = 24
+	encodingOffset = 24
+	headerSize     = 25
 )
+
+const (
+	encodingPlain = iota
+	encodingS2
+)
+
+// minCompressedSize is the payload from which the time to write it exceeds that to compress it.
+const minCompressedSize = 16 << 10
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -27,7 +42,16 @@ type Record struct {
 // End returns the position after the last byte of the payload.
 func (r Record) End() uint64 { return r.Start + uint64(len(r.Payload)) }
 
-// sealRecord writes the header of encoded, whose payload is in place.
+// compressRecord returns plain, which is room for a header and a payload, with a compressed body in buffer.
+func compressRecord(buffer, plain []byte) []byte {
+	payload := plain[headerSize:]
+	buffer = slices.Grow(buffer[:0], headerSize+s2.MaxEncodedLen(len(payload)))
+	buffer = buffer[:headerSize+len(s2.Encode(buffer[headerSize:cap(buffer)], payload))]
+	buffer[encodingOffset] = encodingS2
+	return buffer
+}
+
+// sealRecord writes the header of encoded, whose encoding and body are in place.
 func sealRecord(encoded []byte, salt, start uint64) {
 	binary.LittleEndian.PutUint64(encoded, salt)
 	binary.LittleEndian.PutUint64(encoded[positionOffset:], start)
@@ -37,12 +61,12 @@ func sealRecord(encoded []byte, salt, start uint64) {
 
 // findRecords returns every intact record in the content of a segment, also those after
 // damage. The salt excludes the records of the file's earlier use, and any that a payload imitates.
-func findRecords(content []byte, salt uint64) (records []Record) {
+func findRecords(content []byte, salt uint64) (records []Record, err error) {
 	marker := binary.LittleEndian.AppendUint64(nil, salt)
 	for {
 		offset := bytes.Index(content, marker)
 		if offset < 0 || len(content)-offset < headerSize {
-			return records
+			return records, nil
 		}
 		content = content[offset:]
 		size := headerSize + int(binary.LittleEndian.Uint32(content[sizeOffset:]))
@@ -50,7 +74,12 @@ func findRecords(content []byte, salt uint64) (records []Record) {
 			content = content[1:]
 			continue
 		}
-		records = append(records, Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]})
-		content = content[size:]
+		record := Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]}
+		if content[encodingOffset] == encodingS2 {
+			if record.Payload, err = s2.Decode(nil, record.Payload); err != nil {
+				return nil, fmt.Errorf("decompress the record at position %d (%w): %w", record.Start, err, eventlog.ErrCorrupt)
+			}
+		}
+		records, content = append(records, record), content[size:]
 	}
 }

@@ -38,12 +38,16 @@ func Read(files vfs.FS, directory string, start, minEnd uint64) (Recovered, erro
 		if !isSegment {
 			continue
 		}
+		var records []Record
 		content, err := readFile(files, files.PathJoin(directory, name))
+		if err == nil {
+			records, err = findRecords(content, current.salt)
+		}
 		if err != nil {
 			return Recovered{}, fmt.Errorf("read write-ahead log %s: %w", name, err)
 		}
 		suspectNames = append(suspectNames, name)
-		for _, record := range findRecords(content, current.salt) {
+		for _, record := range records {
 			if record.End() <= start {
 				continue
 			}

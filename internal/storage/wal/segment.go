@@ -14,8 +14,11 @@ const (
 	segmentNameFormat = "%012d-%016x.wal"
 	// recycledLifetime is how long a released file waits for its reuse.
 	recycledLifetime = 15 * time.Second
-	zeroChunkSize    = 256 << 10
+	// maxZeroedRecordSize is the mean size of a record above which the zeros cost more than they save.
+	maxZeroedRecordSize = 4 << 10
 )
+
+var zeros [256 << 10]byte
 
 // Boundary is the end of a segment that receives no more records.
 type Boundary struct {
@@ -44,12 +47,13 @@ type openSegment struct {
 	file vfs.File
 	// The log moves to the next segment, if one is ready, once offset has reached capacity.
 	offset, capacity int64
+	recordCount      int64
 }
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.directory, name) }
 
 // createSegment returns an empty segment with a durable name, in the file of recycled if that is not nil.
-func (l *Log) createSegment(recycled *segment, zeroedSize int64) (created *openSegment, err error) {
+func (l *Log) createSegment(recycled *segment, shouldZero bool) (created *openSegment, err error) {
 	l.lastNumber++
 	created = &openSegment{segment: segment{number: l.lastNumber, salt: rand.Uint64()}, capacity: l.options.SegmentSize}
 	path := l.getPath(created.getName())
@@ -57,7 +61,6 @@ func (l *Log) createSegment(recycled *segment, zeroedSize int64) (created *openS
 		created.file, err = l.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	} else if err = l.options.FS.Rename(l.getPath(recycled.getName()), path); err == nil {
 		created.file, err = l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		zeroedSize = 0
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create write-ahead log %s: %w", path, err)
@@ -65,9 +68,8 @@ func (l *Log) createSegment(recycled *segment, zeroedSize int64) (created *openS
 	// A sync that allocates no block and changes no size needs no commit of the file
 	// system's journal, which makes it a third faster. Each chunk is synced by itself,
 	// so that it delays the log's own syncs only briefly.
-	zeros := make([]byte, min(zeroedSize, zeroChunkSize))
-	for offset := int64(0); offset < zeroedSize && err == nil; offset += zeroChunkSize {
-		if _, err = created.file.WriteAt(zeros, offset); err == nil {
+	for offset := int64(0); shouldZero && offset < created.capacity && err == nil; offset += int64(len(zeros)) {
+		if _, err = created.file.WriteAt(zeros[:min(created.capacity-offset, int64(len(zeros)))], offset); err == nil {
 			err = created.file.SyncData()
 		}
 	}
@@ -89,8 +91,8 @@ func (l *Log) runSegmentManager() {
 		select {
 		case <-l.closing:
 			return
-		case <-l.spareRequests:
-			err = l.prepareSpare()
+		case shouldZero := <-l.spareRequests:
+			err = l.prepareSpare(shouldZero)
 		case <-ticker.C:
 			err = l.deleteRecycled(time.Now().Add(-recycledLifetime))
 		}
@@ -100,7 +102,7 @@ func (l *Log) runSegmentManager() {
 	}
 }
 
-func (l *Log) prepareSpare() error {
+func (l *Log) prepareSpare(shouldZero bool) error {
 	if len(l.spare) > 0 {
 		return nil
 	}
@@ -110,7 +112,7 @@ func (l *Log) prepareSpare() error {
 		recycled, l.recycled = new(l.recycled[count-1]), l.recycled[:count-1]
 	}
 	l.mutex.Unlock()
-	spare, err := l.createSegment(recycled, l.options.SegmentSize)
+	spare, err := l.createSegment(recycled, shouldZero && recycled == nil)
 	if err == nil {
 		l.spare <- spare
 	}
@@ -161,7 +163,7 @@ func (l *Log) Release(position uint64) error {
 	l.mutex.Unlock()
 	for _, current := range released {
 		info, err := l.options.FS.Stat(l.getPath(current.getName()))
-		if err != nil || info.Size() < l.options.SegmentSize || info.Size() > l.options.SegmentSize*3/2 {
+		if err != nil || info.Size() < l.options.SegmentSize/2 || info.Size() > l.options.SegmentSize*3/2 {
 			unusable = append(unusable, current)
 			continue
 		}
