@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -89,10 +88,7 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	if err := c.openListeners(&config); err != nil {
 		return err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		// The rest is for the program's code and for overshoot during a collection.
-		debug.SetMemoryLimit(config.MemoryBudget / 8 * 7)
-	}
+	node.TuneHeap(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
 	if err != nil {
 		return err
