@@ -94,7 +94,7 @@ func measureGoCatchUp(s *session) error {
 		return err
 	}, func() error {
 		return errors.Join(compareViews(hashView(store), in.viewChecksum), store.Close())
-	}, s.boundBySocket(in.viewSize, 0))
+	}, bound{"copy", s.boundBySocket(in.viewSize, 1).duration})
 }
 
 // hashBacklogView returns the checksum of the view after the backlog.
