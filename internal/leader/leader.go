@@ -66,6 +66,7 @@ type Leader struct {
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
 	retryTime       time.Time
+	congestion      congestionMeter
 	unappliedSize   int
 	lastID          uint64
 

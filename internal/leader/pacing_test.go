@@ -7,31 +7,63 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPacerDelaysOnlyBusyStoresWithDistantWritersOrCostlyFlushes(t *testing.T) {
-	measure := func(gap, roundTrip, flushInterval time.Duration) (proposalCount int, maxDelay time.Duration) {
-		var paced pacer
-		var previous time.Time
-		now := time.Unix(1, 0)
-		for range 2000 {
-			now = now.Add(gap)
-			paced.recordInput(roundTrip, flushInterval)
-			dueTime := paced.scheduleCommit(now)
-			require.False(t, dueTime.Before(now))
-			if dueTime != previous {
-				proposalCount++
-			}
-			previous, maxDelay = dueTime, max(maxDelay, dueTime.Sub(now))
+// pacedLoad is a store that gets one push in each gap.
+type pacedLoad struct{ gap, roundTrip, flushInterval, batchDelay time.Duration }
+
+const pacedPushCount = 2000
+
+func (l pacedLoad) measure(t *testing.T) (proposalCount int, maxDelay time.Duration) {
+	var paced pacer
+	var previous time.Time
+	now := time.Unix(1, 0)
+	for range pacedPushCount {
+		now = now.Add(l.gap)
+		paced.recordInput(now, l.roundTrip, l.flushInterval)
+		dueTime := paced.scheduleCommit(now, l.batchDelay)
+		require.False(t, dueTime.Before(now))
+		if dueTime != previous {
+			proposalCount++
 		}
-		return proposalCount, maxDelay
+		previous, maxDelay = dueTime, max(maxDelay, dueTime.Sub(now))
 	}
-	proposalCount, maxDelay := measure(500*time.Microsecond, time.Second, 0)
-	require.Less(t, proposalCount, 200)
-	require.LessOrEqual(t, maxDelay, maxProposalInterval)
-	_, maxDelay = measure(500*time.Microsecond, time.Millisecond, 0)
-	require.Zero(t, maxDelay, "near writers")
-	proposalCount, maxDelay = measure(500*time.Microsecond, time.Millisecond, 4*time.Millisecond)
-	require.Less(t, proposalCount, 350, "near writers with costly flushes")
-	require.LessOrEqual(t, maxDelay, 4*time.Millisecond)
-	_, maxDelay = measure(time.Second, time.Second, time.Second)
-	require.Zero(t, maxDelay, "quiet store")
+	return proposalCount, maxDelay
+}
+
+func TestPacerDelaysOnlyCommitsThatCanShareAProposal(t *testing.T) {
+	const busyGap = 500 * time.Microsecond
+	for name, test := range map[string]struct {
+		load             pacedLoad
+		maxProposalCount int
+		maxDelay         time.Duration
+	}{
+		"distant writers":             {pacedLoad{gap: busyGap, roundTrip: time.Second}, 200, maxHiddenDelay},
+		"near writers":                {pacedLoad{gap: busyGap, roundTrip: time.Millisecond}, pacedPushCount, 0},
+		"costly flushes":              {pacedLoad{gap: busyGap, flushInterval: 4 * time.Millisecond}, 350, 4 * time.Millisecond},
+		"quiet store":                 {pacedLoad{gap: time.Second, roundTrip: time.Second, flushInterval: time.Second}, pacedPushCount, 0},
+		"small store, congested node": {pacedLoad{gap: 15 * time.Millisecond, batchDelay: maxBatchDelay}, 700, maxBatchDelay},
+		"quiet store, congested node": {pacedLoad{gap: time.Second, batchDelay: maxBatchDelay}, pacedPushCount, 0},
+	} {
+		proposalCount, maxDelay := test.load.measure(t)
+		require.LessOrEqual(t, proposalCount, test.maxProposalCount, name)
+		require.LessOrEqual(t, maxDelay, test.maxDelay, name)
+	}
+	proposalCount, _ := pacedLoad{gap: busyGap, roundTrip: time.Second, batchDelay: maxBatchDelay}.measure(t)
+	require.Greater(t, proposalCount, 75, "a busy store keeps its interval on a congested node")
+}
+
+func TestCongestionMeterReportsOnlyLastingQueues(t *testing.T) {
+	const baseline = 30 * time.Millisecond
+	var meter congestionMeter
+	now := time.Unix(1, 0)
+	record := func(entryCount int, latency time.Duration) time.Duration {
+		for range entryCount {
+			now = now.Add(time.Millisecond)
+			meter.recordEntry(now, latency)
+		}
+		return meter.getBatchDelay()
+	}
+	require.Zero(t, record(2000, baseline), "distant replicas")
+	require.Zero(t, record(10, time.Second), "one stall")
+	require.Equal(t, maxBatchDelay, record(2000, 2*baseline))
+	require.Zero(t, record(2000, baseline))
 }

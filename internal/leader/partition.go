@@ -59,7 +59,8 @@ type entry struct {
 	size      int
 	startTime time.Time
 	// dueTime is when the entry is proposed, unless a later entry follows it before.
-	dueTime time.Time
+	dueTime      time.Time
+	proposalTime time.Time
 	// resultCount counts the commits and deletions that are not applied yet.
 	resultCount int
 	// precedingID is the last ID that the Leader issued before it proposed the entry.
@@ -159,7 +160,7 @@ func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now, l.congestion.getBatchDelay()), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
@@ -193,7 +194,7 @@ func (l *Leader) flushPartitions(now time.Time) {
 				l.retryTime = deadline.Earliest(l.retryTime, now.Add(proposalRetryDelay))
 				return false
 			}
-			next.command, next.precedingID = storage.Command{}, l.lastID
+			next.command, next.precedingID, next.proposalTime = storage.Command{}, l.lastID, now
 		}
 		target.isDirty = false
 		return true
@@ -233,6 +234,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
+		l.congestion.recordEntry(now, now.Sub(oldest.proposalTime))
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

@@ -131,7 +131,7 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 	}
 	if l.startSequencer(target) {
 		roundTrip := time.Duration(input.GetRoundTripNs())
-		target.pacer.recordInput(roundTrip, time.Duration(input.GetFlushIntervalNs()))
+		target.pacer.recordInput(now, roundTrip, time.Duration(input.GetFlushIntervalNs()))
 		target.sequencer.Receive(now, origin, input.GetClientId(), roundTrip, input.GetMessage())
 		l.markStoreDirty(target)
 	}
