@@ -73,6 +73,7 @@ type input struct {
 	// viewChecksum and viewSize describe the view that has the last payload of each entity.
 	viewChecksum uint32
 	viewSize     int
+	// backlog is nil until loadBacklog, so that it does not count as the memory of a read.
 	backlog      []eventlog.Event
 	backlogSize  int
 	costs
@@ -98,9 +99,6 @@ func generateInput(shape shape, options flags, path string) (*input, error) {
 		if len(sample) < sampleSize {
 			sample, sampleTextSize = eventlog.AppendRecord(sample, event), in.text.size
 		}
-		if len(in.backlog) == 0 || (float64(len(in.backlog)) < maxBacklogEventCount*options.Scale && float64(in.backlogSize) < maxBacklogSize*options.Scale) {
-			in.backlog, in.backlogSize = append(in.backlog, eventlog.NewRecord(event).Event), in.text.size
-		}
 	}
 	for _, entry := range view {
 		in.viewChecksum, in.viewSize = in.viewChecksum+entry.hash, in.viewSize+int(entry.size)
@@ -111,6 +109,17 @@ func generateInput(shape shape, options flags, path string) (*input, error) {
 	}
 	in.costs, err = measureCosts(sample, float64(in.text.size)/float64(sampleTextSize))
 	return in, err
+}
+
+func (i *input) loadBacklog(options flags) {
+	var text digest
+	for event := range i.generateEvents(options.Seed) {
+		text.addEvent(event)
+		i.backlog, i.backlogSize = append(i.backlog, eventlog.NewRecord(event).Event), text.size
+		if float64(len(i.backlog)) >= maxBacklogEventCount*options.Scale || float64(text.size) >= maxBacklogSize*options.Scale {
+			return
+		}
+	}
 }
 
 func (i *input) String() string {

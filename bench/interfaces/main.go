@@ -94,17 +94,25 @@ func runInput(ctx context.Context, options flags, limits hardware, shape shape) 
 	if err := s.startCluster(); err != nil {
 		return err
 	}
-	operations := slices.Concat(storeOperations, clusterOperations, writeOperations)
 	if s.input.storeCount > 1 {
-		operations, err = clusterOperations, loadStores(s)
-	} else {
-		err = measureImport(s)
+		if err := loadStores(s); err != nil {
+			return fmt.Errorf("load the stores: %w", err)
+		}
+		return s.runOperations(clusterOperations)
 	}
-	if err != nil {
-		return fmt.Errorf("load the input: %w", err)
+	if err := measureImport(s); err != nil {
+		return fmt.Errorf("import: %w", err)
 	}
+	if err := s.runOperations(slices.Concat(storeOperations, clusterOperations)); err != nil {
+		return err
+	}
+	s.input.loadBacklog(options)
+	return s.runOperations(writeOperations)
+}
+
+func (s *session) runOperations(operations []operation) error {
 	for _, operation := range operations {
-		if options.Operations.MatchString(operation.name) {
+		if s.Operations.MatchString(operation.name) {
 			if err := operation.run(s); err != nil {
 				return fmt.Errorf("%s: %w", operation.name, err)
 			}
