@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// silenceTimeout is how long a silent outage goes unnoticed.
+	// silenceTimeout is how long a device takes to notice a silent outage.
 	silenceTimeout = 7 * time.Second
 	// A device is live again once it has missed at most maxResumeSize bytes.
 	maxResumeSize = 16 << 10
@@ -95,12 +95,12 @@ func (d *device) startOutage(outage link.Outage) {
 	d.down.Clear()
 	d.sentCount, d.resolvedSize, d.offer = 0, 0, nil
 	if outage.IsSilent {
+		// The node notices later than the device's next connection supersedes the chain.
 		noticeTime += silenceTimeout
-	}
-	m.schedule(noticeTime, func() {
+	} else {
 		m.sequencer.Disconnect(closed)
 		m.flushSequencer()
-	})
+	}
 	opened := d.origin
 	m.schedule(d.link.GetConnectTime(max(outage.End, noticeTime)), func() {
 		if d.origin == opened {

@@ -18,10 +18,10 @@ type item struct {
 	record eventlog.Record
 	// scope covers the scope of every version so far, because the decision to
 	// replace or drop an event depends on the scope that it had before.
-	scope    eventlog.Scope
-	chain    *chain
-	turn     *turn
-	pushTime time.Time
+	scope     eventlog.Scope
+	chain     *chain
+	turn      *turn
+	waitStart time.Time // see getWaitStart
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -220,10 +220,10 @@ func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, 
 func (s *Sequencer) addItems(c *chain, items []*item) {
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
-		added.chain, added.pushTime = c, c.activeTime
+		added.chain, added.waitStart = c, c.activeTime
 		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
-			added.supersededCount, added.pushTime = earlier.supersededCount+1, earlier.pushTime
+			added.supersededCount, added.waitStart = earlier.supersededCount+1, earlier.getWaitStart(c.activeTime)
 		}
 		if s.supersedeItem(added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs

@@ -37,13 +37,13 @@ type Config struct {
 	MaxLagEventCount uint64
 	// MaxOfferCount bounds the outstanding offers of a device, except those that start at an earlier event.
 	MaxOfferCount int
-	// OfferInterval is the least time between two offers to a device.
+	// OfferInterval is the least time between two outstanding offers of a device.
 	OfferInterval time.Duration
 	// A link is slow if its round trip exceeds both SlowRoundTrip and SlowFactor
 	// times the store's median. Slow links enter as a group, SlowInterval after the
-	// previous group has left.
-	SlowFactor                  float64
-	SlowRoundTrip, SlowInterval time.Duration
+	// previous group has left, or UrgentInterval if one of them has a backlog and no recent commit.
+	SlowFactor                                  float64
+	SlowRoundTrip, SlowInterval, UrgentInterval time.Duration
 	// A group takes links of up to GroupFactor times that threshold. The limit has doubled
 	// when an event has waited for AgingInterval, and grows on to an exclusive turn.
 	GroupFactor   float64
@@ -66,7 +66,7 @@ func DefaultConfig() Config {
 		WindowEntryCount: 1000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
-		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond,
+		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond, UrgentInterval: 500 * time.Millisecond,
 		GroupFactor: 1.5, GroupRoundCount: 3, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}

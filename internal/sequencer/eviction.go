@@ -20,6 +20,9 @@ func (s *Sequencer) getNextSearchTime() time.Time {
 func (s *Sequencer) getEvictionTime(c *chain, minTimeout time.Duration) time.Time {
 	offerDeadline := s.getOfferDeadline(c, minTimeout)
 	switch {
+	case c.isEvicted:
+		// The items that were valid at its eviction stayed. They follow once they need a replay too.
+		return c.offers[0].sendTime
 	case c.firstIndex >= c.groupEndIndex || c.firstIndex+uint64(c.findInvalidOffset()) >= c.groupEndIndex:
 		return offerDeadline
 	case c.lastOfferTime.Add(c.link.sample).After(c.groupDeadline):
@@ -43,7 +46,7 @@ func (s *Sequencer) getMinTimeout(now time.Time) time.Duration {
 	return scaleDuration(s.getSlowThreshold(now), s.config.TimeoutFactor)
 }
 
-func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 && !c.isEvicted }
+func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 }
 
 // evictOverdueChains evicts the overdue chains that another device waits for. If
 // none does, a timeout has no reason to evict.
@@ -70,7 +73,7 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	}
 	for _, c := range overdue {
 		s.config.Counters.EvictionCount++
-		if !s.getOfferDeadline(c, minTimeout).After(now) {
+		if !c.isEvicted && !s.getOfferDeadline(c, minTimeout).After(now) {
 			c.link.recordMiss(now, c.timeout)
 		}
 		c.isEvicted, c.groupEndIndex = true, 0

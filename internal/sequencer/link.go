@@ -47,7 +47,7 @@ func (l *link) addSample(now time.Time, sample time.Duration) {
 // estimateRoundTrip predicts the next round trip. The latest one predicts it
 // better than the average does, as long as it is recent.
 func (l *link) estimateRoundTrip(now time.Time) time.Duration {
-	if now.Sub(l.sampleTime) < sampleLifetime {
+	if now.Sub(l.sampleTime) < max(sampleLifetime, 2*l.sample) {
 		return l.sample
 	}
 	return l.roundTrip

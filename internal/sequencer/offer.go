@@ -41,7 +41,7 @@ func (c *chain) isLatestOfferIncomplete() bool {
 func (s *Sequencer) sendOffers(now time.Time) {
 	s.active = slices.DeleteFunc(s.active, func(c *chain) bool {
 		if c.needsOffer && (len(c.offers) < s.config.MaxOfferCount || c.isLatestOfferIncomplete()) {
-			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); now.Before(sendTime) {
+			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); len(c.offers) > 0 && now.Before(sendTime) {
 				s.setDeadline(sendTime)
 			} else {
 				s.sendOffer(now, c)

@@ -38,6 +38,7 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	if !isValid {
 		return
 	}
+	c.recordUnreachableTime(now)
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
 	c.isEvicted = false
 	c.link.addSample(now, now.Sub(answered.sendTime))

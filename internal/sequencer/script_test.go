@@ -104,16 +104,28 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	receive := func(message *wire.ClientMessage) {
 		s.sequencer.Receive(s.now, s.getOrigin(name), clientID, time.Duration(roundTripMs)*time.Millisecond, message)
 	}
+	replay := func(revision uint64) {
+		offer := s.offers[name]
+		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
+			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: s.head.Seq, Revision: revision, Versions: versions,
+		}}})
+	}
 
 	switch command.Cmd {
 	case "push":
 		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative")}
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
 	case "replay":
-		offer := s.offers[name]
-		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
-			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: s.head.Seq, Revision: revision, Versions: versions,
-		}}})
+		replay(revision)
+	case "answer-probes":
+		// It ends with the answer that admits the chain.
+		start := s.now
+		for c := s.sequencer.chains[s.getOrigin(name)]; c.queuedCount == 0 && s.now.Sub(start) < 10*time.Minute; s.flush(t, true) {
+			s.sleep(t, command)
+			s.output.Reset()
+			replay(s.queue.Revision)
+		}
+		fmt.Fprintf(&s.output, "after %v\n", s.now.Sub(start))
 	case "append":
 		request := AppendRequest{Records: records, BaseSeq: base, WaitForTurn: command.HasArg("wait")}
 		if command.HasArg("turn") {
@@ -126,14 +138,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "disconnect":
 		s.sequencer.Disconnect(s.getOrigin(name))
 	case "sleep":
-		var milliseconds int
-		command.ScanArgs(t, "ms", &milliseconds)
-		end := s.now.Add(time.Duration(milliseconds) * time.Millisecond)
-		for deadline := s.sequencer.Deadline(); !deadline.IsZero() && !deadline.After(end); deadline = s.sequencer.Deadline() {
-			s.now = deadline
-			s.flush(t, true)
-		}
-		s.now = end
+		s.sleep(t, command)
 	case "configure":
 		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
 		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
@@ -153,6 +158,17 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	s.flush(t, !command.HasArg("hold"))
 	defer s.output.Reset()
 	return s.output.String() + s.formatQueue()
+}
+
+func (s *testStore) sleep(t *testing.T, command *datadriven.TestData) {
+	var milliseconds int
+	command.ScanArgs(t, "ms", &milliseconds)
+	end := s.now.Add(time.Duration(milliseconds) * time.Millisecond)
+	for deadline := s.sequencer.Deadline(); !deadline.IsZero() && !deadline.After(end); deadline = s.sequencer.Deadline() {
+		s.now = deadline
+		s.flush(t, true)
+	}
+	s.now = end
 }
 
 func (s *testStore) flush(t *testing.T, isConfirming bool) {
