@@ -30,6 +30,7 @@ const (
 	inboxDivisor        = 32
 	memTableDivisor     = 64
 	activeStoresDivisor = 16
+	peerQueueDivisor    = 16
 	unappliedDivisor    = 16
 )
 

@@ -122,6 +122,7 @@ func (n *Node) startGoroutines() {
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: peerHandler{n}, Logger: n.logger,
+		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
 	})
 	for lane := range n.diskLanes {
 		n.diskLanes[lane] = make(chan *replication.Task, 1)

@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	// maxQueueSize is the number of queued bytes from which further messages are dropped.
-	maxQueueSize = 32 << 20
-	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
-	maxRetainedSize = 1 << 20
 	// maxDirectSize bounds the time that a direct write takes from its caller.
 	maxDirectSize = 64 << 10
 	// directPeriod is how long direct writes can postpone a ping.
@@ -46,7 +42,7 @@ type sender struct {
 	contacted chan struct{}
 
 	mutex     sync.Mutex
-	queue     []byte // encoded frames
+	queue     frameBuffer
 	isRunning bool
 	// Until directEndTime, the goroutine has nothing to write and needs no ping, so
 	// enqueue may write through direct.
@@ -64,17 +60,18 @@ func newSender(transport *Transport, key senderKey) *sender {
 func (s *sender) enqueue(message proto.Message, canWrite bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	start := len(s.queue)
-	if start >= maxQueueSize {
+	budget, start := &s.transport.budget, len(s.queue)
+	if !budget.hasRoom(start) {
 		return false
 	}
-	queue, err := proto.MarshalOptions{}.MarshalAppend(append(s.queue, pingFrame[:]...), message)
+	queue, err := proto.MarshalOptions{}.MarshalAppend(append(s.queue.acquire(), pingFrame[:]...), message)
 	if size := len(queue) - start - frameHeaderSize; err != nil || size > MaxMessageSize {
 		s.transport.config.Logger.Error("cannot encode a peer message", "peer", s.nodeID, "size", size, "error", err)
 		return false
 	}
 	sealFrame(queue[start:])
 	s.queue = queue
+	budget.usedSize.Add(int64(len(queue) - start))
 	if canWrite && start == 0 && s.writeDirectly() {
 		return true
 	}
@@ -94,8 +91,12 @@ func (s *sender) writeDirectly() bool {
 	size := s.direct.TryWrite(s.queue, nil, nil)
 	if size > 0 {
 		s.transport.Counters.recordWrite(size)
+		s.transport.budget.usedSize.Add(-int64(size))
 	}
-	s.queue = slices.Delete(s.queue, 0, size)
+	if s.queue = slices.Delete(s.queue, 0, size); len(s.queue) == 0 {
+		s.transport.budget.release(s.queue)
+		s.queue = nil
+	}
 	return len(s.queue) == 0
 }
 
@@ -105,15 +106,12 @@ func (s *sender) allowDirectWrites(direct *rawsocket.Writer, endTime time.Time) 
 	s.direct, s.directEndTime = direct, endTime
 }
 
-// swapQueue returns the queued frames and continues with the memory of spare.
-func (s *sender) swapQueue(spare []byte) []byte {
-	if cap(spare) > maxRetainedSize {
-		spare = nil
-	}
+// takeQueue returns the queued frames, which go to queueBudget.release after their use.
+func (s *sender) takeQueue() frameBuffer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queue
-	if s.queue = spare[:0]; len(frames) > 0 {
+	if s.queue = nil; len(frames) > 0 {
 		s.directEndTime = time.Time{}
 	}
 	return frames
@@ -169,7 +167,7 @@ func (s *sender) connect() (net.Conn, error) {
 
 func (s *sender) reportFailure(err error) {
 	// Messages that waited for a failed connection are obsolete before the next one opens.
-	s.swapQueue(nil)
+	s.transport.budget.release(s.takeQueue())
 	// While a cluster starts, its nodes are expected to find each other missing.
 	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
 		s.isFailing = true
@@ -196,7 +194,6 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	direct.Open(connection)
 	// The rest of a partly written frame is discarded with the queue, after this.
 	defer s.allowDirectWrites(nil, time.Time{})
-	var frames []byte
 	var pingTime time.Time
 	for {
 		select {
@@ -209,7 +206,9 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			continue
 		case <-s.queued:
 		}
-		if frames = s.swapQueue(frames); len(frames) == 0 {
+		queued := s.takeQueue()
+		frames := queued
+		if len(frames) == 0 {
 			continue
 		}
 		now := time.Now()
@@ -223,7 +222,9 @@ func (s *sender) writeFrames(connection net.Conn) error {
 				cancel(err)
 			}
 		}
-		if _, err := connection.Write(frames); err != nil {
+		_, err := connection.Write(frames)
+		s.transport.budget.release(queued)
+		if err != nil {
 			cancel(err)
 			return context.Cause(ctx)
 		}

@@ -7,6 +7,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -54,6 +55,8 @@ type Config struct {
 	TLS     *tls.Config
 	Handler Handler
 	Logger  *slog.Logger
+	// MaxQueuedSize bounds the unsent bytes for all peers together. The default is 128 MiB.
+	MaxQueuedSize int64
 }
 
 // Counters are the totals of a Transport.
@@ -85,6 +88,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	startTime  time.Time
 	delayMeter delayMeter
+	budget     queueBudget
 
 	mutex               sync.RWMutex
 	senders             map[senderKey]*sender
@@ -95,7 +99,7 @@ type Transport struct {
 func NewTransport(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		config: config, ctx: ctx, cancel: cancel, startTime: time.Now(),
+		config: config, ctx: ctx, cancel: cancel, startTime: time.Now(), budget: queueBudget{maxSize: cmp.Or(config.MaxQueuedSize, defaultMaxQueuedSize)},
 		senders: map[senderKey]*sender{}, advertisedAddresses: map[uint64]string{},
 	}
 }

@@ -197,3 +197,25 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestStalledPeersShareOneBudget(t *testing.T) {
+	const stalledCount, maxSize, messageSize = 20, 8 << 20, 32 << 10
+	sender, healthy := startEndpoint(t, 1, nil), startEndpoint(t, 2, nil)
+	addresses := map[uint64]string{2: healthy.address}
+	for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
+		addresses[nodeID] = startEndpoint(t, nodeID, nil).address
+	}
+	sender.budget.maxSize, sender.config.ResolveAddress = maxSize, func(nodeID uint64) string { return addresses[nodeID] }
+	message := wrapperspb.Bytes(make([]byte, messageSize))
+	for range 500 {
+		for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
+			sender.Send(nodeID, LaneBulk, message)
+		}
+	}
+	require.NotZero(t, sender.Counters.DroppedMessages.Load())
+	require.LessOrEqual(t, sender.budget.usedSize.Load(), int64(maxSize+2*stalledCount*(minQueueSize+messageSize)))
+	for range 100 {
+		require.True(t, sender.Send(2, LaneLive, message))
+		require.Len(t, receive(t, healthy.received[LaneLive]), messageSize)
+	}
+}
