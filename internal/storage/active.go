@@ -32,8 +32,8 @@ type activeStore struct {
 	isLoaded bool
 	head     headRecord
 	index    memoryIndex
-	// buffered holds the segments that follow those in the engine.
-	buffered []segment
+	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
+	buffered []bufferedCommit
 
 	// DB.stateMutex guards isBuffered.
 	isBuffered bool

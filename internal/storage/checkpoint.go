@@ -60,7 +60,29 @@ func (db *DB) discardBuffer(group uint64) {
 	}
 }
 
-// appendBlock requires s.mutex. It joins commits only within a block: one ends at the
+// bufferedCommit shares its data with its Raft entry.
+type bufferedCommit struct {
+	segment
+	// continuesBlock says that a checkpoint may join it to its predecessor.
+	continuesBlock bool
+}
+
+// writeBuffered requires stateMutex and store.mutex.
+func (db *DB) writeBuffered(batch *batch, store *activeStore) {
+	for rest := store.buffered; len(rest) > 0; {
+		joined := rest[0].segment
+		if rest = rest[1:]; len(rest) > 0 && rest[0].continuesBlock {
+			db.joinedData = append(db.joinedData[:0], joined.Data...)
+			for ; len(rest) > 0 && rest[0].continuesBlock; rest = rest[1:] {
+				db.joinedData, joined.End = append(db.joinedData, rest[0].Data...), rest[0].End
+			}
+			joined.Data, joined.PlainSize = db.joinedData, len(db.joinedData)
+		}
+		writeSegment(batch, store.space, store.id, &joined)
+	}
+}
+
+// appendBlock requires s.mutex. Commits are joined only within a block: one ends at the
 // first commit that fills it, before a commit that would double it, and around imported
 // blocks. So every replica seals the same blocks, whenever it takes its checkpoints.
 func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
@@ -68,13 +90,7 @@ func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
 	if block.IsCompressed || head.openSize+size > 2*blockSize {
 		head.openSize = 0
 	}
-	if len(s.buffered) > 0 && head.openSize > 0 {
-		last := &s.buffered[len(s.buffered)-1]
-		last.End, last.Data, last.PlainSize = block.End, append(last.Data, block.Data...), last.PlainSize+block.PlainSize
-	} else {
-		// DecodeCommand limits the capacity of Data, so a later append copies it.
-		s.buffered = append(s.buffered, segment{Block: *block, isSealed: block.IsCompressed})
-	}
+	s.buffered = append(s.buffered, bufferedCommit{segment{Block: *block, isSealed: block.IsCompressed}, head.openSize > 0})
 	if head.openSize += size; block.IsCompressed || head.openSize >= blockSize {
 		head.openSize = 0
 	}
@@ -92,9 +108,7 @@ func (db *DB) writeCheckpoints(batch *batch, groups []uint64) error {
 		buffer := db.buffers[group]
 		for _, store := range buffer.stores {
 			store.mutex.Lock()
-			for index := range store.buffered {
-				writeSegment(batch, store.space, store.id, &store.buffered[index])
-			}
+			db.writeBuffered(batch, store)
 			store.writeHead(batch, !store.head.IsDeleted)
 			store.mutex.Unlock()
 		}
@@ -170,14 +184,14 @@ func (db *DB) checkpointAll() error {
 	return db.checkpointMatching(func(*groupBuffer) bool { return true })
 }
 
-// readBuffered returns the head of a loaded store and its segments that the engine
-// lacks, whose data is immutable. It requires generationMutex.
-func (db *DB) readBuffered(group uint64, storeID string) (head Head, segments []segment, isLoaded bool) {
+// readBuffered returns the head of a loaded store and its commits that the engine
+// lacks, which are immutable. It requires generationMutex.
+func (db *DB) readBuffered(group uint64, storeID string) (head Head, commits []bufferedCommit, isLoaded bool) {
 	store := db.active.find(group, storeID)
 	if store == nil {
 		return Head{}, nil, false
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	return store.head.Head, slices.Clone(store.buffered), store.isLoaded
+	return store.head.Head, store.buffered, store.isLoaded
 }

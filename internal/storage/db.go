@@ -90,6 +90,7 @@ type DB struct {
 	installers  map[uint64]*Installer
 	buffers     map[uint64]*groupBuffer
 	bufferSize  int
+	joinedData  []byte
 	application application
 
 	// generationMutex is held for reading while a state machine is read, so that a

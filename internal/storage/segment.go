@@ -76,9 +76,9 @@ func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize 
 			afterSeq = list.blocks[len(list.blocks)-1].End.Seq
 		}
 		for index := 0; index < len(buffered) && !list.isFull; index++ {
-			// A checkpoint since readBuffered moves whole segments, so none overlaps the list.
+			// A checkpoint since readBuffered moves whole commits, so none overlaps the list.
 			if buffered[index].End.Seq > afterSeq {
-				_, _ = list.add(&buffered[index])
+				_, _ = list.add(&buffered[index].segment)
 			}
 		}
 		return list.blocks, nil
