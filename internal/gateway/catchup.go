@@ -87,6 +87,7 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 		}
 		f.mutex.Lock()
 		action, block := f.state.Resume(c.id, cursor)
+		headSeq := f.state.Head().Seq
 		var flushed <-chan struct{}
 		if action == delivery.ActionWait {
 			flushed = f.getFlushSignal()
@@ -104,7 +105,7 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 				return ctx.Err()
 			}
 		case delivery.ActionReadLog:
-			err := u.checkMove(cursor.Seq)
+			err := u.checkMove(cursor.Seq, headSeq)
 			if err != nil {
 				return err
 			}
@@ -146,9 +147,11 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 }
 
 // checkMove returns a redirect if another replica would serve the rest of a long backlog sooner.
-func (u *catchUp) checkMove(afterSeq uint64) error {
+func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	c, g := u.connection, u.connection.gateway
-	if !c.isSteerable || g.config.Tuning.DisableMoves || afterSeq+maxShortBacklogCount >= c.backlogEndSeq {
+	// On the next node, the events since this connection began would wait in the lane too.
+	isWorthwhile := afterSeq+max(maxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
+	if !c.isSteerable || !isWorthwhile || g.config.Tuning.DisableMoves {
 		return nil
 	}
 	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.lane.GetDelay()); url != "" {

@@ -29,11 +29,6 @@ const (
 	// tokenMessageCount is the cost of verifying a token, in messages.
 	tokenMessageCount = 1000
 
-	// maxLivePushCount is the most events that a returning device may push without a turn in the lane.
-	maxLivePushCount = 16
-	// uploadedEventCost is the size of the history that takes as long to serve as one event to commit.
-	uploadedEventCost = 16 << 10
-
 	closeStatusNormal = 1000
 )
 
@@ -47,8 +42,8 @@ type connection struct {
 	socket    socket
 	websocket *gws.Conn
 	isFailed  atomic.Bool
-	// cancelWait is set while the reader waits for something other than its socket.
-	cancelWait atomic.Pointer[context.CancelFunc]
+	// cancelHandshake is set during the handshake.
+	cancelHandshake atomic.Pointer[context.CancelFunc]
 
 	id       uint64
 	clientID string
@@ -107,7 +102,7 @@ func (c *connection) fail(err error) {
 		c.socket.sendFrame(closeFrame, binary.BigEndian.AppendUint16(nil, closeStatusNormal), nil)
 		time.AfterFunc(closeTimeout, c.socket.abort)
 	}
-	if cancel := c.cancelWait.Load(); cancel != nil {
+	if cancel := c.cancelHandshake.Load(); cancel != nil {
 		(*cancel)()
 	}
 }
@@ -204,32 +199,16 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
 			return nil
 		}
-		if err := c.waitForUploadTurn(len(push.GetVersions())); err != nil {
-			return err
+		if !c.waitForUploadTurn(len(push.GetVersions())) {
+			c.gateway.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
+			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
+			return nil
 		}
 	}
 	c.hasForwarded = true
 	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
 		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
 	}, message)
-	return nil
-}
-
-// waitForUploadTurn passes the events that a device collected offline through the lane.
-// All at once, those of a storm would delay the live writers of every store on the node.
-func (c *connection) waitForUploadTurn(eventCount int) error {
-	tuning := &c.gateway.config.Tuning
-	if eventCount <= maxLivePushCount || c.hasForwarded && c.catchUp.Load() == nil || tuning.DisableLane || tuning.DisableUploadMetering {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	c.cancelWait.Store(&cancel)
-	defer c.cancelWait.Store(nil)
-	if c.isFailed.Load() || c.gateway.lane.Admit(ctx, c.feed.storeID) != nil {
-		return backend.ErrUnavailable
-	}
-	c.gateway.lane.Finish(c.feed.storeID, eventCount*uploadedEventCost)
 	return nil
 }
 

@@ -89,6 +89,7 @@ func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
 	live, returning := f.connect(headCursor, ""), f.connect(headCursor, "")
 	returning.send(newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
 	f.waitUntil(func() bool { return countWaiters() == expectedCount+2 })
+	require.Equal(t, wire.CodeOverloaded, returning.waitForRestart().GetCode(), "the reader must not stay blocked")
 	live.waitUntilLive()
 	live.send(newPush(f.backend.newRecords(maxLivePushCount, 1)...), newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
 	live.receiveUntil(func(*wire.ServerMessage) bool { return live.cursor.Seq == headCursor.Seq+2*maxLivePushCount+1 })

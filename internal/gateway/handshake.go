@@ -71,8 +71,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
-	c.cancelWait.Store(&cancel)
-	defer c.cancelWait.Store(nil)
+	c.cancelHandshake.Store(&cancel)
+	defer c.cancelHandshake.Store(nil)
 	c.id, c.feed = g.backend.NewConnectionID(), g.acquireFeed(storeID)
 	head, err := c.feed.waitForHead(ctx)
 	if err != nil {

@@ -55,7 +55,7 @@ func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 }
 
 func TestControllerFindsSpareCapacity(t *testing.T) {
-	for _, capacity := range []float64{0, 2 << 30, 8 << 30} {
+	for _, capacity := range []float64{0, 8 << 30, 32 << 30} {
 		controller, total := newRateController(), 0.0
 		const tickCount = 20_000
 		for range tickCount {
@@ -66,14 +66,19 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 			controller.update(delay, 0, true)
 			total += controller.bytesPerS
 		}
-		require.InEpsilon(t, max(capacity, controller.minBytesPerS), total/tickCount, 0.2)
+		require.InEpsilon(t, max(capacity, controller.assuredBytesPerS), total/tickCount, 0.2)
 	}
 }
 
 func TestControllerKeepsNetworkQueueShort(t *testing.T) {
+	t.Run("below the assured rate", func(t *testing.T) { checkNetworkQueue(t, 3) })
+	t.Run("above it", func(t *testing.T) { checkNetworkQueue(t, 25) })
+}
+
+func checkNetworkQueue(t *testing.T, capacityFactor float64) {
 	const feedbackTickCount, tickCount = 10, 10_000
 	controller, queuedSize, sentSize := newRateController(), 0.0, 0.0
-	capacity := 25 * controller.minBytesPerS
+	capacity := capacityFactor * controller.minBytesPerS
 	delays := make([]time.Duration, feedbackTickCount)
 	for index := range tickCount {
 		var schedulingDelay time.Duration

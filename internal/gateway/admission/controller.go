@@ -7,8 +7,12 @@ import (
 )
 
 const (
-	// minRatePerCore guarantees progress on a saturated node, at about 1% of its processors.
-	minRatePerCore = 4 << 20
+	// assuredRatePerCore takes about a tenth of the processors. Live work fills any that
+	// are free with smaller batches, and a hypervisor delays idle nodes too, so the
+	// scheduling delay alone would starve catch-up. Only the network lowers the rate
+	// further, down to minRatePerCore.
+	assuredRatePerCore = 32 << 20
+	minRatePerCore     = 4 << 20
 	// targetSchedulingDelay is above the 1 ms by which a timer of an idle process may be late.
 	targetSchedulingDelay = 1500 * time.Microsecond
 	// maxSchedulingDelay caps each sample, so that one pause of the process is not taken for load.
@@ -19,6 +23,8 @@ const (
 	initialRateGain = 0.8
 
 	maxNetworkDelay = 20 * time.Millisecond
+	// pingWakeUpCount is how often a ping and its answer wait for a processor, which is not the network's delay.
+	pingWakeUpCount = 4
 	// The network's delay is known only after some round trips. So the rate falls
 	// only while the queue is not draining. For networkMemoryPeriodCount periods, it
 	// then grows slowly beyond the reduced rate.
@@ -32,8 +38,8 @@ const (
 
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
-	bytesPerS, minBytesPerS float64
-	gain                    float64
+	bytesPerS, minBytesPerS, assuredBytesPerS float64
+	gain                                      float64
 
 	// Sums over the ticks of the current period.
 	tickCount, exhaustedCount int
@@ -47,8 +53,11 @@ type rateController struct {
 }
 
 func newRateController() rateController {
-	minBytesPerS := float64(minRatePerCore * runtime.GOMAXPROCS(0))
-	return rateController{bytesPerS: 2 * minBytesPerS, minBytesPerS: minBytesPerS, gain: initialRateGain}
+	coreCount := float64(runtime.GOMAXPROCS(0))
+	return rateController{
+		bytesPerS: 2 * minRatePerCore * coreCount, minBytesPerS: minRatePerCore * coreCount,
+		assuredBytesPerS: assuredRatePerCore * coreCount, gain: initialRateGain,
+	}
 }
 
 // update takes the observations of one tick. isExhausted means that the rate was the limit.
@@ -62,10 +71,13 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 	}
 
 	load := float64(c.schedulingDelay) / float64(periodTickCount*targetSchedulingDelay)
+	networkDelay -= pingWakeUpCount * c.schedulingDelay / periodTickCount
 	if load > 1 || networkDelay > maxNetworkDelay/2 {
 		c.gain = rateGain
 	}
 	factor := math.Exp2(c.gain * (1 - load))
+	// The rate approaches the assured one from below, and does not fall under it.
+	factor = max(factor, min(c.assuredBytesPerS/c.bytesPerS, networkRateIncrease))
 	switch {
 	case networkDelay > maxNetworkDelay && networkDelay >= c.previousNetworkDelay:
 		factor = min(factor, networkRateDecrease)

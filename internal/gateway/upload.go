@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// maxLivePushCount is the most events that a returning device may push without a turn in the lane.
+	maxLivePushCount = 16
+	// uploadedEventCost is the size of the history that takes as long to serve as one event to commit.
+	uploadedEventCost = 16 << 10
+	// uploadTimeout is short because the reader is blocked, and with it the Progress
+	// messages that the connection's download depends on.
+	uploadTimeout = time.Second
+)
+
+// waitForUploadTurn passes the events that a device collected offline through the lane.
+// All at once, those of a storm would delay the live writers of every store on the node.
+func (c *connection) waitForUploadTurn(eventCount int) (isAdmitted bool) {
+	g := c.gateway
+	isReturning := !c.hasForwarded || c.backlogEndSeq > 0 && c.catchUp.Load() != nil
+	if eventCount <= maxLivePushCount || !isReturning || g.config.Tuning.DisableLane || g.config.Tuning.DisableUploadMetering {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), uploadTimeout)
+	defer cancel()
+	if g.lane.Admit(ctx, c.feed.storeID) != nil {
+		return false
+	}
+	g.lane.Finish(c.feed.storeID, eventCount*uploadedEventCost)
+	return true
+}
