@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/btree"
+
 	"github.com/wistera/lineal/internal/eventlog"
 )
 
@@ -14,12 +16,16 @@ import (
 // memory, because clearing costs time in proportion to a map's capacity.
 const maxRetainedWriteCount = 256
 
+const keyTreeDegree = 32
+
 // layer holds writes on top of a base layer or, at the bottom, of stored values.
 type layer struct {
 	base   *layer
 	stored map[string][]byte
 	// storedSize is the bytes of the keys and values in stored.
 	storedSize int
+	// storedKeys is built by the first Scan, so that other apps pay nothing for it.
+	storedKeys *btree.BTreeG[string]
 	values     map[string]slot
 	// undo lists the writes that can be rolled back. The first has the number
 	// firstWrite, and the others follow consecutively.
@@ -54,7 +60,7 @@ func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		var keys []string
 		for current := l; current != nil; current = current.base {
-			keys = appendKeys(appendKeys(keys, current.values, prefix), current.stored, prefix)
+			keys = current.appendKeys(keys, prefix)
 		}
 		slices.Sort(keys)
 		for _, key := range slices.Compact(keys) {
@@ -65,12 +71,27 @@ func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
-func appendKeys[V any](keys []string, values map[string]V, prefix string) []string {
-	for key := range values {
+func (l *layer) appendKeys(keys []string, prefix string) []string {
+	for key := range l.values {
 		if strings.HasPrefix(key, prefix) {
 			keys = append(keys, key)
 		}
 	}
+	if len(l.stored) == 0 {
+		return keys
+	}
+	if l.storedKeys == nil {
+		l.storedKeys = btree.NewOrderedG[string](keyTreeDegree)
+		for key := range l.stored {
+			l.storedKeys.ReplaceOrInsert(key)
+		}
+	}
+	l.storedKeys.AscendGreaterOrEqual(prefix, func(key string) (isMatch bool) {
+		if isMatch = strings.HasPrefix(key, prefix); isMatch {
+			keys = append(keys, key)
+		}
+		return isMatch
+	})
 	return keys
 }
 
@@ -156,15 +177,27 @@ func (l *layer) mergeIntoStored() map[string][]byte {
 	for key, written := range l.values {
 		// A key or value that is part of an event would keep its whole block in memory.
 		key, value := strings.Clone(key), bytes.Clone(written.value)
-		if previous, isFound := l.stored[key]; isFound {
-			l.storedSize -= len(key) + len(previous)
-		}
-		if changes[key] = value; value == nil {
-			delete(l.stored, key)
-		} else {
-			l.stored[key], l.storedSize = value, l.storedSize+len(key)+len(value)
-		}
+		changes[key] = value
+		l.storeValue(key, value)
 	}
 	l.clear()
 	return changes
+}
+
+// storeValue deletes key if value is nil.
+func (l *layer) storeValue(key string, value []byte) {
+	previous, isFound := l.stored[key]
+	if isFound {
+		l.storedSize -= len(key) + len(previous)
+	}
+	if value == nil {
+		delete(l.stored, key)
+	} else {
+		l.stored[key], l.storedSize = value, l.storedSize+len(key)+len(value)
+	}
+	if l.storedKeys != nil && value == nil {
+		l.storedKeys.Delete(key)
+	} else if l.storedKeys != nil && !isFound {
+		l.storedKeys.ReplaceOrInsert(key)
+	}
 }

@@ -9,9 +9,9 @@ import {
   type PendingCommit,
   type SavedCheckpoint,
 } from "../storage/saved-state.js";
-import { applyViewChanges } from "../syncstate/layer.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
+import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
 import { RetainedLog } from "./retained.js";
 
@@ -28,7 +28,7 @@ export class Replica {
   readonly pending: PendingCommit[] = [];
   pendingSize = 0;
 
-  #view = new Map<string, Json>();
+  #view = new StoredView();
   /** The events that the storage holds as pending. */
   #unresolved = new IdList();
   #drops: readonly Drop[] = [];
@@ -70,7 +70,7 @@ export class Replica {
 
     for (const { copyIndex, changes } of rows.view) {
       if (copyIndex === 0) this.#view.clear();
-      applyViewChanges(this.#view, changes);
+      this.#view.applyChanges(changes);
     }
     const cursor = parseCursor(header.cursor);
     for (const batch of rows.confirmed) this.retained.add(batch, this.retainedSize);
@@ -102,7 +102,7 @@ export class Replica {
     const deleted = this.pending.splice(0).filter(({ key }) => key < (rows.pending[0]?.key ?? Infinity));
     this.pendingSize = 0;
     this.retained.clear();
-    this.#view = new Map();
+    this.#view = new StoredView();
     this.#unresolved = new IdList();
     this.#drops = [];
     this.#unsaved = undefined;
@@ -146,7 +146,7 @@ export class Replica {
     this.#savedSeq = unsaved.cursor.seq;
     return {
       ...unsaved,
-      view: this.#view,
+      view: this.#view.values,
       resolvedKey: this.#resolvedKey,
       deferred: [...this.#deferred.values()],
       confirmed,

@@ -1,16 +1,7 @@
 import { freezeJson } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
-
-/** Lists keys with their new values. A key without a value is deleted. */
-export type ViewChanges = Iterable<readonly [key: string, value?: Json | undefined]>;
-
-export function applyViewChanges(view: Map<string, Json>, changes: ViewChanges): void {
-  for (const [key, value] of changes) {
-    if (value === undefined) view.delete(key);
-    else view.set(key, value);
-  }
-}
+import type { StoredView, ViewChanges } from "./stored-view.js";
 
 interface Write {
   readonly key: string;
@@ -23,13 +14,13 @@ interface Write {
 
 /** Holds writes on top of a base layer or, at the bottom, of stored values. */
 export class Layer implements Transaction {
-  readonly #base: Layer | Map<string, Json>;
+  readonly #base: Layer | StoredView;
   readonly #latest = new Map<string, Write>();
   /** The writes that can be rolled back, numbered consecutively from firstWrite. */
   #writes: Write[] = [];
   firstWrite = 0;
 
-  constructor(base: Layer | Map<string, Json>) {
+  constructor(base: Layer | StoredView) {
     this.#base = base;
   }
 
@@ -51,7 +42,7 @@ export class Layer implements Transaction {
 
   #collectKeys(prefix: string, keys: Set<string>): void {
     if (this.#base instanceof Layer) this.#base.#collectKeys(prefix, keys);
-    else for (const key of this.#base.keys()) if (key.startsWith(prefix)) keys.add(key);
+    else this.#base.collectKeys(prefix, keys);
     for (const key of this.#latest.keys()) if (key.startsWith(prefix)) keys.add(key);
   }
 
@@ -110,9 +101,8 @@ export class Layer implements Transaction {
 
   /** Moves the writes of the bottom layer to its stored values, and returns them. */
   mergeIntoStored(): ViewChanges {
-    const changes = new Map<string, Json | undefined>();
-    for (const { key, value } of this.#latest.values()) changes.set(key, value);
-    applyViewChanges(this.#base as Map<string, Json>, changes);
+    const changes = Array.from(this.#latest.values(), ({ key, value }) => [key, value] as const);
+    (this.#base as StoredView).applyChanges(changes);
     this.clear();
     return changes;
   }

@@ -13,13 +13,14 @@ import { areBytesEqual } from "../eventlog/bytes.js";
 import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
-import type { Json, View } from "../types.js";
+import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
-import { Layer, type ViewChanges } from "./layer.js";
+import { Layer } from "./layer.js";
 import { type PendingEvent, PendingList, type Resolution } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
 import { ScratchView } from "./scratch.js";
+import type { StoredView, ViewChanges } from "./stored-view.js";
 
 // The times after which a device that knows of newer events pulls them over a new
 // connection. Catch-up may have to wait for admission.
@@ -35,7 +36,7 @@ export interface MachineConfig extends AppFunctions {
 export interface MachineState {
   readonly cursor: Cursor;
   /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
-  readonly view: Map<string, Json>;
+  readonly view: StoredView;
   /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
   readonly pending: readonly { readonly record: LogRecord; readonly resolution?: Resolution | undefined }[];
 }

@@ -7,12 +7,12 @@ import { advancePosition, type Drop } from "../../src/eventstream/advance.js";
 import { IdList } from "../../src/eventstream/id-list.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
 import type { Version } from "../../src/generated/lineal/v1/sync_pb.js";
-import { type Json, LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
+import { LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
 import { listDrops } from "../../src/storage/saved-state.js";
 import type { OutgoingMessage } from "../../src/syncstate/chain.js";
-import { applyViewChanges } from "../../src/syncstate/layer.js";
 import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
 import type { Resolution } from "../../src/syncstate/pending.js";
+import { StoredView } from "../../src/syncstate/stored-view.js";
 import { REPOSITORY_DIRECTORY } from "../support/server.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
 import { Command, ScriptedServer, STORE_ID } from "./server.js";
@@ -35,7 +35,7 @@ class Scenario {
   readonly #server = new ScriptedServer();
   readonly #saved = {
     cursor: this.#server.getCursor(0),
-    view: new Map<string, Json>(),
+    view: new StoredView(),
     pending: [] as { record: LogRecord; resolution?: Resolution }[],
   };
   #unsaved: Checkpoint[] = [];
@@ -117,13 +117,13 @@ class Scenario {
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
     };
-    return new Machine(config, { ...this.#saved, view: new Map(this.#saved.view) });
+    return new Machine(config, { ...this.#saved, view: new StoredView(new Map(this.#saved.view.values)) });
   }
 
   #saveCheckpoints(): void {
     for (const { cursor, viewChanges, outcomes, deferredOutcomes } of this.#unsaved.splice(0)) {
       this.#saved.cursor = cursor;
-      applyViewChanges(this.#saved.view, viewChanges);
+      this.#saved.view.applyChanges(viewChanges);
       for (const pending of this.#saved.pending) {
         pending.resolution ??= deferredOutcomes.find(({ record }) => record.id === pending.record.id);
       }
