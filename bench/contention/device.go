@@ -263,10 +263,15 @@ func (d *device) push() {
 	}
 }
 
+// wasLive reports whether the device was online at the given time, and not catching up after an offline period.
+func (d *device) wasLive(at time.Duration) bool {
+	return d.returnTime == 0 && at >= d.liveTime && !d.link.IsDown(at)
+}
+
 func (d *device) recordLatencies(confirmed []*event) {
 	m := d.model
 	for _, e := range confirmed {
-		if e.commitTime < m.store.Workload.Warmup || e.commitTime < d.liveTime || d.returnTime > 0 || e.writer.link.IsDown(e.commitTime) || d.link.IsDown(e.commitTime) {
+		if e.commitTime < m.store.Workload.Warmup || !d.wasLive(e.commitTime) || !e.writer.wasLive(e.commitTime) {
 			continue
 		}
 		latencies := &m.latencies[0]
