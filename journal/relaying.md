@@ -36,6 +36,11 @@ On 32 separate two-core machines (`scale_out.json`, key scope, 123,600 devices, 
 ## Decision
 Steering is the default where it can work: if the node has an explicit `--advertise-url` and the cluster has more nodes than replicas. A redirect needs devices to reach every node directly, which is false behind a plain load balancer, and a node cannot find that out by itself. In a small cluster every node holds every store, so steering would only put all devices of a depot on one node. `--steer-devices` and `--no-steer-devices` override the first condition.
 
+## One replica or all three
+The first version sent all devices of a store to one replica. On separate machines that failed twice ([the storm](storm-on-separate-machines.md)): a depot's 66 MB/s went through one link, whose round trip rose from 3 to 26 ms, and one node of four got three times the returning devices of another. A device now stays on any replica that it reaches, and is otherwise sent to a random one. A crew then has up to three subscriptions instead of one. I did not measure that cost by itself; the table above, where relaying to every node cost 2% more processor time, bounds it.
+
+Keeping small stores on one replica would need a second redirect for large ones, because the first node does not know a store's size. That adds three round trips to every reconnect of a depot's device, so I did not build it.
+
 ## 100 node processes
 On the same 10 cores, 100 nodes with 1,024 partitions were ready 4.5 s after the first start, and `small_stores.json` at 300 events/s passed the checker. So did 1,000 events/s, on an earlier commit without the metadata group's controller. Both runs saturated the cores, so their latencies say nothing. An idle node took 33 MiB, 116 descriptors and 0.08 cores; after the load, 41 MiB and 303 descriptors. The status of all nodes took 0.14 s.
 

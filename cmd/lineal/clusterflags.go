@@ -23,7 +23,7 @@ type clusterFlags struct {
 	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
 	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
-	SteerDevices   *bool             `negatable:"" help:"Once the cluster has more nodes than replicas, redirect SDK devices to a node that holds their store. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
+	SteerDevices   *bool             `negatable:"" help:"Redirect SDK devices to a node that holds their store, and during a long catch-up to a less busy one. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
 }
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
