@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway/admission"
+	"github.com/wistera/lineal/internal/rawsocket"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -47,7 +48,11 @@ func TestCatchUpPushAndLeaderChange(t *testing.T) {
 }
 
 func TestStalledDeviceFallsBackToCursor(t *testing.T) {
-	for name, startServer := range map[string]func(*httptest.Server){"tcp": (*httptest.Server).Start, "tls": (*httptest.Server).StartTLS} {
+	startTLS := func(server *httptest.Server) {
+		server.Listener = rawsocket.WrapListenerForTLS(server.Listener)
+		server.StartTLS()
+	}
+	for name, startServer := range map[string]func(*httptest.Server){"tcp": (*httptest.Server).Start, "tls": startTLS} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixtureWith(t, Config{}, startServer)
 			stalled, healthy := f.connect(startCursor, ""), f.connect(startCursor, "")

@@ -36,7 +36,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([writeBufferSize]byte)
 
 // socket is a net.Conn whose writes never block. What the kernel does not accept
 // at once is queued by reference and written by a goroutine that exists only
-// meanwhile. With TLS, every write takes that path.
+// meanwhile.
 type socket struct {
 	net.Conn
 	owner      *connection
@@ -57,11 +57,7 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	defer s.mutex.Unlock()
 	s.Conn, s.owner = conn, owner
 	s.direct.Open(conn)
-	transport := conn
-	if wrapper, isTLS := conn.(interface{ NetConn() net.Conn }); isTLS {
-		transport = wrapper.NetConn()
-	}
-	if source, hasDescriptor := transport.(syscall.Conn); hasDescriptor {
+	if source, hasDescriptor := rawsocket.Unwrap(conn).(syscall.Conn); hasDescriptor {
 		if raw, err := source.SyscallConn(); err == nil {
 			// Neither option affects correctness. Heartbeats make TCP's keep-alives redundant.
 			_ = raw.Control(func(descriptor uintptr) {
@@ -196,9 +192,7 @@ func (s *socket) abortLocked() {
 		s.addQueuedSize(-len(part))
 	}
 	s.queue, s.isFinished = nil, true
-	if wrapper, isTLS := s.Conn.(interface{ NetConn() net.Conn }); isTLS {
-		wrapper.NetConn().Close() // closing the TLS connection would write, and might block
-	} else if s.Conn != nil {
-		s.Conn.Close()
+	if s.Conn != nil {
+		rawsocket.Unwrap(s.Conn).Close() // closing a TLS connection would write, and might block
 	}
 }

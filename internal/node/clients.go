@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/gateway"
 	"github.com/wistera/lineal/internal/httpapi"
+	"github.com/wistera/lineal/internal/rawsocket"
 	"github.com/wistera/lineal/internal/statuspage"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -87,7 +88,7 @@ func (s *clientServer) serve() {
 	n := s.node
 	listener := s.gateway.LimitListener(n.config.Listener)
 	if n.config.TLS != nil {
-		listener = tls.NewListener(listener, n.config.TLS)
+		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), n.config.TLS)
 	}
 	n.goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

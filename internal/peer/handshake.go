@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/wistera/lineal/internal/rawsocket"
 )
 
 const (
@@ -76,7 +78,7 @@ func dial(ctx context.Context, address string, tlsConfig *tls.Config, hello hand
 	socket := connection
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	if tlsConfig != nil {
-		connection = tls.Client(connection, tlsConfig)
+		connection = tls.Client(rawsocket.WrapForTLS(connection), tlsConfig)
 	}
 	hello.Version = protocolVersion
 	var reply handshakeReply

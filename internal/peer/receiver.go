@@ -39,7 +39,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 			connection := socket
 			if t.config.TLS != nil {
-				connection = tls.Server(socket, t.config.TLS)
+				connection = tls.Server(rawsocket.WrapForTLS(socket), t.config.TLS)
 			}
 			reader := bufio.NewReaderSize(rawsocket.NewReader(connection), readBufferSize)
 			hello, err := t.answerHandshake(connection, reader)

@@ -1,7 +1,11 @@
 package rawsocket
 
 import (
+	"bytes"
+	"crypto/tls"
+	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"syscall"
@@ -9,6 +13,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/internal/certificates"
+	"github.com/wistera/lineal/internal/certificates/certificatetest"
 )
 
 func openPair(t *testing.T) (near, far *net.TCPConn) {
@@ -56,6 +64,57 @@ func TestReaderReportsDeadlineAndReset(t *testing.T) {
 	require.NoError(t, near.Close())
 	_, err = reader.Read(buffer)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+func openTLSPair(t *testing.T) (near, far *tls.Conn) {
+	authority := certificatetest.NewAuthority(t)
+	files := authority.Issue(certificates.PeerName)
+	config, err := certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	nearSocket, farSocket := openPair(t)
+	near, far = tls.Server(WrapForTLS(nearSocket), config), tls.Client(WrapForTLS(farSocket), config)
+	require.Equal(t, net.Conn(nearSocket), Unwrap(near))
+	var handshakes errgroup.Group
+	handshakes.Go(far.Handshake)
+	require.NoError(t, errors.Join(near.Handshake(), handshakes.Wait()))
+	return near, far
+}
+
+func TestWriterKeepsTheOrderThroughTLSWhenTheSocketFills(t *testing.T) {
+	near, far := openTLSPair(t)
+	var writer Writer
+	writer.Open(near)
+	require.Zero(t, writer.TryWrite(make([]byte, maxEncryptedSize+1), nil, nil))
+	var expected []byte
+	for index := 0; ; index++ {
+		chunk := bytes.Repeat([]byte{byte(index)}, 20_000)
+		size := writer.TryWrite([]byte("a"), chunk, []byte("z"))
+		if size == 0 {
+			break
+		}
+		require.Equal(t, len(chunk)+2, size)
+		expected = append(append(append(expected, 'a'), chunk...), 'z')
+	}
+	require.NotEmpty(t, expected)
+
+	var writes errgroup.Group
+	writes.Go(func() error {
+		_, err := near.Write([]byte("last"))
+		return errors.Join(err, near.Close())
+	})
+	received, err := io.ReadAll(far)
+	require.NoError(t, errors.Join(err, writes.Wait()))
+	require.True(t, bytes.Equal(append(expected, "last"...), received))
+}
+
+func TestWriterReportsAResetThroughTLS(t *testing.T) {
+	near, far := openTLSPair(t)
+	var writer Writer
+	writer.Open(near)
+	require.NoError(t, Unwrap(far).Close())
+	require.Eventually(t, func() bool { return writer.TryWrite([]byte("a"), nil, nil) == 0 }, time.Minute, time.Millisecond)
+	_, err := near.Write([]byte("a"))
+	require.Error(t, err)
 }
 
 func TestLayeredConnectionsAreLeftAlone(t *testing.T) {

@@ -6,6 +6,7 @@
 package rawsocket
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 )
@@ -14,15 +15,22 @@ import (
 // is not safe for concurrent use, and must not be copied after Open.
 type Writer struct {
 	raw syscall.RawConn
+	// secure is set instead of raw if its transport is a tlsTransport.
+	secure *tls.Conn
 	// The arguments and the result of sendParts, kept here to avoid allocations.
 	parts    [3][]byte
 	sentSize int
 	sendFunc func(descriptor uintptr)
 }
 
-// Open makes w write to conn, if conn is a socket without a layer such as TLS.
+// Open makes w write to conn, if conn is a socket, or a tls.Conn above WrapForTLS
+// that has completed its handshake. TryWrite must not overlap a write to conn.
 func (w *Writer) Open(conn net.Conn) {
-	w.raw, w.sendFunc = findRawConn(conn), w.sendParts
+	if secure, isTLS := conn.(*tls.Conn); !isTLS {
+		w.raw, w.sendFunc = findRawConn(conn), w.sendParts
+	} else if _, isWrapped := secure.NetConn().(*tlsTransport); isWrapped {
+		w.secure = secure
+	}
 }
 
 func findRawConn(conn net.Conn) syscall.RawConn {
@@ -37,6 +45,9 @@ func findRawConn(conn net.Conn) syscall.RawConn {
 // TryWrite returns how many bytes of the concatenated parts were written. The caller
 // writes the rest through the net.Conn, which also reports any error.
 func (w *Writer) TryWrite(first, second, third []byte) int {
+	if w.secure != nil {
+		return w.secure.NetConn().(*tlsTransport).tryWrite(w.secure, first, second, third)
+	}
 	if w.raw == nil {
 		return 0
 	}

@@ -1,0 +1,140 @@
+package rawsocket
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// maxEncryptedSize bounds the copy that a full socket leaves behind.
+	maxEncryptedSize = 32 << 10
+	// remainderTimeout closes a connection that does not accept that copy.
+	remainderTimeout = 20 * time.Second
+)
+
+// scratch holds the data of one TryWrite before and after its encryption.
+type scratch struct{ plain, records []byte }
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// tlsTransport is the socket below a tls.Conn, whose writes cannot be partial. For
+// TryWrite it collects the records, and sends in the background what the kernel
+// does not accept at once.
+type tlsTransport struct {
+	net.Conn
+	reader io.Reader
+
+	mutex  sync.Mutex
+	socket Writer
+	// capture receives the records during TryWrite, also those that a read provokes.
+	capture *scratch
+	// isWriting means that a write is running that may block. isIdle signals its end.
+	isWriting bool
+	isIdle    sync.Cond
+}
+
+// WrapForTLS returns the connection to pass to tls.Client or tls.Server, so that a
+// Writer can write through TLS.
+func WrapForTLS(conn net.Conn) net.Conn {
+	t := &tlsTransport{Conn: conn, reader: NewReader(conn)}
+	t.isIdle.L = &t.mutex
+	t.socket.Open(conn)
+	return t
+}
+
+// WrapListenerForTLS returns the listener to pass to tls.NewListener. It applies WrapForTLS.
+func WrapListenerForTLS(listener net.Listener) net.Listener { return wrappingListener{listener} }
+
+type wrappingListener struct{ net.Listener }
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return WrapForTLS(conn), nil
+}
+
+// Unwrap returns the connection below the TLS layer of conn, or conn if it has none.
+func Unwrap(conn net.Conn) net.Conn {
+	if secure, isTLS := conn.(*tls.Conn); isTLS {
+		conn = secure.NetConn()
+	}
+	if transport, isWrapped := conn.(*tlsTransport); isWrapped {
+		conn = transport.Conn
+	}
+	return conn
+}
+
+func (t *tlsTransport) Read(buffer []byte) (int, error) { return t.reader.Read(buffer) }
+
+func (t *tlsTransport) Write(data []byte) (int, error) {
+	t.mutex.Lock()
+	for t.isWriting {
+		t.isIdle.Wait()
+	}
+	if t.capture != nil {
+		defer t.mutex.Unlock()
+		t.capture.records = append(t.capture.records, data...)
+		return len(data), nil
+	}
+	t.isWriting = true
+	t.mutex.Unlock()
+	defer t.endWrite()
+	return t.Conn.Write(data)
+}
+
+func (t *tlsTransport) endWrite() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isWriting = false
+	t.isIdle.Broadcast()
+}
+
+// tryWrite writes all of the parts through secure, or nothing.
+func (t *tlsTransport) tryWrite(secure *tls.Conn, first, second, third []byte) int {
+	if len(first)+len(second)+len(third) > maxEncryptedSize {
+		return 0
+	}
+	buffers := scratches.Get().(*scratch)
+	defer scratches.Put(buffers)
+	buffers.plain, buffers.records = append(append(append(buffers.plain[:0], first...), second...), third...), buffers.records[:0]
+	if !t.startCapture(buffers) {
+		return 0
+	}
+	defer t.sendCapture()
+	size, _ := secure.Write(buffers.plain) // An error is permanent, so the caller's next write has it too.
+	return size
+}
+
+func (t *tlsTransport) startCapture(buffers *scratch) (isStarted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isWriting {
+		t.capture = buffers
+	}
+	return !t.isWriting
+}
+
+func (t *tlsTransport) sendCapture() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	records := t.capture.records
+	t.capture = nil
+	if size := t.socket.TryWrite(records, nil, nil); size < len(records) {
+		t.isWriting = true
+		go t.writeRemainder(bytes.Clone(records[size:]))
+	}
+}
+
+func (t *tlsTransport) writeRemainder(records []byte) {
+	defer t.endWrite()
+	_ = t.SetWriteDeadline(time.Now().Add(remainderTimeout)) // The write reports a closed socket.
+	if _, err := t.Conn.Write(records); err != nil {
+		t.Close()
+	}
+}
