@@ -66,7 +66,7 @@ type Leader struct {
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
 	retryTime       time.Time
-	congestion      congestionMeter
+	load            loadMeter
 	unappliedSize   int
 	lastID          uint64
 

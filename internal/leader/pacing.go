@@ -16,46 +16,66 @@ const (
 	// targetBatchCount is the number of pushes for which a congested node waits.
 	targetBatchCount = 8
 	// maxPushGap keeps one pause from hiding a store's rate for long.
-	maxPushGap = 250 * time.Millisecond
+	maxPushGap         = 250 * time.Millisecond
+	averagedInputCount = 64
+	// minSharedEntryCount is the number of entries in a period from which they wait for its end.
+	minSharedEntryCount = 2
 )
 
-// pacer spaces the proposals of a busy store. A round of Raft costs a disk sync on
-// every replica and several messages, whatever it carries, and distant devices do
+// pacer chooses when a store's commits are proposed. A round of Raft costs a disk sync
+// on every replica and several messages, whatever it carries, and distant devices do
 // not notice a delay that is small next to their round trip. Nor does any device gain
 // from commits that are more frequent than its node's flushes, whereas a node that
 // gets one commit in each flush interval sends it at once. The first commit after a
-// pause is due at once, unless the node is congested. journal/fan-out.md has the measurements.
+// pause waits only on a busy node. journal/fan-out.md has the measurements.
 type pacer struct {
 	// Moving averages over the inputs. gap is the time between them.
 	roundTrip, flushInterval, gap time.Duration
+	inputCount                    int
 	inputTime                     time.Time
 	dueTime                       time.Time // of the latest commit
 }
 
 // recordInput takes the sender's round trip and its node's flush interval, each 0 if it is unknown.
 func (p *pacer) recordInput(now time.Time, roundTrip, flushInterval time.Duration) {
-	p.flushInterval += (min(flushInterval, maxProposalInterval) - p.flushInterval) / 64
-	p.roundTrip += (min(roundTrip, maxPacedRoundTrip) - p.roundTrip) / 64
-	if p.inputTime.IsZero() {
-		p.gap = maxPushGap
-	}
-	p.gap += (min(now.Sub(p.inputTime), maxPushGap) - p.gap) / 8
+	p.inputCount = min(p.inputCount+1, averagedInputCount)
+	count := time.Duration(p.inputCount)
+	p.flushInterval += (min(flushInterval, maxProposalInterval) - p.flushInterval) / count
+	p.roundTrip += (min(roundTrip, maxPacedRoundTrip) - p.roundTrip) / count
+	p.gap += (min(now.Sub(p.inputTime), maxPushGap) - p.gap) / min(count, targetBatchCount)
 	p.inputTime = now
 }
 
-// scheduleCommit returns the time by which a new commit must be proposed. batchDelay
-// comes from the node's congestionMeter.
-func (p *pacer) scheduleCommit(now time.Time, batchDelay time.Duration) time.Time {
+// scheduleCommit returns the time by which a new commit must be proposed.
+func (p *pacer) scheduleCommit(now time.Time, load nodeLoad) time.Time {
 	if !p.dueTime.Before(now) {
 		return p.dueTime
 	}
-	interval := max(min(p.roundTrip/roundTripDivisor, maxHiddenDelay), p.flushInterval)
-	if p.dueTime = p.dueTime.Add(interval); p.dueTime.Before(now) || interval < minProposalInterval {
-		p.dueTime = now
-	}
+	hiddenDelay := min(p.roundTrip/roundTripDivisor, maxHiddenDelay)
+	interval := max(hiddenDelay, p.flushInterval)
+	batchDelay := min(load.batchDelay, (targetBatchCount-1)*p.gap)
+	switch next := p.dueTime.Add(interval); {
 	// Waiting is futile if another push is unlikely to arrive meanwhile.
-	if batchDelay = min(batchDelay, (targetBatchCount-1)*p.gap); batchDelay > max(interval, p.gap/2, minProposalInterval) {
+	case batchDelay > max(interval, p.gap/2, minProposalInterval):
 		p.dueTime = now.Add(batchDelay)
+	case interval >= minProposalInterval && !next.Before(now):
+		p.dueTime = next
+	default:
+		p.dueTime = findSharedTime(now, hiddenDelay, load.entryGap)
 	}
 	return p.dueTime
+}
+
+// findSharedTime returns a time within maxDelay at which other stores propose too, so
+// that their entries share syncs and messages. It is now if there are too few of them.
+// Each period divides the longer ones, and nodes with equal clocks choose the same times.
+func findSharedTime(now time.Time, maxDelay, entryGap time.Duration) time.Time {
+	period := maxHiddenDelay
+	for period > maxDelay {
+		period /= 2
+	}
+	if period < max(minSharedEntryCount*entryGap, minProposalInterval) {
+		return now
+	}
+	return now.Add(period - time.Duration(now.UnixNano())%period)
 }

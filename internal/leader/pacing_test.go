@@ -19,7 +19,7 @@ func (l pacedLoad) measure(t *testing.T) (proposalCount int, maxDelay time.Durat
 	for range pacedPushCount {
 		now = now.Add(l.gap)
 		paced.recordInput(now, l.roundTrip, l.flushInterval)
-		dueTime := paced.scheduleCommit(now, l.batchDelay)
+		dueTime := paced.scheduleCommit(now, nodeLoad{entryGap: maxEntryGap, batchDelay: l.batchDelay})
 		require.False(t, dueTime.Before(now))
 		if dueTime != previous {
 			proposalCount++
@@ -51,19 +51,41 @@ func TestPacerDelaysOnlyCommitsThatCanShareAProposal(t *testing.T) {
 	require.Greater(t, proposalCount, 75, "a busy store keeps its interval on a congested node")
 }
 
-func TestCongestionMeterReportsOnlyLastingQueues(t *testing.T) {
+func TestQuietStoresOfABusyNodeProposeTogether(t *testing.T) {
+	const storeCount, entryGap = 1200, 100 * time.Microsecond
+	countProposalTimes := func(roundTrip time.Duration, load nodeLoad) int {
+		dueTimes := map[time.Time]bool{}
+		for index := range storeCount {
+			var paced pacer
+			now := time.Unix(1, 0).Add(time.Duration(index) * entryGap)
+			paced.recordInput(now, roundTrip, 0)
+			dueTime := paced.scheduleCommit(now, load)
+			require.WithinRange(t, dueTime, now, now.Add(roundTrip/roundTripDivisor))
+			dueTimes[dueTime] = true
+		}
+		return len(dueTimes)
+	}
+	require.LessOrEqual(t, countProposalTimes(60*time.Millisecond, nodeLoad{entryGap: entryGap}), 11)
+	require.LessOrEqual(t, countProposalTimes(15*time.Millisecond, nodeLoad{entryGap: entryGap}), 41)
+	require.Equal(t, storeCount, countProposalTimes(0, nodeLoad{entryGap: entryGap}), "near writers")
+	require.Equal(t, storeCount, countProposalTimes(60*time.Millisecond, nodeLoad{entryGap: maxEntryGap}), "idle node")
+}
+
+func TestLoadMeterReportsOnlyLastingQueues(t *testing.T) {
 	const baseline = 30 * time.Millisecond
-	var meter congestionMeter
+	var meter loadMeter
 	now := time.Unix(1, 0)
 	record := func(entryCount int, latency time.Duration) time.Duration {
 		for range entryCount {
 			now = now.Add(time.Millisecond)
 			meter.recordEntry(now, latency)
 		}
-		return meter.getBatchDelay()
+		return meter.getLoad(now).batchDelay
 	}
 	require.Zero(t, record(2000, baseline), "distant replicas")
 	require.Zero(t, record(10, time.Second), "one stall")
 	require.Equal(t, maxBatchDelay, record(2000, 2*baseline))
 	require.Zero(t, record(2000, baseline))
+	require.InEpsilon(t, time.Millisecond, meter.getLoad(now).entryGap, 0.01)
+	require.Equal(t, nodeLoad{entryGap: maxEntryGap}, meter.getLoad(now.Add(time.Minute)), "the load has ended")
 }

@@ -160,7 +160,7 @@ func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now, l.congestion.getBatchDelay()), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now, l.load.getLoad(now)), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
@@ -234,7 +234,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		l.congestion.recordEntry(now, now.Sub(oldest.proposalTime))
+		l.load.recordEntry(now, now.Sub(oldest.proposalTime))
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

@@ -15,27 +15,42 @@ const (
 	maxSampleWeight = 0.125
 	// baselineCreep is the growth of the least latency per second, which follows a change of route.
 	baselineCreep = 100 * time.Microsecond
+
+	maxEntryGap        = 4 * maxHiddenDelay
+	averagedEntryCount = 64
 )
 
-// congestionMeter measures how long the node's entries wait in queues between their
-// proposal and their application, whichever processor, disk or link is the cause.
-type congestionMeter struct {
+// nodeLoad is what a pacer knows about the node's other stores.
+type nodeLoad struct {
+	// entryGap is the mean time between two entries.
+	entryGap time.Duration
+	// batchDelay is how long a commit may wait for others of its store.
+	batchDelay time.Duration
+}
+
+// loadMeter measures the rate of the node's entries, and how long they wait in queues
+// between their proposal and their application, whichever processor, disk or link is the cause.
+type loadMeter struct {
 	sampleTime time.Time
+	gap        time.Duration // moving average over the entries
 	baseline   time.Duration // the least latency
 	delay      time.Duration // moving average over time of the latency above baseline
 }
 
-func (m *congestionMeter) recordEntry(now time.Time, latency time.Duration) {
+func (m *loadMeter) recordEntry(now time.Time, latency time.Duration) {
 	if m.sampleTime.IsZero() {
-		m.sampleTime, m.baseline = now, latency
+		m.sampleTime, m.gap, m.baseline = now, maxEntryGap, latency
 	}
 	elapsed := now.Sub(m.sampleTime)
 	m.sampleTime, m.baseline = now, min(m.baseline+time.Duration(elapsed.Seconds()*float64(baselineCreep)), latency)
+	m.gap += (min(elapsed, maxEntryGap) - m.gap) / averagedEntryCount
 	sample := min(latency-m.baseline, maxDelaySample)
 	m.delay += time.Duration(float64(sample-m.delay) * min(elapsed.Seconds()/congestionPeriod.Seconds(), maxSampleWeight))
 }
 
-// getBatchDelay returns how long a commit may wait for others of its store.
-func (m *congestionMeter) getBatchDelay() time.Duration {
-	return min(congestionFactor*max(m.delay-toleratedDelay, 0), maxBatchDelay)
+func (m *loadMeter) getLoad(now time.Time) nodeLoad {
+	if now.Sub(m.sampleTime) > congestionPeriod {
+		return nodeLoad{entryGap: maxEntryGap}
+	}
+	return nodeLoad{entryGap: m.gap, batchDelay: min(congestionFactor*max(m.delay-toleratedDelay, 0), maxBatchDelay)}
 }
