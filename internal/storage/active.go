@@ -35,8 +35,10 @@ type activeStore struct {
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
 	buffered []bufferedCommit
 
-	// DB.stateMutex guards isBuffered.
-	isBuffered bool
+	// DB.stateMutex guards the following fields. writeTime is accurate to Options.CheckpointInterval.
+	isBuffered   bool
+	writeTime    time.Time
+	renewalCount int
 
 	// activeStores.mutex guards the following fields.
 	activationTime time.Time
@@ -161,6 +163,13 @@ func (a *activeStores) findExpired(options *Options) *activeStore {
 		return nil
 	}
 	return a.byAge[0]
+}
+
+// isInUse reports whether a store that was written at writeTime will probably be written again, and may stay.
+func (a *activeStores) isInUse(writeTime time.Time, options *Options) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.size <= options.MaxActiveSize && a.now.Sub(writeTime) < options.ActivePeriod/2
 }
 
 // renewOldest starts a new active period for the result of findExpired.

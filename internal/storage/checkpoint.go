@@ -48,7 +48,7 @@ func (b *groupBuffer) isDue(now time.Time, interval time.Duration) bool {
 // addStore must precede a change to store.
 func (b *groupBuffer) addStore(store *activeStore) {
 	if !store.isBuffered {
-		store.isBuffered = true
+		store.isBuffered, store.writeTime = true, b.startTime
 		b.stores = append(b.stores, store)
 	}
 }

@@ -62,7 +62,8 @@ type Options struct {
 	// default is 32,768.
 	IndexFlushEventCount int
 	// ActivePeriod is the time from a store's first use until Maintain compacts its
-	// tail and releases its memory. The default is 30 s.
+	// tail and releases its memory. A store that is still being written gets up to four
+	// periods. The default is 30 s.
 	ActivePeriod time.Duration
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
 	// which Maintain releases them early. The default is 64 MiB.

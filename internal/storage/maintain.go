@@ -14,8 +14,12 @@ const (
 	maxMaintenanceStepCount = 16
 	// minCompressedSize is the size below which compression saves too little for an open tail.
 	minCompressedSize = 512
-	// maxMergeRatio trades compression work for space: each separate segment costs about 600 B.
-	maxMergeRatio = 4
+	// Each separate segment costs about 600 B, so one of up to maxSmallSegmentSize plain
+	// bytes is merged with smallMergeRatio times fewer newer bytes.
+	maxSmallSegmentSize = 32 << 10
+	smallMergeRatio     = 4
+	// maxRenewalCount is the number of further active periods for a store that is still being written.
+	maxRenewalCount = 3
 )
 
 // Maintain does a bounded amount of background work: it takes checkpoints, seals full
@@ -79,10 +83,17 @@ func (s *activeStore) flushIndex(batch *batch, isDirty bool) error {
 	return s.index.writePending(batch)
 }
 
-// expireStore seals one block of store if it can. Otherwise it releases the store, or
-// renews it if it changed during its compaction.
+// expireStore renews a store that is in use, or seals one of its blocks if it can. Otherwise
+// it releases the store, or renews it if it changed during its compaction.
 func (db *DB) expireStore(store *activeStore) error {
 	db.stateMutex.Lock()
+	// Releasing and loading a store reads and writes about twenty keys, whatever it received meanwhile.
+	if store.renewalCount < maxRenewalCount && db.active.isInUse(store.writeTime, &db.options) {
+		store.renewalCount++
+		db.stateMutex.Unlock()
+		db.active.renewOldest()
+		return nil
+	}
 	err := db.checkpointStore(store)
 	db.stateMutex.Unlock()
 	if err != nil {
@@ -109,6 +120,7 @@ func (db *DB) expireStore(store *activeStore) error {
 		db.active.remove(store)
 		store.mutex.Unlock()
 	} else {
+		store.renewalCount = 0
 		db.active.renewOldest()
 	}
 	return err
@@ -215,11 +227,11 @@ func (db *DB) readRun(store *activeStore) (result run, err error) {
 }
 
 // selectCompaction returns the suffix of an incomplete run that is worth merging.
-// A compressed segment is merged again only with newer bytes of 1/maxMergeRatio its size,
+// A compressed segment is merged again only with a proportional number of newer bytes,
 // so each event is compressed a logarithmic number of times however slowly the store grows.
 func selectCompaction(segments []segment) []segment {
 	startIndex, size := len(segments), 0
-	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= maxMergeRatio*size) {
+	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= max(size, min(smallMergeRatio*size, maxSmallSegmentSize))) {
 		startIndex--
 		size += segments[startIndex].PlainSize
 	}
