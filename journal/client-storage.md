@@ -62,3 +62,35 @@ Changes, each by itself, one run each at a load average of 25 to 32 (the two JSO
 | Also sum checkpoints on the saver, by sorting | 87,000 and 81,000 | 1.0 and 1.4 s | No gain above the noise, and it needs back pressure. Reverted. |
 
 With 64 concurrent writers, group commit brings a commit from about 1 ms to 0.04 to 0.07 ms of elapsed time.
+
+## The view as a log
+
+With a reducer that parses and stores every event, a million events took 9.2 and 10.9 s (8 cores, one run), of which the reducer had 5.0 and 5.7 s. The profile gave, for each million events:
+
+| Where | Seconds | Goroutine |
+|---|---|---|
+| Merging writes into the view's map | 1.9 | Sync |
+| Reading and decompressing | 1.05 | Sync |
+| Summing checkpoints | 0.75 | Sync |
+| SQLite | 7.5 | Saver; the last 0.85 s delay `Close` |
+
+So the earlier conclusion held only by a margin: any gain on the sync goroutine would have run into SQLite at 133,000 rows a second. That is why summing on the saver had shown no gain. A row for each key also dirties a 16 KiB page for each change to a large view.
+
+| Option | Consequence |
+|---|---|
+| Fewer checkpoints during catch-up | The rows still cost 6 µs each, and then after the catch-up instead of beside it. Not built. |
+| One log that is rewritten when it has doubled, as in TypeScript | A commit would wait for the whole rewrite. Not built. |
+| 256 logs by the key's hash, compacted in turn | Chosen. A checkpoint appends at most 256 rows, and compacts about four times what it added. |
+
+Compacting the shard that grew most was rejected, because a deletion makes much garbage from little growth and would never get its turn. The machine reports the view's size, so that a view that only grows is never compacted.
+
+The saver now also merges the checkpoints, and one envelope is read and decompressed ahead during a catch-up. One profiled run afterwards, in seconds for each million events:
+
+| Change | Before | After |
+|---|---|---|
+| The log: the saver's CPU time | 7.5 | 2.5 |
+| The log: `Close` | 0.79, 0.91 | 0.16, 0.05 |
+| Merging on the saver: the sync goroutine's share | 0.75 | 0 |
+| Read-ahead: the same | 1.05 | 0.33 |
+
+What remains beside the reducer is the view's map, 2 s of cache misses and rehashing. A hand-written table that stores its hashes and probes in batches might save 1.5 s of it; it was not built. `interfaces.md` has the alternating runs.

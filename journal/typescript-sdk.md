@@ -37,8 +37,23 @@ Options:
 The second was chosen; the logs make it the same code as opening. Other tabs see only checkpoints, so an owner with
 peers writes them without the 200 ms delay. That also avoids timers, which background tabs delay.
 
-Not solved: a suspended owner keeps its Web Lock. Stealing the lock needs a fence in the storage, such as an expected
-last key of the view log in each checkpoint.
+### A suspended owner
+
+A suspended owner keeps its Web Lock, so the other tabs did not sync. They now ping it, and steal the lock after two
+unanswered pings. Pings are counted, not timed, because the tab that counts may have been suspended too. The former
+owner can resume and write a checkpoint before its lock's promise rejects, so the storage needs a fence:
+
+| Fence | Consequence |
+|---|---|
+| Give up the lock on `visibilitychange` | A hidden tab would stop syncing even when it is the only one, and workers have no such event. |
+| Read the last key of the view log, then write | The transaction waits for its tab between the two. A tab that is suspended there blocks all others. |
+| Add the next row under an explicit key | A rewrite of the view deletes that row, and the stale write succeeds. |
+| Each owner stores the next term number; a checkpoint adds and deletes its own number plus one | Chosen. The add fails if there is a later owner, without a round trip to the tab. It costs one small row for each change of owner, for ever. |
+
+A fenced tab stores its commits without the checkpoint and reloads all rows. Transactions now call `commit()`, so that
+none waits for its tab. That broke the two-tab test at once: Chromium then reports completion before it has loaded
+rows that it keeps in separate files. The reads are now awaited by themselves. The tests suspend a tab in the debugger;
+no phone was tested.
 
 ## Bundle size
 
@@ -98,3 +113,21 @@ The first contention test had 8 devices in one process commit a counter without 
 store), so that every replay replaces every event. Each answer then changes all versions behind it. With about 800
 events queued the store confirmed about 10 a second, at about 1,000 replays for each. The profile was flat, so the cost is in
 the number of replays. The test now commits batches of 10 and waits for them.
+
+## Other payloads
+
+`bench/interfaces` has non-ASCII text, nested objects and a view of 50,000 whole payloads. Chromium's main thread in
+ms for 500,000 of them, before these changes: decoding text 2,150, zstd 1,700, IndexedDB rows 1,700, maps 1,270,
+`JSON.parse` 1,135, garbage collection 1,120, freezing 720, CRCs 640.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Space catch-up checkpoints by their size, 1 to 10 s | 12.2 to 9.6 s (one run each); nothing at 200,000 events | Yes |
+| One row for the commits of a transaction, not one for each | A backlog of 20,000: 5.3 to 2.3 s in Chromium, 2.6 to 2.2 s on Node.js (one run each) | Yes |
+| Slicing-by-8 for both CRCs | 70 to 36 ms for 20 MB, in isolation | Yes |
+| Freeze with `for…in` instead of `Object.values` | 62 to 25 ms for 53,000 payloads, in isolation | Yes |
+| TextDecoder for all text above 64 bytes | No gain above the noise; the longest timer gap rose from 58-64 to 131-156 ms | No |
+| `DecompressionStream("zstd")` | Chromium 156 does not have it | No |
+
+With random or 1 MiB payloads, fzstd is the largest cost, at 70 to 90 MB/s. A WebAssembly decoder does not fit the
+40 KB limit, and a worker would need a second file or a `blob:` source in the app's content security policy.
