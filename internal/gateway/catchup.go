@@ -113,6 +113,7 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 				return err
 			}
 		}
+		block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
 		prefix, data := delivery.EncodeBlock(block)
 		u.mutex.Lock()
 		u.window.RecordSend(time.Now(), block.End.Seq, len(data))

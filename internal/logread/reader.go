@@ -45,6 +45,7 @@ type Reader struct {
 	source      Source
 	lane        Lane
 	cache       cache
+	recent      cache // of CompressRecent
 	reads       singleflight.Group
 	plainBlocks *lru.Cache[plainKey, eventlog.Block]
 	// decoders keeps a burst of cursor checks from occupying every core.
@@ -55,6 +56,7 @@ type Reader struct {
 func New(source Source, lane Lane, cacheSize int) *Reader {
 	return &Reader{
 		source: source, lane: lane, cache: cache{maxSize: cacheSize, stores: map[string][]*cacheEntry{}},
+		recent:      cache{maxSize: cacheSize / recentCacheDivisor, stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 }
@@ -123,7 +125,10 @@ func (r *Reader) Verify(ctx context.Context, storeID string, cursor, head eventl
 
 // Evict removes the blocks of a deleted store from the cache, so that running
 // downloads reach the source and fail.
-func (r *Reader) Evict(storeID string) { r.cache.removeStore(storeID) }
+func (r *Reader) Evict(storeID string) {
+	r.cache.removeStore(storeID)
+	r.recent.removeStore(storeID)
+}
 
 func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
 	if r.lane == nil {
