@@ -3,6 +3,7 @@ package admission
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,14 +18,17 @@ const (
 	maxBatchSize = 32
 	// maxBatchStep bounds the factor by which one period changes the batch size.
 	maxBatchStep = 1.5
+	// minExceededBatchSize is reached only after several periods above the budget.
+	minExceededBatchSize = 4
 )
 
 // FlushBudget limits the processor time of a node's live socket writes, which cost
 // the same whatever they carry. Beyond the budget, flushes wait for more events.
 // That delays busy stores least, since they collect a batch soonest.
 type FlushBudget struct {
-	lane      *Lane
-	coreCount int
+	lane       *Lane
+	coreCount  int
+	isExceeded atomic.Bool
 
 	mutex       sync.Mutex
 	periodStart time.Time
@@ -50,6 +54,10 @@ func (b *FlushBudget) Charge(now time.Time, duration time.Duration) (batchSize f
 		usage := b.busyTime.Seconds() / (share * float64(b.coreCount) * elapsed.Seconds())
 		b.batchSize = min(max(b.batchSize*min(usage, maxBatchStep), 1), maxBatchSize)
 		b.periodStart, b.busyTime = now, 0
+		b.isExceeded.Store(b.batchSize >= minExceededBatchSize)
 	}
 	return b.batchSize
 }
+
+// IsExceeded reports whether the node should omit the writes that it can.
+func (b *FlushBudget) IsExceeded() bool { return b.isExceeded.Load() }

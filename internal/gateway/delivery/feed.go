@@ -50,6 +50,8 @@ type Input struct {
 	Messages []Message
 	// IsStale is true while the leader has no recent contact with a majority.
 	IsStale bool
+	// IsOverloaded is true while the node's flushes exceed their budget.
+	IsOverloaded bool
 }
 
 type session struct {
@@ -229,7 +231,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
-	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0); isDue || input.IsStale != f.isStale {
+	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0, input.IsOverloaded); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
 		heartbeat.PingId = f.heartbeat.takePingID(now)

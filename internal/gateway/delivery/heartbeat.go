@@ -12,6 +12,9 @@ const (
 	// device that has missed one must not take most of a minute to notice.
 	activeHeartbeatInterval = 5 * time.Second
 	activeDuration          = 2 * time.Minute
+	// overloadedHeartbeatInterval replaces it on a node that has too many writes. For a
+	// quiet store, heartbeats are otherwise a fifth of them.
+	overloadedHeartbeatInterval = 15 * time.Second
 	// MaxHeartbeatInterval is the interval of an idle store.
 	MaxHeartbeatInterval = 20 * time.Second
 	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
@@ -20,6 +23,8 @@ const (
 	heartbeatsPerPing = 3
 	// MaxPingInterval is the longest time for which a healthy device is silent.
 	MaxPingInterval = heartbeatsPerPing * MaxHeartbeatInterval
+	// activePingInterval limits them where frames bring the heartbeats forward.
+	activePingInterval = 2 * MaxHeartbeatInterval
 	// deadlineGranularity makes the heartbeats of many idle stores share a wake-up.
 	deadlineGranularity = 100 * time.Millisecond
 )
@@ -33,7 +38,7 @@ type heartbeatSchedule struct {
 }
 
 func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
-	return heartbeatSchedule{sentAt: now, updatedAt: now, interval: activeHeartbeatInterval}
+	return heartbeatSchedule{sentAt: now, updatedAt: now, pingedAt: now, interval: activeHeartbeatInterval}
 }
 
 func (h *heartbeatSchedule) getDeadline() time.Time {
@@ -43,19 +48,21 @@ func (h *heartbeatSchedule) getDeadline() time.Time {
 }
 
 // advance records a flush and reports whether it must carry a heartbeat.
-func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
+func (h *heartbeatSchedule) advance(now time.Time, hasUpdates, isOverloaded bool) bool {
 	if hasUpdates {
 		h.flushCount++
 		h.updatedAt = now
 	}
 	elapsed, maxInterval := now.Sub(h.sentAt), MaxHeartbeatInterval
 	if now.Sub(h.updatedAt) < activeDuration {
-		maxInterval = activeHeartbeatInterval
+		if maxInterval = activeHeartbeatInterval; isOverloaded {
+			maxInterval = overloadedHeartbeatInterval
+		}
 	}
 	switch {
 	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
 		h.interval = min(elapsed.Round(minHeartbeatInterval), maxInterval)
-	case hasUpdates && (h.interval > maxInterval || elapsed >= maxInterval/2):
+	case hasUpdates && (h.interval > maxInterval || elapsed >= activeHeartbeatInterval/2):
 		h.interval = maxInterval // sharing this write saves one of its own
 	case !now.Before(h.getDeadline()):
 		h.interval = min(3*h.interval, maxInterval)
@@ -73,7 +80,8 @@ func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heart
 // takePingID returns 0 if no ping is due.
 func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
 	h.heartbeatCount++
-	if h.heartbeatCount < heartbeatsPerPing || (h.interval == activeHeartbeatInterval && now.Sub(h.pingedAt) < MaxHeartbeatInterval) {
+	isQuiet := h.interval >= activeHeartbeatInterval
+	if h.heartbeatCount < heartbeatsPerPing || (isQuiet && now.Sub(h.pingedAt) < activePingInterval) {
 		return 0
 	}
 	h.heartbeatCount, h.pingedAt = 0, now
