@@ -34,7 +34,7 @@ I expected the goroutines to be the cost. Telling the scheduler about each syste
 thread wakes up and hands the processor to another thread in the middle of the fan-out. The socket is
 non-blocking, so the raw call is safe. The gateway uses a raw `sendmsg`, which sends the shared frame and a
 connection's own messages without a copy. What the kernel does not accept goes to a goroutine that exists only
-until the queue is empty. TLS always takes that path.
+until the queue is empty.
 
 ## Compression
 30,000 depot events, in frames of 6 events (a LAN's flush) or 30. The stream restarts every 2,000 events, as if a
@@ -93,12 +93,100 @@ of its writers' round trip, up to a cap. Key scope, nodes on three cores, office
 I expected pacing to halve the CPU. It saves 6 to 15%, for about 3 ms at the median. Holding pushes at the gateway,
 to wake the node's loop less often, gained nothing that the noise did not hide, and is not in the code.
 
-## Where T2 stands
+## The first profile of T2
 `perf` on `depot.json`, 2.3 cores in all: the flush is 17% (the sends 12%), reading and validating pushes 11%, the
 node loop 14%, Go's scheduler 19% and its monitor thread 12%. Across these, context switches are 19% and wake-up
-interrupts 9%. So the fan-out is at its roofline (0.4 core), and the miss is the 2,000 pushes a second, each of which
-wakes a sleeping thread three or four times, at a virtual machine's prices. The next step would be to take the
-sockets of a busy store out of Go's poller and read them in one batch on each tick. That is not built.
+interrupts 9%. Each of the 2,000 pushes a second woke a sleeping thread three or four times, at a virtual machine's prices.
+
+The sections from here to "Idle connections" used exclusive cores, but a disk and a host that others used too. Unless
+they say otherwise, a figure is one run of 10 to 25 s, so differences under 0.1 core or 3 ms mean little.
+
+## What the links allow
+I suspected that the link model alone exceeds T2's 30 ms. A throw-away program ran the depot's events through
+`link.Queue` in virtual time, with an ideal server that collects events for a tick and then takes a fixed time.
+It has no conflicts and no reconnects.
+
+| Tick, fixed time in ms | Excess p50 | p99 | Samples over 30 ms |
+|---|---|---|---|
+| 0, 0 | 0.7 | 5.0 | 0.22% |
+| 4, 4 | 7.0 | 11.8 | 0.33% |
+| 8, 4 | 9.3 | 14.3 | 0.36% |
+| 12, 4 | 11.6 | 18.6 | 0.44% |
+| 20, 4 | 16.1 | 26.9 | 0.70% |
+| 20, 8 | 20.1 | 30.9 | 2.86% |
+
+So the links leave room, but an event waited twice: up to 6 ms for its proposal and up to 20 ms for its flush.
+
+## One cadence
+The gateways now send their flush interval with each push, and the leader spaces the store's commits by it. A gateway
+flushes a commit when it arrives, from 3/4 of the interval on. Other input waits for 5/4 of it, so that a conflict's offer
+does not shift the phase. Data in memory, so without the disk's noise:
+
+| `depot.json` | Excess p50, ms | p99 | Cores |
+|---|---|---|---|
+| Commits every 6 ms, flushes every 18 | 18.4 | 38.2 | 1.55 |
+| Commits every 12 ms | 15.6 | 38.2 | 1.47 |
+| The flush interval capped at 12 ms too | 12.8 | 25.1 | 1.24 |
+
+I first assumed that the flush interval was about 12 ms. A trace with a timestamp at each stage showed events waiting
+3 ms at the median and 11 at p99 for their flush: a quarter of the measured round trip was 17 ms. The last row also has a
+cheaper generator, whose sockets cost the servers fewer wake-ups.
+
+On `lan.json` the same rule replaces about 1,500 Raft rounds a second with 250.
+
+## Wake-ups
+Measured in the running nodes, from `schedstat` and `perf`: a socket write of 3 KB costs 16 µs, and one sleep and wake-up
+of a thread 23 µs. A node switched threads 7,400 to 10,100 times a second. The runtime's monitor thread made 40% of these switches and took
+0.27 of 1.68 cores: every ordinary system call wakes it, and it then polls every 20 µs until the process is idle again.
+
+| Change, each against the run beside it | Cores | Kept |
+|---|---|---|
+| The goroutine with the input runs the loop's turn, and the turn writes to the peers | 1.24 → 1.17 | Yes |
+| Socket reads as raw system calls | The monitor: 0.20 → 0.13 | Yes |
+| Both, with the disk | 1.30 → 1.06 | |
+| `GOMAXPROCS=1`, as a bound for removing all hand-offs | 1.68 → 1.47, p99 50 → 61 ms | No |
+| Timer slack of 2 ms for the monitor thread | 1.68 → 1.38 | No: it needs `CAP_SYS_NICE` |
+| Timer slack of 0.5 ms for all threads | 1.64 → 1.51, p99 39 → 49 ms | No |
+| The same with 0.2 ms, after the raw reads | The monitor: 0.13 → 0.09 | No |
+| Gateways hold pushes until 1.5 ms before the leader's tick | 1.64 → 1.53, p99 39 → 54 ms | No: a late batch waits a whole tick |
+
+A turn on a connection's goroutine would grow that stack for good, so the loop is an `iter.Pull` coroutine, which
+switches without the scheduler. Above 40% load, turns stay on the loop's own goroutine, where batches grow.
+
+## TLS
+A `tls.Conn` cannot write a part of a record, so each frame used a goroutine for each connection. Worse, the flush then
+seemed free to the policy and the budget, which measure its duration. Now the flush encrypts into a buffer below the TLS
+layer and sends that like a plain frame. `--secure`, nodes on four cores:
+
+| | Goroutines | Direct |
+|---|---|---|
+| `lan.json`, cores | 3.52, 3.49, 2.00 | 2.03, 2.03, 1.54 |
+| p99, ms | 15.6, 16.6, 79 | 16.6, 17.4, 251 |
+| `depot.json`, cores | 1.28 | 1.25 |
+
+The host was taking the processors away in the third pair. Most of the gain is that the policy sees the cost: the depot's
+interval follows from its round trip, and gains almost nothing.
+
+## Small stores
+At 8,000 events/s, `small_stores.json` cost 470 µs for each event, of which the five socket writes were 88. T5 allows 150.
+Nothing is shared while each event is its own entry and its own flush.
+
+- **Congestion.** The leader measures by how much its entries take longer than the fastest. While that exceeds 2 ms, a store
+  that is likely to get another push holds its commit, for up to 40 ms. At 20,000 events/s on six cores, entries fell from
+  18,700 to 9,800 a second, socket writes from 92,000 to 67,000, and p99 from 133 to 82 ms, while p50 rose from 24 to 38 ms.
+  That run used 5 times the whole delay. The 2 ms were added so that jitter alone holds nothing. The flush budget was no use
+  as the signal, because it reacts only once the processors are saturated.
+- **Shared proposal times.** A fleet's crews are too quiet for that, but their devices are distant. On a busy node they now
+  propose on a 12, 6 or 3 ms grid. With 2,500 crews of `fleet.json` on three nodes, the servers went from 1.93 to 1.33 cores,
+  syncs from 2,620 to 1,530 a second and peer writes from 6,400 to 3,800. Excess p50 rose from 5.2 to 9.9 ms, and p99 from 22.6 to 24.1.
+
+At 28,000 events/s the profile is flat: socket writes 17%, the rest of the flush 10%, reading pushes 12%, the loop 28%,
+the disk lanes 14%. Stack growth of the flush's new goroutine is 2%, which did not justify a pool of workers.
+
+## Lagging devices
+In a fleet run at 1/8 scale, 10% of a node's CPU compressed a depot's unsealed events once for each lagging device. They now share
+those blocks. The gain was not measured by itself. A cache of the queue's snapshot was not built: a store's devices
+resume about once a second, and the snapshot changes with every flush.
 
 ## Idle connections
 15,000 connections, each to its own store, on one node. A connection is one goroutine with a 4 KiB stack, because
@@ -114,3 +202,7 @@ The three changes were measured together. RSS was read about a minute after conn
 
 The price of a 20 s heartbeat is that a device on a quiet store notices a silent outage late: in `storm.json`, a
 few crew events arrive 14 s late. A busy store announces a 1 s interval, which rides on its frames for free.
+
+Heartbeats that share no frame are about a fifth of a crew's writes (1,700 of 8,700 a second for 17,500 devices). A node
+whose flushes exceed their budget therefore announces 15 s instead of 5, and its devices notice a silent outage after up
+to 36 s instead of 16. Pings in quiet stores went from every 20 s to every 40. Neither change was measured by itself.

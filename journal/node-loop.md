@@ -47,7 +47,7 @@ Reading for other causes found one that needs no timeout: if a node's next term 
 **Status.** `lineal status` showed unavailable partitions in 54 of 1,923, 92 of 3,074 and 141 of 1,842 polls during a drain, while no append failed and the slowest took 94 ms. It asked each node once, and a leadership in transit is on none. Counting a node that is handing over would still miss the election itself. It now asks the replicas of such a partition again, for up to the timeout of a handover, and three drains showed none. A status during a real outage takes 1 s longer.
 
 ## The loop
-Inputs are closures in one slice under a mutex. The loop takes all of them, flushes the engine once and sends one envelope to each peer, so batches grow with the load and no timer delays a push. I rejected letting the submitting goroutine run the turn itself: it saves one wake-up, but the gateway calls the backend under its own locks, which the updates then need.
+Inputs are closures in one slice under a mutex. The loop takes all of them, flushes the engine once and sends one envelope to each peer, so batches grow with the load and no timer delays a push. I rejected letting the submitting goroutine run the turn itself: it saves one wake-up, but the gateway calls the backend under its own locks, which the updates then need. That holds only for subscriptions, so pushes, peer messages and disk completions now do it under light load; see `fan-out.md`.
 
 A device message cannot block. If the inbox is full, a marker takes its position in the queue and resets the store's subscription. A flag beside the queue would let a later message of the same chain pass the loss.
 
