@@ -80,21 +80,26 @@ The runs below use `storm.json --scale 0.005` (one depot, one regional store and
 
 I expected the first step to give most of the gain. It left a profile of cache misses: comparing a record's client ID with the device's own cost 138 ns per event, because it was the first access to the record's bytes. What remains is flat: system calls 17%, the scheduler 10%, the stream readers 7%, and the first access to each device's structures after a frame.
 
-| Other loads, single runs | Before | After |
-|---|---|---|
-| `lan.json` at 30,000 events/s, 10 cores | 9.7 cores, lag p99 187 ms, latency p99 1,464 ms | 4.6 cores, 1.6 ms, 54 ms |
-| 2,500 crews, 17,500 devices (no sharing, so the pollers alone) | 1.41 cores, lag at most 327 ms | 0.69 cores, 21 ms |
+Old against new on an idle 32-vCPU machine, alternately, three runs each, with one server binary on 6 cores. All runs passed.
 
-An idle device holds about 30 KiB: a stack of 8, the WebSocket library's two buffers of 4 each, and the SDK's state. That was not worth reducing at 4 GiB per core.
+| Load | Generator cores, old | New | p99 excess of the depot in ms, old | New |
+|---|---|---|---|---|
+| The storm above for 20 s, 8 cores; worst window | 4.9, 4.9, 5.1 | 1.7, 1.7, 2.0 | 540, 119, 205 | 38, 36, 38 |
+| `lan.json` at 30,000 events/s, 18 cores | 15.3, 15.5, 15.8 | 4.5, 4.7, 4.7 | 71, 98, 106 | 27, 26, 25 |
+| `catch_up.json` for 10 s, 18 cores | 8.6, 8.6, 8.6 | 3.4, 3.5, 3.5 | 94, 61, 57 | 45, 47, 58 |
+
+A first comparison of the storm showed the old generator with a p99 of 3 to 5 s. It was invalid: the server had gained a kind of queue change that the old client did not know.
+
+Crews share nothing, so they show the pollers alone: 17,500 devices took 0.69 cores instead of 1.41, and the highest lag fell from 327 to 21 ms (single runs).
+
+An idle device holds about 30 KiB: a stack of 8, the WebSocket library's two buffers of 4 each, and the SDK's state. That was not worth reducing at 4 GiB per core. The history holds about 0.5 KB for each live event, after a fix for replays that kept their payloads alive. Reading three replicas and checking 600,000 events took 8 s.
 
 The runtime's timers are up to 1 ms late when the process is idle. I tried waiting for arrivals on a timerfd. On `lan.json` the lag's p99 fell from 1.2 ms to 0.6 to 0.8 ms in three runs each, but its median was 0.1 ms either way and the latency's median (5.9 to 6.4 ms against 5.7 to 6.5) did not change, so I removed it.
+
+One overload feeds itself. With the depot's conflicts at 16,000 events/s on 60 devices, and 4 generator cores, devices gathered tens of thousands of pending events and the run did not drain. After each frame, a conditional commit and each reader of pending events replay all pending events of their device. With ten times the jobs and no readers, 10,000 events/s on 100 devices took 1.8 cores.
 
 ## Many stores
 
 `small_stores.json --scale 200 --preload-events 20 --preload-only` created and wrote 200,000 stores on three nodes in 324 s, on cores that were shared with other work. Each node then had 213 MiB resident (44 MiB when empty), and all three were ready 4.0 s after SIGKILL. They used 190 to 240 B of disk per event and replica, which includes 71 MiB per node that an empty cluster has. Twenty events are too few to compress well.
 
 The node's profile showed every read of a store's head loading its index and filter blocks from the file. Pebble deducts memtables from the block cache, and two memtables of 32 MiB left nothing of 64 MiB. With the cache enlarged by two memtables, 40,000 stores took 64 instead of 75 CPU seconds per node, in two runs side by side, for 67 MiB more resident memory.
-
-## Open: key scope with a saturated generator
-
-`storm.json --scale 0.01` in key scope passed the checker twice, but it saturated the generator (p99 lag 0.5 s) from the start of the storm. The depot's throughput then fell from 2,000 to between 350 and 1,000 events/s until the load ended, and its p99 reached 46 to 64 s. Devices that answer offers seconds late would explain that, but no run with enough cores has ruled out a cause in the sequencer.
