@@ -105,7 +105,7 @@ func (e *frameEncoder) releaseStream() {
 
 // isWorthCompressing weighs the fixed cost of starting an encoder against the bytes saved.
 func isWorthCompressing(plainSize, recipientCount int) bool {
-	return plainSize >= 512 && plainSize*recipientCount >= 4<<10
+	return plainSize >= 512 && plainSize*recipientCount >= 16<<10
 }
 
 func encodeSingleFrame(plain []byte, recipientCount int) *wire.Frame {
