@@ -72,6 +72,8 @@ type Leader struct {
 
 	dirtyStores []*store
 	timers      timerHeap
+	// batches is ordered by age. It includes some that were released early.
+	batches []*pushBatch
 
 	sessions         map[uint64]*session // by node ID
 	dirtySessions    []*session
@@ -104,6 +106,7 @@ func (l *Leader) Flush(now time.Time) {
 		l.timers.setDeadline(due, time.Time{})
 		l.markStoreDirty(due)
 	}
+	l.releaseDueBatches(now)
 	// A failure of one store marks the others of its partition.
 	for index := 0; index < len(l.dirtyStores); index++ {
 		l.flushStore(now, l.dirtyStores[index])
@@ -119,6 +122,9 @@ func (l *Leader) Flush(now time.Time) {
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (l *Leader) Deadline() time.Time {
 	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime)
+	if len(l.batches) > 0 {
+		earliest = deadline.Earliest(earliest, l.batches[0].dueTime)
+	}
 	if len(l.timers) > 0 {
 		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
 	}

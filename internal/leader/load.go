@@ -37,14 +37,15 @@ type loadMeter struct {
 	delay      time.Duration // moving average over time of the latency above baseline
 }
 
-func (m *loadMeter) recordEntry(now time.Time, latency time.Duration) {
+// recordEntry ignores spacingDelay of latency, which is the node's response to congestion and would sustain it.
+func (m *loadMeter) recordEntry(now time.Time, latency, spacingDelay time.Duration) {
 	if m.sampleTime.IsZero() {
 		m.sampleTime, m.gap, m.baseline = now, maxEntryGap, latency
 	}
 	elapsed := now.Sub(m.sampleTime)
 	m.sampleTime, m.baseline = now, min(m.baseline+time.Duration(elapsed.Seconds()*float64(baselineCreep)), latency)
 	m.gap += (min(elapsed, maxEntryGap) - m.gap) / averagedEntryCount
-	sample := min(latency-m.baseline, maxDelaySample)
+	sample := min(max(latency-m.baseline-spacingDelay, 0), maxDelaySample)
 	m.delay += time.Duration(float64(sample-m.delay) * min(elapsed.Seconds()/congestionPeriod.Seconds(), maxSampleWeight))
 }
 

@@ -51,19 +51,26 @@ func (p *pacer) scheduleCommit(now time.Time, load nodeLoad) time.Time {
 	if !p.dueTime.Before(now) {
 		return p.dueTime
 	}
-	hiddenDelay := min(p.roundTrip/roundTripDivisor, maxHiddenDelay)
-	interval := max(hiddenDelay, p.flushInterval)
-	batchDelay := min(load.batchDelay, (targetBatchCount-1)*p.gap)
-	switch next := p.dueTime.Add(interval); {
-	// Waiting is futile if another push is unlikely to arrive meanwhile.
-	case batchDelay > max(interval, p.gap/2, minProposalInterval):
-		p.dueTime = now.Add(batchDelay)
-	case interval >= minProposalInterval && !next.Before(now):
-		p.dueTime = next
-	default:
-		p.dueTime = findSharedTime(now, hiddenDelay, load.entryGap)
+	interval := p.getInterval()
+	if p.dueTime = p.dueTime.Add(interval); interval < minProposalInterval || p.dueTime.Before(now) {
+		p.dueTime = findSharedTime(now, p.getHiddenDelay(), load.entryGap)
 	}
 	return p.dueTime
+}
+
+func (p *pacer) getHiddenDelay() time.Duration {
+	return min(p.roundTrip/roundTripDivisor, maxHiddenDelay)
+}
+
+func (p *pacer) getInterval() time.Duration { return max(p.getHiddenDelay(), p.flushInterval) }
+
+// chooseBatchDelay returns how long a push should wait for others, or 0.
+func (p *pacer) chooseBatchDelay(load nodeLoad) time.Duration {
+	// Waiting is futile if another push is unlikely to arrive meanwhile.
+	if delay := min(load.batchDelay, (targetBatchCount-1)*p.gap); delay > max(p.getInterval(), p.gap/2, minProposalInterval) {
+		return delay
+	}
+	return 0
 }
 
 // findSharedTime returns a time within maxDelay at which other stores propose too, so

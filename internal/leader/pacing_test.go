@@ -19,7 +19,12 @@ func (l pacedLoad) measure(t *testing.T) (proposalCount int, maxDelay time.Durat
 	for range pacedPushCount {
 		now = now.Add(l.gap)
 		paced.recordInput(now, l.roundTrip, l.flushInterval)
-		dueTime := paced.scheduleCommit(now, nodeLoad{entryGap: maxEntryGap, batchDelay: l.batchDelay})
+		load, dueTime := nodeLoad{entryGap: maxEntryGap, batchDelay: l.batchDelay}, previous
+		if delay := paced.chooseBatchDelay(load); delay == 0 {
+			dueTime = paced.scheduleCommit(now, load)
+		} else if previous.Before(now) {
+			dueTime = now.Add(delay)
+		}
 		require.False(t, dueTime.Before(now))
 		if dueTime != previous {
 			proposalCount++
@@ -78,7 +83,7 @@ func TestLoadMeterReportsOnlyLastingQueues(t *testing.T) {
 	record := func(entryCount int, latency time.Duration) time.Duration {
 		for range entryCount {
 			now = now.Add(time.Millisecond)
-			meter.recordEntry(now, latency)
+			meter.recordEntry(now, latency, 0)
 		}
 		return meter.getLoad(now).batchDelay
 	}

@@ -46,6 +46,8 @@ type partition struct {
 	// entries holds the unapplied entries, oldest first, of which proposedCount are in the Raft log.
 	entries       []*entry
 	proposedCount int
+	// batch is set while pushes wait for others.
+	batch *pushBatch
 
 	unstartedReads []*request
 	reads          []readBatch
@@ -186,7 +188,11 @@ func (l *Leader) flushPartitions(now time.Time) {
 		l.startReads(target)
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
-			if now.Before(next.dueTime) && target.proposedCount == len(target.entries)-1 {
+			isLast := target.proposedCount == len(target.entries)-1
+			if isLast && target.batch != nil && next.size < maxBatchSize {
+				break // The end of the batch marks the partition.
+			}
+			if isLast && now.Before(next.dueTime) {
 				l.retryTime = deadline.Earliest(l.retryTime, next.dueTime)
 				return false
 			}
@@ -234,7 +240,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		l.load.recordEntry(now, now.Sub(oldest.proposalTime))
+		l.load.recordEntry(now, now.Sub(oldest.proposalTime), turnsPerRound*l.GetTurnInterval(now))
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

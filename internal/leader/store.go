@@ -133,7 +133,11 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 		roundTrip := time.Duration(input.GetRoundTripNs())
 		target.pacer.recordInput(now, roundTrip, time.Duration(input.GetFlushIntervalNs()))
 		target.sequencer.Receive(now, origin, input.GetClientId(), roundTrip, input.GetMessage())
-		l.markStoreDirty(target)
+		if input.GetMessage().GetPush() != nil {
+			l.flushAfterPush(now, target)
+		} else {
+			l.markStoreDirty(target)
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
 type input func(now time.Time)
 
 // inbox is the queue of the loop. The loop takes all inputs at once, so batches
-// grow with the load and no timer delays an input.
+// grow with the load. No timer delays an input unless the node is congested.
 type inbox struct {
 	wake chan struct{}
 	// turns is set before any input can arrive from a peer, a device or a disk.
@@ -148,6 +148,7 @@ func (n *Node) startLoop() {
 			return
 		}
 		n.dispatchOutput(n.engine.Flush(now))
+		n.inbox.turns.minInterval.Store(int64(n.engine.Leader.GetTurnInterval(now)))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
 		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next

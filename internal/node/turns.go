@@ -21,6 +21,8 @@ const (
 // to the loop's own goroutine, whose batches grow. See journal/fan-out.md.
 type turnRunner struct {
 	isBusy atomic.Bool
+	// minInterval is the least time between the starts of two turns, in nanoseconds.
+	minInterval atomic.Int64
 
 	mutex       sync.Mutex
 	resume      func() (struct{}, bool)
@@ -52,16 +54,18 @@ func (r *turnRunner) recordTurn(now time.Time, duration time.Duration) {
 	}
 }
 
-// run waits for a running turn, and runs the next.
+// run waits for a running turn, runs the next, and returns when another may start.
 func (r *turnRunner) run() {
+	start := time.Now()
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.resume()
+	r.mutex.Unlock()
+	time.Sleep(time.Duration(r.minInterval.Load()) - time.Since(start))
 }
 
 // tryRun runs a turn unless one is running or the loop is busy. The caller must hold no lock.
 func (r *turnRunner) tryRun() (hasRun bool) {
-	if r.isBusy.Load() || !r.mutex.TryLock() {
+	if r.isBusy.Load() || r.minInterval.Load() > 0 || !r.mutex.TryLock() {
 		return false
 	}
 	defer r.mutex.Unlock()
