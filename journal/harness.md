@@ -103,3 +103,7 @@ One overload feeds itself. With the depot's conflicts at 16,000 events/s on 60 d
 `small_stores.json --scale 200 --preload-events 20 --preload-only` created and wrote 200,000 stores on three nodes in 324 s, on cores that were shared with other work. Each node then had 213 MiB resident (44 MiB when empty), and all three were ready 4.0 s after SIGKILL. They used 190 to 240 B of disk per event and replica, which includes 71 MiB per node that an empty cluster has. Twenty events are too few to compress well.
 
 The node's profile showed every read of a store's head loading its index and filter blocks from the file. Pebble deducts memtables from the block cache, and two memtables of 32 MiB left nothing of 64 MiB. With the cache enlarged by two memtables, 40,000 stores took 64 instead of 75 CPU seconds per node, in two runs side by side, for 67 MiB more resident memory.
+
+## Key scope with a saturated generator
+
+With the first generator, `storm.json --scale 0.01` in key scope passed the checker twice, but it saturated the generator (p99 lag 0.5 s) from the start of the storm. The depot's throughput then fell from 2,000 to between 350 and 1,000 events/s until the load ended, and its p99 reached 46 to 64 s. Devices that answer offers seconds late would explain that. At half that scale, with a generator that keeps up and the same server, the depot's worst window has an excess p99 of 38 ms.
