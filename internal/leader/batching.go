@@ -64,9 +64,9 @@ func (l *Leader) releaseDueBatches(now time.Time) {
 // GetTurnInterval returns the time that the node should leave between two flushes. It is 0
 // unless the node is congested by many small stores, which then share its syncs, its
 // messages and its wake-ups.
-func (l *Leader) GetTurnInterval(now time.Time) time.Duration {
+func (l *Leader) GetTurnInterval() time.Duration {
 	if len(l.batches) < minSpacedBatchCount {
 		return 0
 	}
-	return l.load.getLoad(now).batchDelay / turnsPerBatch
+	return l.load.getLoad(l.load.sampleTime).batchDelay / turnsPerBatch
 }

@@ -9,6 +9,7 @@ import (
 
 func TestCongestedLeaderCollectsPushesUntilBatchIsFullOrDue(t *testing.T) {
 	now, l := time.Unix(1, 0), New(Config{})
+	l.Flush(now)
 	newStore := func() *store { return &store{partition: &partition{}, pacer: pacer{gap: maxBatchDelay / 2}} }
 	l.flushAfterPush(now, newStore())
 	require.Len(t, l.dirtyStores, 1, "without congestion")
@@ -20,7 +21,7 @@ func TestCongestedLeaderCollectsPushesUntilBatchIsFullOrDue(t *testing.T) {
 		l.flushAfterPush(now, full)
 	}
 	require.False(t, full.isDirty)
-	require.Zero(t, l.GetTurnInterval(now), "one store is not the cause")
+	require.Zero(t, l.GetTurnInterval(), "one store is not the cause")
 	l.flushAfterPush(now, neighbor)
 	require.True(t, full.isDirty && neighbor.isDirty)
 
@@ -28,13 +29,13 @@ func TestCongestedLeaderCollectsPushesUntilBatchIsFullOrDue(t *testing.T) {
 	for range minSpacedBatchCount {
 		l.flushAfterPush(now, newStore())
 	}
-	require.Positive(t, l.GetTurnInterval(now))
+	require.Positive(t, l.GetTurnInterval())
 	require.Equal(t, now.Add(maxBatchDelay), l.Deadline())
 	l.releaseDueBatches(l.Deadline().Add(-1))
 	require.Empty(t, l.dirtyStores)
 	l.releaseDueBatches(l.Deadline())
 	require.Len(t, l.dirtyStores, minSpacedBatchCount)
-	require.Zero(t, l.GetTurnInterval(now))
+	require.Zero(t, l.GetTurnInterval())
 }
 
 func TestTurnIntervalDoesNotSustainCongestion(t *testing.T) {

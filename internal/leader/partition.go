@@ -240,7 +240,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		l.load.recordEntry(now, now.Sub(oldest.proposalTime), turnsPerRound*l.GetTurnInterval(now))
+		l.load.recordEntry(now, now.Sub(oldest.proposalTime), turnsPerRound*l.GetTurnInterval())
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

@@ -148,7 +148,7 @@ func (n *Node) startLoop() {
 			return
 		}
 		n.dispatchOutput(n.engine.Flush(now))
-		n.inbox.turns.minInterval.Store(int64(n.engine.Leader.GetTurnInterval(now)))
+		n.inbox.turns.minInterval.Store(int64(n.engine.Leader.GetTurnInterval()))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
 		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
