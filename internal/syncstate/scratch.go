@@ -11,7 +11,7 @@ import (
 // a busy store that is near the end of a queue of about a thousand events.
 type scratchView struct {
 	layer
-	steps []step
+	steps deque[step]
 	// nextIndex is the number of steps that the current replay has passed.
 	nextIndex int
 	// hasFailure reports that the current replay passed over an event that the reducer failed on.
@@ -31,7 +31,8 @@ func (s *scratchView) rewind() { s.nextIndex = 0 }
 
 // skipStep passes the next step if it has applied record already.
 func (s *scratchView) skipStep(record *eventlog.Record, needsReplay bool) bool {
-	isSame := s.nextIndex < len(s.steps) && s.steps[s.nextIndex].record == record && (s.steps[s.nextIndex].isReplayed || !needsReplay)
+	steps := s.steps.items
+	isSame := s.nextIndex < len(steps) && steps[s.nextIndex].record == record && (steps[s.nextIndex].isReplayed || !needsReplay)
 	if isSame {
 		s.nextIndex++
 	}
@@ -42,31 +43,29 @@ func (s *scratchView) skipStep(record *eventlog.Record, needsReplay bool) bool {
 func (s *scratchView) beginStep() *layer {
 	start := s.firstWrite
 	if s.nextIndex > 0 {
-		start = s.steps[s.nextIndex-1].endWrite
+		start = s.steps.items[s.nextIndex-1].endWrite
 	}
 	s.rollBack(start)
-	clear(s.steps[s.nextIndex:])
-	s.steps = s.steps[:s.nextIndex]
+	s.steps.truncate(s.nextIndex)
 	return &s.layer
 }
 
 func (s *scratchView) endStep(record *eventlog.Record, isReplayed bool) {
-	s.steps = append(s.steps, step{record, isReplayed, s.getNextWrite()})
+	s.steps.push(step{record, isReplayed, s.getNextWrite()})
 	s.nextIndex++
 }
 
 // confirm follows the confirmed view, which has just applied record.
 func (s *scratchView) confirm(record *eventlog.Record) {
-	for len(s.steps) > 0 {
-		first := s.steps[0]
+	for len(s.steps.items) > 0 {
+		first := s.steps.items[0]
 		isTombstone := first.record.IsTombstone()
 		if !isTombstone && !bytes.Equal(first.record.Bytes, record.Bytes) {
 			s.reset()
 			return
 		}
 		s.release(first.endWrite)
-		s.steps[0] = step{}
-		if s.steps = s.steps[1:]; !isTombstone {
+		if s.steps.removeFirst(1); !isTombstone {
 			return
 		}
 	}
@@ -74,6 +73,5 @@ func (s *scratchView) confirm(record *eventlog.Record) {
 
 func (s *scratchView) reset() {
 	s.clear()
-	clear(s.steps)
-	s.steps = s.steps[:0]
+	s.steps.truncate(0)
 }

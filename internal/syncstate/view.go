@@ -29,7 +29,7 @@ type layer struct {
 	values     map[string]slot
 	// undo lists the writes that can be rolled back. The first has the number
 	// firstWrite, and the others follow consecutively.
-	undo       []undoRecord
+	undo       deque[undoRecord]
 	firstWrite int
 }
 
@@ -110,18 +110,17 @@ func (l *layer) write(key string, value []byte) {
 	}
 	previous, isFound := l.values[key]
 	l.values[key] = slot{value, l.getNextWrite()}
-	l.undo = append(l.undo, undoRecord{key, previous, isFound})
+	l.undo.push(undoRecord{key, previous, isFound})
 }
 
-func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo) }
+func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
 
 func (l *layer) clear() {
-	if len(l.undo) > maxRetainedWriteCount {
-		l.values, l.undo = nil, nil
+	if len(l.undo.items) > maxRetainedWriteCount {
+		l.values, l.undo = nil, deque[undoRecord]{}
 	}
 	clear(l.values)
-	clear(l.undo)
-	l.undo = l.undo[:0]
+	l.undo.truncate(0)
 }
 
 // reduce applies event, or leaves l unchanged if the reducer fails.
@@ -144,28 +143,25 @@ func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
 
 // rollBack undoes the writes from number start on.
 func (l *layer) rollBack(start int) {
-	undone := l.undo[start-l.firstWrite:]
-	for _, record := range slices.Backward(undone) {
+	for _, record := range slices.Backward(l.undo.items[start-l.firstWrite:]) {
 		if record.isFound && record.previous.write >= l.firstWrite {
 			l.values[record.key] = record.previous
 		} else {
 			delete(l.values, record.key)
 		}
 	}
-	clear(undone)
-	l.undo = l.undo[:len(l.undo)-len(undone)]
+	l.undo.truncate(start - l.firstWrite)
 }
 
 // release forgets the writes before number end, whose event the base now has.
 func (l *layer) release(end int) {
-	released := l.undo[:end-l.firstWrite]
-	for _, record := range released {
+	for _, record := range l.undo.items[:end-l.firstWrite] {
 		if l.values[record.key].write < end {
 			delete(l.values, record.key)
 		}
 	}
-	clear(released)
-	l.undo, l.firstWrite = l.undo[len(released):], end
+	l.undo.removeFirst(end - l.firstWrite)
+	l.firstWrite = end
 }
 
 // mergeIntoStored moves the writes of the bottom layer to its stored values, and returns them.
