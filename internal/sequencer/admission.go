@@ -78,9 +78,9 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 // the queue has maxQueuedSize bytes.
 func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {
 	if c.isDeferred = false; c.queuedCount == 0 {
-		c.entryTime, c.timeout = now, 0
+		c.entryTime, c.timeoutFactor = now, 0
 	}
-	c.timeout = max(c.timeout, s.getOfferTimeout(now, c))
+	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
 		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < maxQueuedSize

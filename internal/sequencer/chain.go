@@ -67,15 +67,17 @@ type chain struct {
 	lastOfferNumber uint64
 	lastOfferTime   time.Time
 	needsOffer      bool
-	timeout         time.Duration // of its offers, set on admission
-	entryTime       time.Time     // when it last went from no queued items to some
+	timeoutFactor   float64   // see getTimeoutFactor
+	entryTime       time.Time // when it last went from no queued items to some
 	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
 	// isDeferred marks a chain that is too slow to enter now. It gets probes.
 	isDeferred bool
-	// Its part of the last slow group ends before chain index groupEndIndex, and must be valid by groupDeadline.
-	groupEndIndex uint64
-	groupDeadline time.Time
+	// Its part of the last slow group ends before chain index groupEndIndex. It must be
+	// valid groupTimeFactor times the threshold after groupTime.
+	groupEndIndex   uint64
+	groupTime       time.Time
+	groupTimeFactor float64
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
 	activeTime          time.Time

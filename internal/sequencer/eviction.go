@@ -17,24 +17,24 @@ func (s *Sequencer) getNextSearchTime() time.Time {
 // getEvictionTime is the earlier of the offer's deadline and the group's. Each change
 // within a group costs the members behind it another slow round trip, so timeouts of
 // single offers would not bound the time for which a group stops the store.
-func (s *Sequencer) getEvictionTime(c *chain, minTimeout time.Duration) time.Time {
-	offerDeadline := s.getOfferDeadline(c, minTimeout)
+func (s *Sequencer) getEvictionTime(c *chain) time.Time {
+	offerDeadline, groupDeadline := s.getOfferDeadline(c), c.groupTime.Add(scaleDuration(s.thresholds.peak, c.groupTimeFactor))
 	switch {
 	case c.isEvicted:
 		// The items that were valid at its eviction stayed. They follow once they need a replay too.
 		return c.offers[0].sendTime
 	case c.firstIndex >= c.groupEndIndex || c.firstIndex+uint64(c.findInvalidOffset()) >= c.groupEndIndex:
 		return offerDeadline
-	case c.lastOfferTime.Add(c.link.sample).After(c.groupDeadline):
+	case c.lastOfferTime.Add(c.link.sample).After(groupDeadline):
 		// Its answer would be late. Leaving now overlaps the replays that this causes with those in progress.
 		return c.lastOfferTime
 	default:
-		return deadline.Earliest(offerDeadline, c.groupDeadline)
+		return deadline.Earliest(offerDeadline, groupDeadline)
 	}
 }
 
-func (s *Sequencer) getOfferDeadline(c *chain, minTimeout time.Duration) time.Time {
-	timeout := min(max(c.timeout, minTimeout), s.config.MaxTimeout)
+func (s *Sequencer) getOfferDeadline(c *chain) time.Time {
+	timeout := s.getOfferTimeout(c)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
 		return c.entryTime.Add(timeout)
@@ -42,8 +42,8 @@ func (s *Sequencer) getOfferDeadline(c *chain, minTimeout time.Duration) time.Ti
 	return c.offers[0].sendTime.Add(timeout)
 }
 
-func (s *Sequencer) getMinTimeout(now time.Time) time.Duration {
-	return scaleDuration(s.getSlowThreshold(now), s.config.TimeoutFactor)
+func (s *Sequencer) getOfferTimeout(c *chain) time.Duration {
+	return min(scaleDuration(s.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
 }
 
 func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 }
@@ -55,9 +55,9 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 		return
 	}
 	var overdue []*chain
-	minTimeout := s.getMinTimeout(now)
+	s.updateThresholds(now)
 	for _, c := range s.active {
-		if c.canTimeOut() && !s.getEvictionTime(c, minTimeout).After(now) && c.findInvalidOffset() < c.queuedCount {
+		if c.canTimeOut() && !s.getEvictionTime(c).After(now) && c.findInvalidOffset() < c.queuedCount {
 			overdue = append(overdue, c)
 		}
 	}
@@ -73,8 +73,8 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	}
 	for _, c := range overdue {
 		s.config.Counters.EvictionCount++
-		if !c.isEvicted && !s.getOfferDeadline(c, minTimeout).After(now) {
-			c.link.recordMiss(now, c.timeout)
+		if !c.isEvicted && !s.getOfferDeadline(c).After(now) {
+			c.link.recordMiss(now, s.getOfferTimeout(c))
 		}
 		c.isEvicted, c.groupEndIndex = true, 0
 		s.releaseItems(c, c.findInvalidOffset())
@@ -91,12 +91,17 @@ func (s *Sequencer) scheduleEvictions(now time.Time) {
 	if len(s.active) == 0 {
 		return
 	}
-	minTimeout, needsSearch := s.getMinTimeout(now), s.needsSearch || s.isWindowContended()
+	s.updateThresholds(now)
+	needsSearch := s.needsSearch || s.isWindowContended()
 	for _, c := range s.active {
 		if !c.canTimeOut() {
 			continue
 		}
-		evictionTime := s.getEvictionTime(c, minTimeout)
+		evictionTime := s.getEvictionTime(c)
+		if t := &s.thresholds; t.peak > t.usual && evictionTime.After(now) {
+			// The timeout may be shorter by then.
+			s.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))
+		}
 		if evictionTime.After(now) || ((needsSearch || evictionTime.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
 			s.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))
 		}

@@ -35,8 +35,9 @@ func (s *Sequencer) admitSlowChains(now time.Time, chains []*chain) {
 		// A group has a window of its own, which fast links cannot keep full.
 		s.enqueueEntry(now, c, min(s.queuedSize+s.config.WindowSize/len(chains)+1, 2*s.config.WindowSize))
 		// The store waits this long for the slowest member anyway.
-		c.timeout = max(c.timeout, scaleDuration(s.getMinTimeout(now), s.config.GroupFactor))
-		c.groupDeadline = now.Add(scaleDuration(max(s.getDelayLimit(now, c), c.estimateDelay(now)), s.config.GroupRoundCount))
+		c.timeoutFactor = max(c.timeoutFactor, s.config.TimeoutFactor*s.config.GroupFactor)
+		roundTime := max(s.getDelayLimit(now, c), c.estimateDelay(now))
+		c.groupTime, c.groupTimeFactor = now, s.config.GroupRoundCount*float64(roundTime)/float64(s.getSlowThreshold(now))
 		c.groupEndIndex = c.firstIndex + uint64(c.queuedCount)
 		s.slowGroup = append(s.slowGroup, c)
 	}

@@ -35,12 +35,17 @@ func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-func (l *link) addSample(now time.Time, sample time.Duration) {
+// addSample keeps a delay that is common to all links out of the average. It would
+// raise the slow threshold for as long as the store's backlog keeps new samples rare,
+// and the long rounds under that threshold would keep the backlog from draining.
+func (l *link) addSample(now time.Time, sample time.Duration, isDelayCommon bool) {
 	l.setInitialRoundTrip(sample)
 	// Weighting by time keeps a burst of answers from outweighing the past, and the
 	// cap keeps one stall from reclassifying a fast link.
 	weight := min(float64(now.Sub(l.sampleTime))/float64(smoothingPeriod), 0.25)
-	l.roundTrip += scaleDuration(min(sample, 3*l.roundTrip+defaultRoundTrip)-l.roundTrip, weight)
+	if !isDelayCommon || sample < l.roundTrip {
+		l.roundTrip += scaleDuration(min(sample, 3*l.roundTrip+defaultRoundTrip)-l.roundTrip, weight)
+	}
 	l.sample, l.sampleTime = sample, now
 }
 

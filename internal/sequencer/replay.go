@@ -41,7 +41,7 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	c.recordUnreachableTime(now)
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
 	c.isEvicted = false
-	c.link.addSample(now, now.Sub(answered.sendTime))
+	c.link.addSample(now, now.Sub(answered.sendTime), s.thresholds.isDelayCommon())
 	s.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
 	s.isQueueDirty = true
 	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {

@@ -64,8 +64,8 @@ type Sequencer struct {
 	turns        []*turn  // oldest first
 	deferred     []deferredAppend
 
-	slowThreshold                                        time.Duration
-	slowThresholdTime, groupEndTime, sweepTime, deadline time.Time
+	thresholds                        thresholds
+	groupEndTime, sweepTime, deadline time.Time
 
 	// needsSearch reports a change to the queue since the last search for blocking chains.
 	needsSearch bool

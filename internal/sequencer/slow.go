@@ -9,15 +9,30 @@ const (
 	// probeInterval is the least time between two probes of a deferred chain.
 	probeInterval     = 100 * time.Millisecond
 	thresholdLifetime = 50 * time.Millisecond
+	commonDelayFactor = 1.25
 )
 
-// getSlowThreshold returns the round trip above which a link counts as slow. It
-// also follows the current delays of the fastest quarter of the links: if they
-// are late too, the cause is common to all, and evictions would only add work.
-func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
-	linkCount := len(s.links)
-	if now.Sub(s.slowThresholdTime) < thresholdLifetime || linkCount == 0 {
-		return s.slowThreshold
+// thresholds holds the round trips above which a link counts as slow.
+type thresholds struct {
+	// usual follows the median of the links' averages.
+	usual time.Duration
+	// current also follows the present delays of the fastest quarter of the links: if
+	// they are late too, the cause is common to all, and evictions would only add work.
+	current time.Duration
+	// peak is the unit of all timeouts. It holds the highest current until peakEndTime,
+	// so that the other links can answer after a common delay.
+	peak                    time.Duration
+	updateTime, peakEndTime time.Time
+}
+
+func (t *thresholds) isDelayCommon() bool {
+	return t.current > scaleDuration(t.usual, commonDelayFactor)
+}
+
+func (s *Sequencer) updateThresholds(now time.Time) {
+	t, linkCount := &s.thresholds, len(s.links)
+	if now.Sub(t.updateTime) < thresholdLifetime || linkCount == 0 {
+		return
 	}
 	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
 	for _, c := range s.active {
@@ -29,9 +44,16 @@ func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
-	typical := max(roundTrips[(linkCount-1)/2], delays[(linkCount-1)/4])
-	s.slowThreshold, s.slowThresholdTime = max(s.config.SlowRoundTrip, scaleDuration(typical, s.config.SlowFactor)), now
-	return s.slowThreshold
+	t.usual = max(s.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], s.config.SlowFactor))
+	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], s.config.SlowFactor)), now
+	if t.current >= t.peak || !now.Before(t.peakEndTime) {
+		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
+	}
+}
+
+func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
+	s.updateThresholds(now)
+	return s.thresholds.current
 }
 
 // estimateDelay predicts how long c takes to answer an offer. An unanswered offer
@@ -46,16 +68,20 @@ func (c *chain) estimateDelay(now time.Time) time.Duration {
 
 // isSlow reports whether c would delay the whole store by a slow round trip.
 func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
-	return (max(c.estimateDelay(now), c.link.roundTrip) > s.getSlowThreshold(now) || c.link.missCount > 1) && c.hasWaitingWholeStoreItem()
+	return (c.estimateDelay(now) > s.getSlowThreshold(now) || c.link.roundTrip > s.thresholds.usual || c.link.missCount > 1) &&
+		c.hasWaitingWholeStoreItem()
 }
 
 func (c *chain) hasWaitingWholeStoreItem() bool {
 	return slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() })
 }
 
-func (s *Sequencer) getOfferTimeout(now time.Time, c *chain) time.Duration {
-	delay := c.link.growTimeout(max(c.estimateDelay(now), s.getSlowThreshold(now)), s.getDelayLimit(now, c))
-	return min(scaleDuration(delay, s.config.TimeoutFactor), s.config.MaxTimeout)
+// getTimeoutFactor returns the timeout for the offers of c as a multiple of the
+// threshold, so that one that was set during a common delay ends with it.
+func (s *Sequencer) getTimeoutFactor(now time.Time, c *chain) float64 {
+	threshold := s.getSlowThreshold(now)
+	delay := c.link.growTimeout(max(c.estimateDelay(now), threshold), s.getDelayLimit(now, c))
+	return s.config.TimeoutFactor * float64(delay) / float64(threshold)
 }
 
 // deferChain keeps c outside the queue and its measurement fresh.
