@@ -100,13 +100,75 @@ The workload's conflicts never chain, so the first queue missed a case: events t
 
 A device without a recent commit also starts with one aging interval of credit, which gives a device like number 38 its first outcome sooner. With both changes, seeds 2, 11 and 12 give p50 314, 258 and 270, and p99 1,304, 972 and 1,176.
 
-## Not tried
+## Second round: margin for the target
 
-Keeping an evicted event's payload at the devices. It is sent again on readmission, which is part of the 110 bytes per event.
+On real processes the depot had p50 474 to 636 and p99 1,832 to 2,224, and the baseline commit p50 378 to 446. No commit between the two touches the sequencer or the client's replay. The median is sensitive because it lies between two modes, events that meet a slow group and events that do not: the p50 of single 5 s windows ran from 278 to 972 within one run. In the benchmark, 10 µs of device CPU per event moved seed 2 from 306 and 1,336 to 438 and 2,320. The generator's lag was higher in the slower runs, so it is the likely cause; that was not isolated.
+
+The benchmark now follows the client's limit on unresolved bytes, catch-up, offline rules and silent outages, and counts starved writers. Figures below are the mean of six seeds of 60 s and, after the slash, the worst, unless they say otherwise. Without any poor links it gives p50 255 and p99 1,074 (two seeds), which is the floor for anything that concerns slow groups. Every cause below was found in a trace of groups, evictions and the device at the head of the queue, not by a sweep.
+
+| Change, each on top of the previous (5 µs per event) | p50 | p99 | Poor writers p50 | Evictions per 1,000 |
+|---|---|---|---|---|
+| Before | 307 / 342 | 1,475 / 1,816 | 3,741 | 0.57 |
+| Staging | 276 / 290 | 1,344 / 1,640 | 3,232 | 0.33 |
+| A deadline for each group | 275 / 290 | 1,187 / 1,320 | 3,605 | 0.80 |
+
+**Staging.** A group held about 800 events, which take a 3 Mbit/s link 230 ms, and the link drains that burst at only its spare 1.2 Mbit/s. So the group caused its own timeouts, up to 14 at once, and the evicted events made the next group larger. Waiting events are now published as they arrive, and enter and leave the queue by reference. It costs 2 bytes per event, and a device that becomes live gets the staged records with the queue.
+
+**Group deadline.** The p99 of office writers was nearly that of all writers, so it came from stops of the whole store. A group has about two replacements, and each costs the members behind it another slow round trip; one group took 1.8 s. A member now leaves, without a penalty, as soon as its answer would come after three times its limit. Without that prediction, evicting only at the deadline, p99 was 1,315 / 1,672. It gives back most of what staging gained for poor writers.
+
+| Tried with the deadline, and not kept | p50 | p99 | Poor writers p50 |
+|---|---|---|---|
+| Reference for these rows | 277 / 322 | 1,089 / 1,272 | 3,475 |
+| Slowest member first | 274 / 294 | 1,096 / 1,256 | 4,363 |
+| Oldest member first | 274 / 306 | 1,057 / 1,352 | 3,915 |
+| Group limit 2.5 instead of 1.5 | 307 / 370 | 1,235 / 1,368 | 2,957 |
+| Interval 1 s | 295 / 334 | 1,249 / 1,672 | 3,013 |
+| Aging interval 8 s | 295 / 330 | 1,527 / 2,512 | 3,152 |
+| Timeout factor 1.8 | 280 / 302 | 1,061 / 1,208 | 3,661 |
+| Slow factor 2.5 with that timeout | 320 / 370 | 1,105 / 1,336 | 2,805 |
+
+The two orders had a deadline of 2.5 limits, with which the ascending order gave 271, 1,087 and 3,749. Before staging, an interval of 0.4 s raised p50 from 311 to 433 (three seeds). Sparing members whose latest round trip is fast changed nothing. A first push of 64 KiB instead of 16 lowered the poor writers' p99 by 13%, but blocks a returning device's answers for a second, so it stays. With 1,000 writers most members of a group miss the deadline, yet 4.3 limits instead of 3 raised p99 from 1,443 to 2,328 and gained the poor writers nothing at the median.
+
+### Stops of several seconds
+
+Rare stops decide the p99: one of 3 s breaks the target. There were three causes.
+
+- **Aging during an outage.** One real run had p99 3,888. A device returned from an outage with a 27 s old event, was admitted while it still lagged, and held the store for 3.2 s. Only 2 s of an unanswered offer now count as waiting, and a device whose probe is overdue is not admitted. Eight seeds at 10 µs: p99 from 1,198 / 1,560 to 1,114 / 1,272; the first rule alone gave 1,240 / 1,816.
+- **An evicted device kept its valid events**, and could not be evicted again when a change invalidated them. If it was silent, the store stopped until its connection ended: 6.8 s in the benchmark, p99 8,512. The bug was as old as the queue.
+- **Timeouts from a common delay.** A chain that was admitted while all devices were late kept its 8 s timeout. See below.
+
+The first fix starved device 38 of seed 2 in six of eight runs with different CPU costs (two before it). That device is live for about 7 and 5 s of the 60. So a device with a backlog and no commit for 16 s now brings the next group forward and goes first: none of eight starved, at 10 ms more p50 on other seeds. Without going first, three starved; in a group of its own, one. With the larger window below it was one or two of eight again. The benchmark is pessimistic here: on real processes the device is live 4 s earlier.
+
+### Collapse after a common delay
+
+With 1,000 writers on real processes, the generator stalled for about a second at the start and the store never recovered: 1,144 events/s and p50 7.3 s, with half of the generator's cores idle. The delay had entered every link's average, so the threshold stayed at 550 ms and poor links joined every round. Devices outside the full window got no offers, so nothing corrected the averages, and the store confirmed one window in about 1.3 s.
+
+A common delay now stays out of the averages, and timeouts are multiples of the threshold. The first change alone was worse with 1,000 writers (p50 3,281 against 516 with a 2 s pause every 10 s), because it exposed the 8 s timeouts; with both it is 875. The threshold's peak is held for two thresholds, so that the other devices can answer.
+
+| 30 s, four seeds | Window of 1,000 entries | 4,000 entries | And those two changes |
+|---|---|---|---|
+| 60 µs per event | 1,144, 2,800 | 714, 2,558 | 486, 1,572 |
+| All pause for 0.7 s every 10 s | 392, 2,776 | 308, 1,454 | 300, 1,372 |
+
+A depot's entry is about one event, so 1,000 entries were half a second. Doubling the bound in bytes as well gained 8 ms more, and would enlarge the snapshot for returning devices.
+
+Still open: a pause of all devices is recognized only if three quarters of the links have an offer outstanding. Otherwise it evicts many, which costs a round.
+
+### Smaller changes
+
+| Change | Gain |
+|---|---|
+| One pass over the queue finds all blocking chains, at most once per millisecond and 100 items | A flush with 250 overdue chains in key scope: 14.8 to 0.07 ms (`BenchmarkFlushWithOverdueChains`). In a storm it had taken a third of a node's loop. |
+| No offer interval if no offer is outstanding | 10 writers without link delay, real processes on shared cores: p50 28 to 9 ms, for 0.4 more server cores |
+| The replay's undo log reuses its array | `BenchmarkReplayOnQueue`: 132 to 142 µs and 70 KB, to 78 to 103 µs and none |
+| The penalty grows from one timeout to four | A second eviction costs at most 8 s instead of 32; the bound for a faulty device is the same |
+| An offer that starts at an earlier event may exceed the limit of 16 | A device whose kept version fails in the reducer no longer waits for its eviction |
+
+The rest of a replay is the app's reducer on the queue, about 2.5 ms per second and device in the depot. P6 requires it once for each queued event ahead of the device's own, and again after each change.
 
 ## The four policies in the benchmark
 
-35 s of `depot.json`, store scope, with up to 45 s to drain 70,000 events; `--settings '{"Policy":"retry"}'` selects one. Latencies cover only the confirmed events. The same comparison on real processes (`lineal serve --contention-policy`) has not been run.
+35 s of `depot.json`, store scope, with up to 45 s to drain 70,000 events; `--settings '{"Policy":"retry"}'` selects one. Latencies cover only the confirmed events. These figures are from before the second round.
 
 | Policy | p50 | p99 | Unresolved |
 |---|---|---|---|
