@@ -5,6 +5,7 @@
 #   TARGET       storm     workloads/storm.json
 #                short     the same for 70 s: storm at 15 s, depots preloaded with 200,000 events
 #                download  as short, with READER_COUNT plain readers in place of the returning devices
+#                readers   workloads/catch_up.json on cores 0-5, with and without its backlogs
 #   SERVER_FLAG  an argument of lineal serve, such as --gateway-disable-lane
 # Variables, with their defaults:
 #   SCALE=0.05 SCOPE=keys          the harness's --scale and --conflict-scope
@@ -23,11 +24,11 @@ shorten='.duration_s = 70 | .warmup_s = 5 | .groups[1].offline[0].until_s.unifor
 	| .groups[0] |= (.preload_events = 200000 | .readers[1].backlog_events = 200000)'
 target=${1:-}
 case $target in
-storm) filter=. ;;
+storm | readers) filter=. ;;
 short) filter=$shorten ;;
 download) filter="$shorten"' | .groups[1] |= (.device_count = 50 | del(.offline, .readers))' ;;
 *)
-	sed -n '4,18s/^# //p' scripts/bench-storm.sh >&2
+	sed -n '4,19s/^# //p' scripts/bench-storm.sh >&2
 	exit 2
 	;;
 esac
@@ -46,6 +47,20 @@ temporary_directory=$(mktemp -d)
 trap 'kill -KILL $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm -rf "$temporary_directory"' EXIT
 output_directory=${OUTPUT_DIRECTORY:-$temporary_directory/output}
 mkdir "$output_directory"
+
+if [[ $target == readers ]]; then
+	for backlog_count in 0 100000; do
+		jq ".groups[0].offline[0].backlog_events = $backlog_count" workloads/catch_up.json >"$output_directory/workload.json"
+		TMPDIR=$temporary_directory taskset -c "${STORM_CORES:-6-31}" bin/lineal-harness run "$output_directory/workload.json" --conflict-scope keys \
+			--server-cores "${NODE_CORES:-0-5}" "${server_flags[@]/#/--server-flag=}" --report "$output_directory/report-$backlog_count.json" >>"$output_directory/readers.log" 2>&1 ||
+			{ tail "$output_directory/readers.log" >&2 && exit 1; }
+	done
+	jq -rs 'def format: . * 100 | round / 100; .[0] as $base | .[1] | .groups.depot as $group | ($group.catch_up_s.count / 10) as $million_count
+		| "ok \(.ok); per million events: \((.server.cpu_s - $base.server.cpu_s) / $million_count | format) CPU s, \(($group.link_bytes - $base.groups.depot.link_bytes) / 1e6 / $million_count | round) MB",
+		"live p99 \($group.latency_ms.p99 | format) ms (\($base.groups.depot.latency_ms.p99 | format) without backlogs), worst window \($group.worst_window.excess_p99_ms | format) ms",
+		"last reader done after \($group.catch_up_s.max | format) s; nodes: \(.server.cpu_s | format) CPU s; generator lag p99 \(.generator.lag_ms.p99 | format) ms"' "$output_directory"/report-{0,100000}.json
+	exit
+fi
 jq "$filter | ${WORKLOAD_FILTER:-.}" workloads/storm.json >"$output_directory/workload.json"
 
 # start_node NODE_ID
@@ -128,7 +143,8 @@ jq -r 'def format: if . >= 10 then round else . * 100 | round / 100 end;
 		"depot excess p99 of each window, ms: \([.windows[].excess_ms.p99 | round] | join(" ")); worst \(.worst_window.excess_p99_ms | round)"),
 	"worst window of the crews, ms: \(.groups.crew.worst_window.excess_p99_ms | round)",
 	"nodes: \(.server.cpu_s | round) CPU s; generators: \(.generator.cpu_cores | format) cores, lag p99 \(.groups.depot.lag_ms.p99 | format) ms for depots and \(.groups.regional.lag_ms.p99 | format) ms for the storm",
-	.notes[]?' "$output_directory/report.json"
+	(select(.generator.is_bottleneck) | "a generator was a bottleneck, so the latencies overstate those of the nodes"),
+	(.notes[]? | select(test("bottleneck") | not))' "$output_directory/report.json"
 echo "peak memory of each node, MiB:$(for pid in "${node_pids[@]}"; do awk '/^VmHWM/ { printf " %d", $2 / 1024 }' "/proc/$pid/status"; done)"
 echo "catch-up $(($(sum_metric catch_up_bytes_total) / 1000000)) MB, $(sum_metric 'refusals_total.*overloaded') refusals for overload, $(sum_metric 'refusals_total.*redirect') moves"
 exit $exit_code
