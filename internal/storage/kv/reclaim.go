@@ -19,6 +19,8 @@ const (
 	minIdleExcessSize = 2 << 20
 	minBusyExcessSize = 128 << 20
 	busyPauseFactor   = 20
+	// passPauseFactor limits the passes of an idle engine, which an open view can make futile.
+	passPauseFactor = 3
 	// reclaimStepSize is the size of the bottom level's tables in one compaction.
 	reclaimStepSize = 64 << 20
 )
@@ -33,7 +35,9 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 		if !p.isReclaimDue(isBusy()) {
 			continue
 		}
+		var passDuration time.Duration
 		err := p.reclaimSpace(ctx, func(stepDuration time.Duration) {
+			passDuration += stepDuration
 			// Short sleeps end the pause soon after the load.
 			for remaining := stepDuration * busyPauseFactor; remaining > 0 && isBusy(); remaining -= reclaimCheckInterval {
 				startTime, startPosition = time.Now(), p.log.End()
@@ -44,8 +48,9 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 		})
 		if err != nil && ctx.Err() == nil {
 			p.reportBackgroundError(err)
-			sleep(ctx, errorLogInterval)
+			passDuration = errorLogInterval
 		}
+		sleep(ctx, passDuration*passPauseFactor)
 	}
 }
 

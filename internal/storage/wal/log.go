@@ -131,11 +131,12 @@ func (l *Log) Sync() error {
 }
 
 func (l *Log) writeRecord(record []byte) error {
-	if len(record)-headerSize >= minCompressedSize {
+	plainSize := len(record) - headerSize
+	if plainSize >= minCompressedSize {
 		l.compressed = compressRecord(l.compressed, record)
 		record = l.compressed
 	}
-	if l.active.offset+int64(len(record)) > l.active.capacity && len(l.spare) > 0 {
+	if l.active.getFill()+int64(len(record)) > l.active.capacity && len(l.spare) > 0 {
 		if err := l.rotateSegment(); err != nil {
 			return err
 		}
@@ -145,10 +146,12 @@ func (l *Log) writeRecord(record []byte) error {
 	if _, err := active.file.WriteAt(record, active.offset); err != nil {
 		return err
 	}
-	active.offset, active.recordCount = active.offset+int64(len(record)), active.recordCount+1
-	if active.offset >= active.capacity/2 && len(l.spare) == 0 {
+	active.offset += int64(len(record))
+	active.plainSize += int64(plainSize)
+	active.recordCount++
+	if active.getFill() >= active.capacity/2 && len(l.spare) == 0 {
 		select {
-		case l.spareRequests <- active.offset/active.recordCount < maxZeroedRecordSize:
+		case l.spareRequests <- active.plainSize/active.recordCount < maxZeroedRecordSize:
 		default:
 		}
 	}

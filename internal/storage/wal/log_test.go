@@ -49,7 +49,7 @@ func drawData(random *rand.Rand, maxSize int) []byte {
 // syncWithSpare makes the rotations independent of the scheduler.
 func syncWithSpare(t *testing.T, log *Log) {
 	require.NoError(t, log.Sync())
-	for log.active.offset >= log.active.capacity/2 && len(log.spare) == 0 {
+	for log.active.getFill() >= log.active.capacity/2 && len(log.spare) == 0 {
 		time.Sleep(10 * time.Microsecond)
 	}
 }
@@ -174,6 +174,18 @@ func TestConcurrentSyncsAreDurable(t *testing.T) {
 	}
 	writers.Wait()
 	require.NoError(t, log.Close())
+}
+
+func TestCompressibleAppendsFillSegments(t *testing.T) {
+	log, _ := openLog(t, vfs.NewMem(), 0)
+	defer log.Close()
+	for range 100 {
+		log.Append(make([]byte, minCompressedSize))
+		syncWithSpare(t, log)
+	}
+	boundaries := log.ListBoundaries()
+	require.NotEmpty(t, boundaries)
+	require.LessOrEqual(t, log.End()-boundaries[len(boundaries)-1].End, uint64(maxCompressionRatio*testSegmentSize+minCompressedSize))
 }
 
 func TestUnusedRecycledFilesAreDeleted(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	segmentNameFormat = "%012d-%016x.wal"
 	// recycledLifetime is how long a released file waits for its reuse.
 	recycledLifetime = 15 * time.Second
+	// A segment holds at most maxCompressionRatio times its size in appends.
+	maxCompressionRatio = 3
 	// maxZeroedRecordSize is the mean size of a record above which the zeros cost more than they save.
 	maxZeroedRecordSize = 4 << 10
 )
@@ -45,10 +47,13 @@ func parseSegmentName(name string) (parsed segment, isSegment bool) {
 type openSegment struct {
 	segment
 	file vfs.File
-	// The log moves to the next segment, if one is ready, once offset has reached capacity.
-	offset, capacity int64
-	recordCount      int64
+	// The log moves to the next segment, if one is ready, once getFill has reached capacity.
+	offset, capacity       int64
+	recordCount, plainSize int64
 }
+
+// getFill also counts the size before compression, which a replay and a release must handle.
+func (s *openSegment) getFill() int64 { return max(s.offset, s.plainSize/maxCompressionRatio) }
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.directory, name) }
 

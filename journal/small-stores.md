@@ -1,0 +1,43 @@
+# Many small stores
+
+## Problem
+`small_stores.json` has 1,000 stores of 5 devices in 1,024 partitions. The target is 40,000 events/s with a p99 under 100 ms on six server cores; 8,000 passed and 12,000 failed. Nearly every event was its own Raft entry on three nodes and its own frame on five sockets.
+
+Unless marked as quiet, the figures are single runs of 7 to 14 s on a 32-vCPU machine that others used. Its host took away between 0.1 and 1.3 cores during a run, and the same build needed 4.3 cores in one run and saturated six in another. They show directions only.
+
+## Roofline
+The target leaves 150 µs for an event, and about 115 µs at a utilization that keeps the p99. `perf` on all three nodes at 10,000 events/s, before any change, found 512 µs:
+
+| Part | µs | Paid for each |
+|---|---|---|
+| Five socket writes, with the receivers' TCP on loopback | 85 | entry |
+| Raft on the loop: Ready, Step, completions | 70 | entry |
+| Pebble, its log and the syncs | 80 | entry, and byte |
+| Encoding, decoding and writing peer messages | 40 | entry, and turn |
+| The feed's own work | 30 | entry |
+| Sequencer and relay | 55 | event |
+| Reading and validating the push | 35 | event |
+| Applying on three replicas | 23 | event |
+| Garbage collection, scheduler | 94 | all of these |
+
+The profile is flat below that level, and most samples are first touches of a store's, a group's or a socket's memory. So only batching can give a factor. A store gets 40 events/s at the target, and a wait of 40 ms makes entries of 2.6 events. The socket writes then still take 33 µs, and a node that was so overloaded that an entry held about ten events needed 145 µs for each. 40,000 events/s is therefore the throughput limit of these six cores, not a rate with a p99 of 100 ms.
+
+## Changes
+| Change | Its gain |
+|---|---|
+| Raft's keys stay out of Pebble ([storage](storage.md)) | Pebble fell from 12.6% of the CPU time to 4.0%, and the log and the table in memory take 2.5% more. |
+| Rarer collections: garbage may grow for 2 s, up to an eighth of the budget | Marking and assists fell from 10% to 2.6%. Three nodes use 1,450 MiB instead of 680 at this load, and no more when they are idle. |
+| A congested leader holds commits for up to 40 ms ([fan-out](fan-out.md)) | Two to three events in an entry. |
+| The hold moves before the sequencer's flush, for each partition | One commit for each store and batch. At 25,000 events/s, p50 53 to 40 ms and 5.5 to 5.4 cores, together with the next row. |
+| Buffered commits are joined at the checkpoint | `append` on a growing tail was 18% of the allocated bytes and 1.2% of the CPU time. |
+| A congested node leaves a twelfth of the hold between its turns | 5,300 turns/s became 230, and 5.4 cores 4.3, for 20 ms more at p50. A twenty-fifth gave 5.1 cores. |
+| Log records are compressed from 16 KiB on; large ones are not preceded by zeros | It costs 2.4 to 3.5% of the CPU time. At 28,000 events/s the three nodes would write about 170 MB/s to a disk that takes 200. Not measured by itself. |
+| Checkpoints have 20 phases | Groups that became busy together wrote 20 MB into one sync every 2 s. Not measured by itself. |
+| A frame is compressed by itself from 16 KiB over all its devices, instead of 4 KiB | Batching had pushed most frames over the old limit, where zstd took 2 to 10% of the CPU time. |
+
+The spacing of turns lengthens a round of Raft, which is the signal of congestion. With the signal's gain of 8 the node would never leave that state, so the meter subtracts three intervals.
+
+## Tried and not kept
+- **`GOMAXPROCS=2` for each of three nodes on six cores** saved 6 to 10% of the CPU time in spinning and wake-ups. It belongs to this set-up and not to the product.
+- **Checkpoints that bypass the log** would halve its bytes, but a restart would apply up to 15 s of entries again, and every truncation would have to wait for a flush.
+- **Compressing tails at the checkpoint** would spend 5 µs of zstd on each replica to save about 3.
