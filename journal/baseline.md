@@ -12,7 +12,7 @@ Later measurements compare against commit `0589f5d1d82a`, tagged `baseline`. It 
 | Key scope, server cores | 2.07, 1.93, 1.88 | 1.88, 1.95, 1.92 |
 | Gap when each of the three nodes is killed in turn, ms | 22 to 58 | 21 to 42 |
 
-Two differences are unexplained. The median in store scope is higher after the baseline, as was the generator's lag (26 to 33 ms against 16 to 20). And `1a4ff66`, with 200,000 preloaded events and two experiments side by side, needed only 1.22 to 1.24 cores in key scope, with an excess p99 of 42 ms. The larger log, the third experiment or a change in between may be the cause.
+Two differences are unexplained. The median in store scope is higher after the baseline, as was the generator's lag (26 to 33 ms against 16 to 20). And `1a4ff66`, with 200,000 preloaded events and two experiments side by side, needed only 1.22 to 1.24 cores in key scope, with an excess p99 of 42 ms. The larger log, the third experiment or a change in between may be the cause; `fan-out.md` found it to be mostly the machine.
 
 ## Faults on separate machines
 

@@ -153,6 +153,42 @@ of a thread 23 µs. A node switched threads 7,400 to 10,100 times a second. The 
 A turn on a connection's goroutine would grow that stack for good, so the loop is an `iter.Pull` coroutine, which
 switches without the scheduler. Above 40% load, turns stay on the loop's own goroutine, where batches grow.
 
+## The length of the cadence, and where T2 stands
+A machine that ran nothing else, two clusters side by side, 60 s with 300,000 preloaded events, three alternating runs.
+All used the same generator and passed the checker. The first row is commit `e10f3b3`.
+
+| `depot.json`, key scope | Excess p50, ms | p99 | p99, office to office | Cores | B per delivery |
+|---|---|---|---|---|---|
+| Before | 16.9 to 17.4 | 36.2, 40.8, 37.2 | 27.9 to 28.6 | 1.41, 1.37, 1.34 | 112 to 113 |
+| 12 ms | 13.2 to 13.3 | 29.4, 30.9, 29.9 | 20.6 to 21.4 | 0.98, 0.96, 0.95 | 113 |
+| **10 ms** | 11.9 to 12.2 | 28.4, 27.1, 29.1 | 18.9 to 19.6 | 1.09, 1.07, 1.02 | 114 |
+| 8 ms | 10.7 to 10.9 | 26.4, 28.4, 27.6 | 17.4 to 17.9 | 1.16, 1.16, 1.12 | 115 |
+
+In the same runs `lan.json` went from 3.11 to 3.19 cores to 1.85 to 1.91, and its p99 rose from 8.1 to 8.4 ms to 8.6 to 9.4.
+I then lowered the least interval from 3 to 2.5 times a flush's duration, to trade some of those cores back.
+
+The old commit had measured 50 ms on 1.9 cores, and `1a4ff66` 42 ms on 1.23. Most of that difference was the machine: the
+old commit took 1.34 to 1.82 cores on this day, with no relation to the size of the log. Alternating on a busy host,
+`1a4ff66` took 1.61 and 1.63 cores against 1.82 and 1.78, for a median that was 3 to 4 ms higher. I did not look for that change.
+
+A trace of 400,000 deliveries at 12 ms, with a disk that others used, divides the excess like this:
+
+| Stage | p50, ms | p99 | Samples over 30 ms that it explains |
+|---|---|---|---|
+| The device's commit, the uplink's serialization and order, the emulator's 1 ms tick | 2.0 | 4.9 | 0.25% |
+| Gateway to leader | 0.1 | 2.0 | 0 |
+| Waiting for the proposal, or for a conflict's second round trip | 6.2 | 12.3 | 0.23% |
+| Raft and the disk | 1.7 | 5.8 | 0.28% |
+| Leader to gateway | 0.2 | 1.5 | 0 |
+| Waiting for the flush | 0.1 | 4.1 | 0.01% |
+| Position in the flush (1.5 ms in all), downlink, reconnects, the device's apply | 2.6 | 11.6 | 0.67% |
+
+Links and conflicts put about 1% of the samples near or above 30 ms whatever the server does, so p99 falls only
+as fast as the median. That run's p99 was 37 ms: a disk that stalls for 0.3% of the time is enough to miss T2.
+
+The roofline at 10 ms is 30,000 writes a second at 16 µs, or 0.48 cores, plus 2,000 wake-ups and reads at about 35 µs, or 0.07,
+plus 300 syncs at about 0.35 ms of processor time, or 0.1. That is 0.65 cores at the busy host's prices.
+
 ## TLS
 A `tls.Conn` cannot write a part of a record, so each frame used a goroutine for each connection. Worse, the flush then
 seemed free to the policy and the budget, which measure its duration. Now the flush encrypts into a buffer below the TLS
@@ -177,7 +213,7 @@ Nothing is shared while each event is its own entry and its own flush.
   That run used 5 times the whole delay. The 2 ms were added so that jitter alone holds nothing. The flush budget was no use
   as the signal, because it reacts only once the processors are saturated.
 - **Shared proposal times.** A fleet's crews are too quiet for that, but their devices are distant. On a busy node they now
-  propose on a 12, 6 or 3 ms grid. With 2,500 crews of `fleet.json` on three nodes, the servers went from 1.93 to 1.33 cores,
+  propose on a grid of the cadence (then 12 ms), or of a half or a quarter of it. With 2,500 crews of `fleet.json` on three nodes, the servers went from 1.93 to 1.33 cores,
   syncs from 2,620 to 1,530 a second and peer writes from 6,400 to 3,800. Excess p50 rose from 5.2 to 9.9 ms, and p99 from 22.6 to 24.1.
 
 At 28,000 events/s the profile is flat: socket writes 17%, the rest of the flush 10%, reading pushes 12%, the loop 28%,

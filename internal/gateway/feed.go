@@ -9,17 +9,14 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/backend"
+	"github.com/wistera/lineal/internal/cadence"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway/delivery"
 	"github.com/wistera/lineal/internal/wire"
 )
 
-const (
-	// maxInboxCount bounds the input of one flush. Only a starved process reaches it.
-	maxInboxCount = 1 << 18
-	// maxTypicalRoundTrip keeps a few stalled links from dominating the average.
-	maxTypicalRoundTrip = 200 * time.Millisecond
-)
+// maxInboxCount bounds the input of one flush. Only a starved process reaches it.
+const maxInboxCount = 1 << 18
 
 // feed runs a delivery.Feed. It is the backend.Listener of its store.
 type feed struct {
@@ -282,5 +279,5 @@ func (f *feed) waitForHead(ctx context.Context) (eventlog.Cursor, error) {
 // recordRoundTrip may lose a concurrent sample, which an average tolerates.
 func (f *feed) recordRoundTrip(roundTrip time.Duration) {
 	average := f.roundTrip.Load()
-	f.roundTrip.Store(average + (int64(min(roundTrip, maxTypicalRoundTrip))-average)/32)
+	f.roundTrip.Store(average + (int64(min(roundTrip, cadence.MaxTypicalRoundTrip))-average)/32)
 }

@@ -1,6 +1,10 @@
 package leader
 
-import "time"
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/cadence"
+)
 
 const (
 	// A commit may wait for congestionFactor times the queueing delay beyond toleratedDelay.
@@ -16,7 +20,7 @@ const (
 	// baselineCreep is the growth of the least latency per second, which follows a change of route.
 	baselineCreep = 100 * time.Microsecond
 
-	maxEntryGap        = 4 * maxHiddenDelay
+	maxEntryGap        = 4 * cadence.MaxHiddenDelay
 	averagedEntryCount = 64
 )
 

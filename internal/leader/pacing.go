@@ -1,17 +1,16 @@
 package leader
 
-import "time"
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/cadence"
+)
 
 const (
-	// roundTripDivisor sets the share of the writers' round trip that pacing may add.
-	roundTripDivisor = 4
-	maxHiddenDelay   = 12 * time.Millisecond
 	// maxProposalInterval bounds what an overloaded node costs the devices of the others.
 	maxProposalInterval = 20 * time.Millisecond
 	// minProposalInterval is about one round of Raft, which batches by itself.
 	minProposalInterval = time.Millisecond
-	// maxPacedRoundTrip keeps a few stalled links from dominating the average.
-	maxPacedRoundTrip = 200 * time.Millisecond
 
 	// targetBatchCount is the number of pushes for which a congested node waits.
 	targetBatchCount = 8
@@ -41,7 +40,7 @@ func (p *pacer) recordInput(now time.Time, roundTrip, flushInterval time.Duratio
 	p.inputCount = min(p.inputCount+1, averagedInputCount)
 	count := time.Duration(p.inputCount)
 	p.flushInterval += (min(flushInterval, maxProposalInterval) - p.flushInterval) / count
-	p.roundTrip += (min(roundTrip, maxPacedRoundTrip) - p.roundTrip) / count
+	p.roundTrip += (min(roundTrip, cadence.MaxTypicalRoundTrip) - p.roundTrip) / count
 	p.gap += (min(now.Sub(p.inputTime), maxPushGap) - p.gap) / min(count, targetBatchCount)
 	p.inputTime = now
 }
@@ -53,16 +52,14 @@ func (p *pacer) scheduleCommit(now time.Time, load nodeLoad) time.Time {
 	}
 	interval := p.getInterval()
 	if p.dueTime = p.dueTime.Add(interval); interval < minProposalInterval || p.dueTime.Before(now) {
-		p.dueTime = findSharedTime(now, p.getHiddenDelay(), load.entryGap)
+		p.dueTime = findSharedTime(now, cadence.GetHiddenDelay(p.roundTrip), load.entryGap)
 	}
 	return p.dueTime
 }
 
-func (p *pacer) getHiddenDelay() time.Duration {
-	return min(p.roundTrip/roundTripDivisor, maxHiddenDelay)
+func (p *pacer) getInterval() time.Duration {
+	return max(cadence.GetHiddenDelay(p.roundTrip), p.flushInterval)
 }
-
-func (p *pacer) getInterval() time.Duration { return max(p.getHiddenDelay(), p.flushInterval) }
 
 // chooseBatchDelay returns how long a push should wait for others, or 0.
 func (p *pacer) chooseBatchDelay(load nodeLoad) time.Duration {
@@ -77,8 +74,8 @@ func (p *pacer) chooseBatchDelay(load nodeLoad) time.Duration {
 // that their entries share syncs and messages. It is now if there are too few of them.
 // Each period divides the longer ones, and nodes with equal clocks choose the same times.
 func findSharedTime(now time.Time, maxDelay, entryGap time.Duration) time.Time {
-	period := maxHiddenDelay
-	for period > maxDelay {
+	period := cadence.MaxHiddenDelay
+	for period > maxDelay && period >= minProposalInterval {
 		period /= 2
 	}
 	if period < max(minSharedEntryCount*entryGap, minProposalInterval) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/cadence"
 )
 
 // pacedLoad is a store that gets one push in each gap.
@@ -41,7 +43,7 @@ func TestPacerDelaysOnlyCommitsThatCanShareAProposal(t *testing.T) {
 		maxProposalCount int
 		maxDelay         time.Duration
 	}{
-		"distant writers":             {pacedLoad{gap: busyGap, roundTrip: time.Second}, 200, maxHiddenDelay},
+		"distant writers":             {pacedLoad{gap: busyGap, roundTrip: time.Second}, 200, cadence.MaxHiddenDelay},
 		"near writers":                {pacedLoad{gap: busyGap, roundTrip: time.Millisecond}, pacedPushCount, 0},
 		"costly flushes":              {pacedLoad{gap: busyGap, flushInterval: 4 * time.Millisecond}, 350, 4 * time.Millisecond},
 		"quiet store":                 {pacedLoad{gap: time.Second, roundTrip: time.Second, flushInterval: time.Second}, pacedPushCount, 0},
@@ -65,13 +67,13 @@ func TestQuietStoresOfABusyNodeProposeTogether(t *testing.T) {
 			now := time.Unix(1, 0).Add(time.Duration(index) * entryGap)
 			paced.recordInput(now, roundTrip, 0)
 			dueTime := paced.scheduleCommit(now, load)
-			require.WithinRange(t, dueTime, now, now.Add(roundTrip/roundTripDivisor))
+			require.WithinRange(t, dueTime, now, now.Add(cadence.GetHiddenDelay(roundTrip)))
 			dueTimes[dueTime] = true
 		}
 		return len(dueTimes)
 	}
-	require.LessOrEqual(t, countProposalTimes(60*time.Millisecond, nodeLoad{entryGap: entryGap}), 11)
-	require.LessOrEqual(t, countProposalTimes(15*time.Millisecond, nodeLoad{entryGap: entryGap}), 41)
+	require.LessOrEqual(t, countProposalTimes(60*time.Millisecond, nodeLoad{entryGap: entryGap}), int(storeCount*entryGap/cadence.MaxHiddenDelay)+1)
+	require.LessOrEqual(t, countProposalTimes(15*time.Millisecond, nodeLoad{entryGap: entryGap}), int(4*storeCount*entryGap/cadence.MaxHiddenDelay)+1)
 	require.Equal(t, storeCount, countProposalTimes(0, nodeLoad{entryGap: entryGap}), "near writers")
 	require.Equal(t, storeCount, countProposalTimes(60*time.Millisecond, nodeLoad{entryGap: maxEntryGap}), "idle node")
 }

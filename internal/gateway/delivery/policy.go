@@ -1,17 +1,18 @@
 package delivery
 
-import "time"
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/cadence"
+)
 
 const (
 	maxFlushInterval = 20 * time.Millisecond
 	// minFlushInterval is the delay below which a timer would overshoot by more than it saves.
 	minFlushInterval = 300 * time.Microsecond
 	// Bounds of the ratio of a feed's flush interval to the duration of its flush.
-	minIdleFactor = 3
+	minIdleFactor = 2.5
 	maxIdleFactor = 24
-	// roundTripDivisor sets the share of the devices' round trip that coalescing may add.
-	roundTripDivisor = 4
-	maxHiddenDelay   = 12 * time.Millisecond
 	// Bounds of the wait for a batch. A feed that takes 1% of a core is not worth delaying.
 	maxBatchInterval = 100 * time.Millisecond
 	maxBatchFactor   = 100
@@ -44,7 +45,8 @@ func (p *FlushPolicy) RecordFlush(start time.Time, duration time.Duration, event
 // ChooseInterval returns the interval for devices with a typical roundTrip, on a
 // node that can afford one flush for batchSize events.
 func (p *FlushPolicy) ChooseInterval(roundTrip time.Duration, batchSize float64) time.Duration {
-	interval := min(max(min(roundTrip/roundTripDivisor, maxHiddenDelay), minIdleFactor*p.duration), maxIdleFactor*p.duration, maxFlushInterval)
+	interval := max(cadence.GetHiddenDelay(roundTrip), time.Duration(minIdleFactor*float64(p.duration)))
+	interval = min(interval, maxIdleFactor*p.duration, maxFlushInterval)
 	batchInterval := time.Duration((batchSize - 1) * float64(p.spacing) / max(p.eventCount, 1))
 	interval = max(interval, min(batchInterval, maxBatchFactor*p.duration, maxBatchInterval))
 	if interval < minFlushInterval {

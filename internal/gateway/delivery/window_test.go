@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/cadence"
 )
 
 func TestWindowFillsLinkWithShortQueue(t *testing.T) {
@@ -49,7 +51,7 @@ func TestFlushPolicyWaitsForBatch(t *testing.T) {
 	chooseInterval := func(flushDuration time.Duration, eventsPerS int) time.Duration {
 		return newSettledPolicy(flushDuration, eventsPerS).ChooseInterval(time.Second, 21)
 	}
-	require.Equal(t, maxHiddenDelay, chooseInterval(2*time.Millisecond, 5000), "a busy store has its batch already")
+	require.Equal(t, cadence.MaxHiddenDelay, chooseInterval(2*time.Millisecond, 5000), "a busy store has its batch already")
 	require.InEpsilon(t, 50*time.Millisecond, chooseInterval(2*time.Millisecond, 400), 0.01)
 	require.Equal(t, maxBatchInterval, chooseInterval(2*time.Millisecond, 10))
 	require.Less(t, chooseInterval(50*time.Microsecond, 10), 6*time.Millisecond, "a small store saves too little")
