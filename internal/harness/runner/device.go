@@ -52,8 +52,9 @@ type catchUp struct {
 	// headSeq is the head at the end of the period. It is set with hasStarted.
 	headSeq    uint64
 	hasStarted bool
-	// endTime is link.Forever until the device has caught up.
-	endTime time.Duration
+	// downloadEndTime is link.Forever until the device has received headSeq, and
+	// endTime until the events that it committed offline have outcomes too.
+	downloadEndTime, endTime time.Duration
 }
 
 func newDevice(store *storeRun, index int) *device {
@@ -63,7 +64,7 @@ func newDevice(store *storeRun, index int) *device {
 	d.actor = store.recorder.AddDevice("device "+strconv.Itoa(index), d.ID, d.deliveredSeq)
 	d.app = store.NewSharedDevice(d.StartSeq, d.actor)
 	for _, period := range d.OfflinePeriods {
-		d.catchUps = append(d.catchUps, catchUp{period: period, endTime: link.Forever})
+		d.catchUps = append(d.catchUps, catchUp{period: period, downloadEndTime: link.Forever, endTime: link.Forever})
 	}
 	return d
 }
@@ -120,8 +121,11 @@ func (d *device) endOfflinePeriod(ctx context.Context, index int) {
 func (d *device) updateCatchUps(now time.Duration) {
 	for index := range d.catchUps {
 		c := &d.catchUps[index]
-		isResolved := len(d.unresolvedTimes) == 0 || d.unresolvedTimes[0] >= c.period.End
-		if c.hasStarted && c.endTime == link.Forever && d.deliveredSeq >= c.headSeq && isResolved {
+		if !c.hasStarted || c.endTime != link.Forever || d.deliveredSeq < c.headSeq {
+			continue
+		}
+		c.downloadEndTime = min(c.downloadEndTime, now)
+		if len(d.unresolvedTimes) == 0 || d.unresolvedTimes[0] >= c.period.End {
 			c.endTime = now
 			d.store.statistics.addCatchUp(c.period.End, now)
 		}
@@ -211,12 +215,12 @@ func (d *device) recordOutcome(outcome client.Outcome) {
 }
 
 // isStarved requires that the device has stopped. A writer's wait counts from the end of
-// its catch-up, which has its own statistic.
+// its download. The end of its catch-up would hide a starved writer, because that needs its outcomes.
 func (d *device) isStarved() bool {
 	waitTime := d.firstWaitTime
 	for _, c := range d.catchUps {
 		if c.period.Start <= waitTime {
-			waitTime = max(waitTime, c.endTime)
+			waitTime = max(waitTime, c.downloadEndTime)
 		}
 	}
 	return !d.hasOutcome && waitTime < d.store.Workload.Duration-starvationTimeout

@@ -107,13 +107,16 @@ func TestLatenciesExcludeOnlyWhatTheFormatExcludes(t *testing.T) {
 	require.InDelta(t, 30, group.Networks["lan>lan"].ExcessMs.Max(), 1e-6)
 }
 
-func TestWriterIsStarvedOnlyAfterItsCatchUp(t *testing.T) {
+func TestWriterIsStarvedOnlyAfterItsDownload(t *testing.T) {
 	d := newTestStore(t, workload.OfflineRule{DeviceCount: 1, From: 6 * time.Second, UntilSeconds: workload.NewConstant(7)}).devices[0]
 	require.False(t, d.isStarved(), "it has committed nothing")
 	d.firstWaitTime = 7 * time.Second
-	require.False(t, d.isStarved(), "it is still catching up")
-	d.catchUps[0].endTime = 14 * time.Second
-	require.True(t, d.isStarved())
+	d.unresolvedTimes, d.catchUps[0].hasStarted, d.catchUps[0].headSeq = []time.Duration{6 * time.Second}, true, d.deliveredSeq+1
+	d.updateCatchUps(10 * time.Second)
+	require.False(t, d.isStarved(), "it is still downloading")
+	d.deliveredSeq++
+	d.updateCatchUps(14 * time.Second)
+	require.True(t, d.isStarved(), "the event that it committed offline has no outcome")
 	d.hasOutcome = true
 	require.False(t, d.isStarved())
 }
