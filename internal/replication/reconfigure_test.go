@@ -1,6 +1,8 @@
 package replication_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -79,6 +81,70 @@ func TestEventsAcknowledgedDuringAPromotionSurviveALostDisk(t *testing.T) {
 	c.CutLink(promoted.ID, voter.ID)
 	c.Run(5 * time.Second)
 	c.HealLinks()
+	waitForTargets(t, c, targets)
+	commitEvents(t, c)
+}
+
+// spec/recovery.pml changes one voter, but a move swaps two. Each seed cuts links within the few
+// round trips of one change of a move, and then rolls back one disk.
+func TestSwapOfVotersSurvivesCutLinksAndALostDisk(t *testing.T) {
+	for seed := range uint64(256) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSwap(t, rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func runSwap(t *testing.T, random *rand.Rand) {
+	c, targets := startMovableCluster(t, 3)
+	drawNode := func() *replicationtest.Node { return c.Nodes[random.IntN(len(c.Nodes))] }
+	cutLinks := func() {
+		first, second := drawNode().ID, drawNode().ID
+		if random.IntN(2) == 0 {
+			c.Isolate(first, true, true)
+		} else if first != second {
+			c.CutLink(first, second)
+			c.CutLink(second, first)
+		}
+	}
+	countChanges := func() (changeCount uint64) {
+		for _, n := range c.Nodes {
+			changeCount += n.Host.Counters().MembershipChangeCount
+		}
+		return changeCount
+	}
+	lost, departingIndex := drawNode(), random.IntN(3)
+	disk := []*kv.Memory{kv.NewMemory(), lost.Engine.Clone()}[random.IntN(2)]
+	drawNode().SyncDelay = time.Duration(random.IntN(30)+1) * time.Millisecond
+	targets[0] = slices.Delete([]uint64{1, 2, 3, 4}, departingIndex, departingIndex+1)
+	stopWrites := c.StartWrites(2*time.Millisecond, 0)
+	changeCount := uint64(1 + random.IntN(3))
+	stepUntil(t, c, func() bool { return countChanges() >= changeCount })
+	for range 1 + random.IntN(3) {
+		c.Run(time.Duration(random.IntN(4000)) * time.Microsecond)
+		cutLinks()
+	}
+	c.Run([]time.Duration{0, 20 * time.Millisecond, 100 * time.Millisecond}[random.IntN(3)])
+	stopWrites()
+	stopWrites = c.StartWrites(100*time.Millisecond, 0)
+	c.Run(time.Duration(random.IntN(2)) * 3 * time.Second)
+
+	restartWithDisk(lost, disk)
+	c.HealLinks()
+	// The restarted replica needs answers from all others, which must not catch up from each other.
+	for _, from := range c.Nodes {
+		for _, to := range c.Nodes {
+			if from != lost && to != lost && random.IntN(3) > 0 {
+				c.CutLink(from.ID, to.ID)
+			}
+		}
+	}
+	c.Run(time.Duration(random.IntN(2)) * 5 * time.Second)
+	cutLinks()
+	c.Run(5 * time.Second)
+	c.HealLinks()
+	stopWrites()
 	waitForTargets(t, c, targets)
 	commitEvents(t, c)
 }

@@ -1,0 +1,136 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// logWriter writes like a Raft group. Its keys are a function of its number of steps.
+type logWriter int
+
+// retainedEntryCount differs, so that some entries outlive their segment and others do not.
+func (w logWriter) retainedEntryCount() int { return []int{2, 30, 400}[w] }
+
+func (w logWriter) buildEntryKey(step int) []byte {
+	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "\xf1bucket-%d", w), uint64(step))
+}
+
+func (w logWriter) buildStateKey() string { return fmt.Sprintf("\xf0bucket-%dh", w) }
+
+// buildStep returns the keys that step sets. Some steps set only transient keys.
+func (w logWriter) buildStep(step int) map[string]string {
+	values := map[string]string{w.buildStateKey(): fmt.Sprint(step), string(w.buildEntryKey(step)): string(buildValue(step)[:step*37%4000])}
+	if step%5 == 0 {
+		values[fmt.Sprintf("k%d-%d", w, step%70)] = strings.Repeat(fmt.Sprint(step), 500)
+	}
+	return values
+}
+
+func (w logWriter) writeStep(engine Engine, step int, shouldSync bool) error {
+	var batch Batch
+	for key, value := range w.buildStep(step) {
+		batch.Set([]byte(key), []byte(value))
+	}
+	if step > w.retainedEntryCount() {
+		batch.Delete(w.buildEntryKey(step - w.retainedEntryCount()))
+	}
+	return engine.Write(&batch, shouldSync)
+}
+
+// requireSteps returns each writer's number of steps, and requires exactly the keys that they leave.
+func requireSteps(t *testing.T, engine Engine, minStepCounts [3]int) (stepCounts [3]int) {
+	actual, err := readRange(engine, "k", "\xff")
+	require.NoError(t, err)
+	expected := map[string]string{}
+	for index := range stepCounts {
+		writer := logWriter(index)
+		_, _ = fmt.Sscan(actual[writer.buildStateKey()], &stepCounts[index])
+		require.GreaterOrEqual(t, stepCounts[index], minStepCounts[index], "writer %d lost a synced step", index)
+		for step := max(1, stepCounts[index]-500); step <= stepCounts[index]; step++ {
+			maps.Copy(expected, writer.buildStep(step))
+			delete(expected, string(writer.buildEntryKey(step-writer.retainedEntryCount())))
+		}
+	}
+	require.True(t, maps.Equal(expected, actual), "keys differ from those after the steps %v", stepCounts)
+	return stepCounts
+}
+
+// crashImage is a disk after a power loss, and the steps that were synced before it.
+type crashImage struct {
+	files         *vfs.MemFS
+	minStepCounts [3]int
+}
+
+// The model test loses power only between calls. This one does so before any operation on a
+// file: within a recovery, a flush, a release, a rotation or a compaction. Each round starts from such a disk.
+func TestPowerLossBeforeAnyFileOperation(t *testing.T) {
+	random, start := rand.New(rand.NewPCG(4, 0)), crashImage{files: vfs.NewCrashableMem()}
+	for range 4 {
+		images := collectCrashImages(t, rand.New(rand.NewPCG(random.Uint64(), 0)), start)
+		for _, image := range images {
+			engine := mustOpenPebble(t, image.files.CrashClone(vfs.CrashCloneCfg{}))
+			requireSteps(t, engine, image.minStepCounts)
+			require.NoError(t, engine.Close())
+		}
+		start = images[random.IntN(len(images))]
+	}
+}
+
+func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (images []crashImage) {
+	var mutex sync.Mutex
+	var syncedSteps [3]atomic.Int64
+	for index, stepCount := range start.minStepCounts {
+		syncedSteps[index].Store(int64(stepCount))
+	}
+	engine := mustOpenPebble(t, errorfs.Wrap(start.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		interval := 10
+		if strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileSyncData) {
+			interval = 100
+		}
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(interval) == 0 {
+			var image crashImage
+			for index := range syncedSteps {
+				image.minStepCounts[index] = int(syncedSteps[index].Load())
+			}
+			image.files = start.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random})
+			images = append(images, image)
+		}
+		return nil
+	})))
+	var writers sync.WaitGroup
+	for index, stepCount := range requireSteps(t, engine, start.minStepCounts) {
+		writers.Go(func() {
+			for step := stepCount + 1; step <= stepCount+600; step++ {
+				shouldSync := step%(index*4+3) == 0
+				err := logWriter(index).writeStep(engine, step, shouldSync)
+				if shouldSync && err == nil {
+					syncedSteps[index].Store(int64(step))
+				}
+				if step%150 == 0 && err == nil {
+					err = engine.releaseLog(time.Now().Add(time.Hour))
+				}
+				if err != nil {
+					t.Errorf("step %d of writer %d: %v", step, index, err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	require.NoError(t, engine.reclaimSpace(t.Context(), func(time.Duration) {}))
+	require.NoError(t, engine.Close())
+	return images
+}
