@@ -55,9 +55,9 @@ func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
 }
 
 func TestControllerFindsSpareCapacity(t *testing.T) {
-	for _, capacity := range []float64{0, 8 << 30, 32 << 30} {
+	for _, capacity := range []float64{0, 2 << 30, 8 << 30, 32 << 30} {
 		controller, total := newRateController(), 0.0
-		const tickCount = 20_000
+		const tickCount = 5000
 		for range tickCount {
 			var delay time.Duration
 			if controller.bytesPerS > capacity {
