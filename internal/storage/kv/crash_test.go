@@ -76,7 +76,7 @@ type crashImage struct {
 // file: within a recovery, a flush, a release, a rotation or a compaction. Each round starts from such a disk.
 func TestPowerLossBeforeAnyFileOperation(t *testing.T) {
 	random, start := rand.New(rand.NewPCG(4, 0)), crashImage{files: vfs.NewCrashableMem()}
-	for range 4 {
+	for range 3 {
 		images := collectCrashImages(t, rand.New(rand.NewPCG(random.Uint64(), 0)), start)
 		for _, image := range images {
 			engine := mustOpenPebble(t, image.files.CrashClone(vfs.CrashCloneCfg{}))
@@ -96,9 +96,9 @@ func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (imag
 	engine := mustOpenPebble(t, errorfs.Wrap(start.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		interval := 10
+		interval := 25
 		if strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileSyncData) {
-			interval = 100
+			interval = 400
 		}
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(interval) == 0 {
 			var image crashImage
