@@ -6,92 +6,109 @@ import (
 	"time"
 )
 
-// Pebble compacts only when writes fill a level, so after the last write it keeps dead
-// keys, up to several hundred MiB, for ever. The reclaimer compacts all tables into the
-// bottom level once the others may waste more than a share of the space.
 const (
-	reclaimCheckInterval = 2 * time.Second
-	maxExcessDivisor     = 32
-	// The engine is busy above minBusyRate bytes of writes per second. It then tolerates
-	// minBusyExcessSize, because dead keys return at once, and reclaims for at most one
-	// part in busyPauseFactor of the time.
-	minBusyRate       = 256 << 10
+	reclaimCheckInterval = time.Second
+	// A pass starts when the space that may be wasted exceeds a share of the bottom level.
+	maxExcessDivisor  = 32
 	minIdleExcessSize = 2 << 20
+	// The engine is busy if it wrote more than minBusyRate bytes per second, on average over
+	// about busyPeriod. Compactions then delay syncs, so it reclaims only many deleted bytes.
+	minBusyRate       = 256 << 10
+	busyPeriod        = 3 * time.Second
 	minBusyExcessSize = 128 << 20
-	busyPauseFactor   = 20
-	// passPauseFactor limits the passes of an idle engine, which an open view can make futile.
+	// The pause after a step of a busy engine, and after any pass, is a multiple of its duration.
+	busyPauseFactor = 20
 	passPauseFactor = 3
 	// reclaimStepSize is the size of the bottom level's tables in one compaction.
 	reclaimStepSize = 64 << 20
 )
 
+// reclaimer compacts all tables into the bottom level. Pebble compacts only when writes fill
+// a level, so after the last write it would keep dead keys, up to several hundred MiB, for ever.
+type reclaimer struct {
+	*Pebble
+	// writeRate is a moving average in bytes per second, as of sampleTime and samplePosition.
+	writeRate      float64
+	sampleTime     time.Time
+	samplePosition uint64
+}
+
 func (p *Pebble) runReclaimer(ctx context.Context) {
-	for {
-		startTime, startPosition := time.Now(), p.log.End()
-		isBusy := func() bool { return float64(p.log.End()-startPosition) > minBusyRate*time.Since(startTime).Seconds() }
-		if !sleep(ctx, reclaimCheckInterval) || p.Err() != nil {
-			return
+	r := reclaimer{Pebble: p, sampleTime: time.Now(), samplePosition: p.log.End()}
+	for pause := reclaimCheckInterval; sleep(ctx, pause) && p.Err() == nil; {
+		var duration time.Duration
+		var err error
+		if r.isDue() {
+			duration, err = r.runPass(ctx)
 		}
-		if !p.isReclaimDue(isBusy()) {
-			continue
-		}
-		var passDuration time.Duration
-		err := p.reclaimSpace(ctx, func(stepDuration time.Duration) {
-			passDuration += stepDuration
-			// Short sleeps end the pause soon after the load.
-			for remaining := stepDuration * busyPauseFactor; remaining > 0 && isBusy(); remaining -= reclaimCheckInterval {
-				startTime, startPosition = time.Now(), p.log.End()
-				if !sleep(ctx, reclaimCheckInterval) {
-					return
-				}
-			}
-		})
 		if err != nil && ctx.Err() == nil {
 			p.reportBackgroundError(err)
-			passDuration = errorLogInterval
+			duration = errorLogInterval
 		}
-		sleep(ctx, passDuration*passPauseFactor)
+		pause = max(passPauseFactor*duration, reclaimCheckInterval)
 	}
 }
 
-func (p *Pebble) isReclaimDue(isBusy bool) bool {
-	metrics, minExcessSize := p.db.Metrics(), uint64(minIdleExcessSize)
-	if isBusy {
-		minExcessSize = minBusyExcessSize
-	}
+func (r *reclaimer) isBusy() bool {
+	now, position := time.Now(), r.log.End()
+	period := max(now.Sub(r.sampleTime), busyPeriod).Seconds()
+	r.writeRate = r.writeRate*(1-now.Sub(r.sampleTime).Seconds()/period) + float64(position-r.samplePosition)/period
+	r.sampleTime, r.samplePosition = now, position
+	return r.writeRate > minBusyRate
+}
+
+func (r *reclaimer) isDue() bool {
+	metrics := r.db.Metrics()
 	bottomSize := uint64(metrics.Levels[len(metrics.Levels)-1].TablesSize)
-	excessSize := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
-	for _, level := range metrics.Levels[:len(metrics.Levels)-1] {
-		excessSize += uint64(level.TablesSize)
+	excessSize, minExcessSize := metrics.Table.Garbage.PointDeletionsBytesEstimate+metrics.Table.Garbage.RangeDeletionsBytesEstimate, uint64(minBusyExcessSize)
+	if !r.isBusy() {
+		// Pebble does not estimate the overwritten keys, so any table above the bottom counts.
+		minExcessSize = minIdleExcessSize
+		for _, level := range metrics.Levels[:len(metrics.Levels)-1] {
+			excessSize += uint64(level.TablesSize)
+		}
 	}
 	// A compaction that reads a damaged table stops the node, which could otherwise serve what is intact.
-	return excessSize > max(minExcessSize, bottomSize/maxExcessDivisor) && p.Damage() == nil
+	return excessSize > max(minExcessSize, bottomSize/maxExcessDivisor) && r.Damage() == nil
 }
 
-// reclaimSpace compacts the whole key range in steps, and calls pause after each.
-func (p *Pebble) reclaimSpace(ctx context.Context, pause func(stepDuration time.Duration)) error {
-	levels, err := p.db.SSTables()
+// runPass compacts the key range in steps, and returns their total duration.
+func (r *reclaimer) runPass(ctx context.Context) (duration time.Duration, err error) {
+	ends, err := r.listStepEnds()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	var ends [][]byte
+	start := progressKey
+	for _, end := range ends {
+		if bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		startTime := time.Now()
+		if err := r.db.Compact(ctx, start, end, false); err != nil {
+			return duration, err
+		}
+		stepDuration := time.Since(startTime)
+		duration, start = duration+stepDuration, buildSuccessor(end)
+		for pause := busyPauseFactor * stepDuration; pause > 0 && r.isBusy() && sleep(ctx, reclaimCheckInterval); {
+			pause -= reclaimCheckInterval
+		}
+		if ctx.Err() != nil || r.isBusy() && !r.isDue() {
+			break
+		}
+	}
+	return duration, nil
+}
+
+func (r *reclaimer) listStepEnds() (ends [][]byte, err error) {
+	levels, err := r.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
 	var size uint64
 	for _, table := range levels[len(levels)-1] {
 		if size += table.Size; size >= reclaimStepSize {
 			ends, size = append(ends, table.Largest.UserKey), 0
 		}
 	}
-	start := progressKey
-	for _, end := range append(ends, []byte{0xff}) {
-		if bytes.Compare(start, end) >= 0 {
-			continue
-		}
-		startTime := time.Now()
-		if err := p.db.Compact(ctx, start, end, false); err != nil || ctx.Err() != nil {
-			return err
-		}
-		pause(time.Since(startTime))
-		start = buildSuccessor(end)
-	}
-	return nil
+	return append(ends, []byte{0xff}), nil
 }
