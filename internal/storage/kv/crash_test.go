@@ -130,7 +130,8 @@ func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (imag
 		})
 	}
 	writers.Wait()
-	require.NoError(t, engine.reclaimSpace(t.Context(), func(time.Duration) {}))
+	_, err := (&reclaimer{Pebble: engine, samplePosition: engine.log.End()}).runPass(t.Context())
+	require.NoError(t, err)
 	require.NoError(t, engine.Close())
 	return images
 }
