@@ -203,6 +203,22 @@ layer and sends that like a plain frame. `--secure`, nodes on four cores:
 The host was taking the processors away in the third pair. Most of the gain is that the policy sees the cost: the depot's
 interval follows from its round trip, and gains almost nothing.
 
+## Higher rates and larger stores
+`lan.json` with nodes on six cores, 10 s each:
+
+| Events/s | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| 30,000 | 11.3 | 34 | 4.4 |
+| 45,000 | 15.1 | 40 | 4.8 |
+| 60,000, while profiled | 35 | 133 | 5.3 |
+| 80,000 | 2,320 | 4,080 | 5.7 |
+
+At 60,000, reading and validating pushes is 20% of the CPU, the loop 19%, socket writes to devices 12%, compressing frames 9%,
+sealing blocks 10% and the disk lanes 10%.
+
+With ten times the devices (3,000, at 500 events/s), a flush takes 11 ms and p99 is 37 ms, on 2.1 cores. Splitting a flush
+over goroutines could save a part of those 11 ms. It is not built: the budget gives flushes more than one core only from six cores on.
+
 ## Small stores
 At 8,000 events/s, `small_stores.json` cost 470 µs for each event, of which the five socket writes were 88. T5 allows 150.
 Nothing is shared while each event is its own entry and its own flush.
@@ -242,3 +258,6 @@ few crew events arrive 14 s late. A busy store announces a 1 s interval, which r
 Heartbeats that share no frame are about a fifth of a crew's writes (1,700 of 8,700 a second for 17,500 devices). A node
 whose flushes exceed their budget therefore announces 15 s instead of 5, and its devices notice a silent outage after up
 to 36 s instead of 16. Pings in quiet stores went from every 20 s to every 40. Neither change was measured by itself.
+
+With 14,700 connections to 2,100 stores that had no events yet, in the first minute, a node took 0.087 cores against 0.020 when empty,
+and 14.6 KiB for each connection. `e10f3b3`, beside it, took 0.095 cores and 13.1 KiB. I did not find which change added the 1.5 KiB.
