@@ -10,6 +10,8 @@ import { launchChromium, servePage } from "../test/support/browser.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/server.js";
 import { type DeviceOptions, getQuantile, measureCatchUp, measureCommits } from "./device.js";
 
+const MESSAGE_SIZE = 8 << 20;
+
 const { values: flags, positionals } = parseArgs({
   allowPositionals: true,
   options: {
@@ -56,9 +58,17 @@ async function runCommits() {
   const input = createReadStream(flags.file);
   for await (const line of createInterface(input)) if (options.lines.push(line) >= Number(flags["event-count"])) break;
   input.destroy();
-  return flags.sqlite
-    ? measureCommits(options, (name) => sqliteFileStorage(join(directory, `${name}.db`)))
-    : runInChromium((page) => page.evaluate((commitOptions) => bench.measureCommits(commitOptions), options));
+  if (flags.sqlite) return measureCommits(options, (name) => sqliteFileStorage(join(directory, `${name}.db`)));
+  return runInChromium(async (page) => {
+    // Chromium exits on a protocol message of 100 MB.
+    const upload = await page.evaluateHandle((): string[] => []);
+    for (let text = options.lines.join("\n"); text !== ""; text = text.slice(MESSAGE_SIZE))
+      await upload.evaluate((parts, part) => parts.push(part), text.slice(0, MESSAGE_SIZE));
+    return upload.evaluate((parts, rest) => bench.measureCommits({ ...rest, lines: parts.join("").split("\n") }), {
+      ...options,
+      lines: [],
+    });
+  });
 }
 
 function summarize(samples: number[]) {
