@@ -55,21 +55,6 @@ func (c *cache) find(storeID string, seq uint64) (block eventlog.Block, isFound 
 	return entries[index].block, true
 }
 
-// limitReadAhead reduces maxSize to the estimated size of the events from seq to the
-// next cached block. Reading that block again would only produce garbage.
-func (c *cache) limitReadAhead(storeID string, seq uint64, maxSize int) int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entries := c.stores[storeID]
-	index := searchEntries(entries, seq)
-	if index == len(entries) {
-		return maxSize
-	}
-	next := &entries[index].block
-	eventSize := float64(len(next.Data)) / float64(next.End.Seq-next.Start.Seq)
-	return int(min(float64(max(next.Start.Seq+1, seq)-seq)*eventSize, float64(maxSize)))
-}
-
 // allowReadAhead returns false while so many readers compete for the cache that
 // blocks are evicted before their use, and read-ahead would multiply the reads.
 func (c *cache) allowReadAhead() bool {

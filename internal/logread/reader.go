@@ -171,7 +171,7 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if isPaused {
 		maxSize = 0
 	}
-	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, r.cache.limitReadAhead(storeID, seq, maxSize))
+	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, maxSize)
 	if isPaused && len(blocks) == 1 && !blocks[0].IsCompressed {
 		// Within maxSize, a source joins the small pieces of the unsealed tail.
 		blocks, err = r.source.ReadBlocks(ctx, storeID, seq-1, eventlog.TargetBlockSize)
