@@ -63,10 +63,21 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 			if controller.bytesPerS > capacity {
 				delay = 2 * targetSchedulingDelay
 			}
-			controller.update(delay, 0, true)
+			controller.update(delay, 0, 0, true)
 			total += controller.bytesPerS
 		}
 		require.InEpsilon(t, max(capacity, controller.assuredBytesPerS), total/tickCount, 0.2)
+	}
+}
+
+func TestControllerLeavesProcessorsIdleAtHighRates(t *testing.T) {
+	// Each case is the busy share of live work, and the expected rate as a multiple of the high rate.
+	for liveShare, expectedFactor := range map[float64]float64{0: 5, 0.3: 2, 0.8: 1} {
+		controller := newRateController()
+		for range 5000 {
+			controller.update(0, 0, liveShare+0.1*controller.bytesPerS/controller.highBytesPerS, true)
+		}
+		require.InEpsilon(t, expectedFactor*controller.highBytesPerS, controller.bytesPerS, 0.05, "live share %v", liveShare)
 	}
 }
 
@@ -85,7 +96,7 @@ func checkNetworkQueue(t *testing.T, capacityFactor float64) {
 		if index%200 == 0 {
 			schedulingDelay = time.Second // unrelated to the rate
 		}
-		controller.update(schedulingDelay, delays[index], true)
+		controller.update(schedulingDelay, delays[index], 0, true)
 		size := controller.bytesPerS * tickInterval.Seconds()
 		sentSize, queuedSize = sentSize+size, max(0, queuedSize+size-capacity*tickInterval.Seconds())
 		delays = append(delays, time.Duration(queuedSize/capacity*float64(time.Second)))

@@ -22,6 +22,14 @@ const (
 	rateGain        = 0.2
 	initialRateGain = 0.8
 
+	// Beyond highRatePerCore, the process may use only maxBusyShare of the processors. At
+	// such rates, blocks that miss the cache cause several garbage collections a second.
+	// Without idle processors each one stalls live work, yet the mean delay stays low.
+	highRatePerCore = 64 << 20
+	maxBusyShare    = 0.5
+	// busyGain is the number of doublings by which a period changes the rate, for each unit of the busy share.
+	busyGain = 1.0
+
 	maxNetworkDelay = 20 * time.Millisecond
 	// pingWakeUpCount is how often a ping and its answer wait for a processor, which is not the network's delay.
 	pingWakeUpCount = 4
@@ -39,11 +47,13 @@ const (
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
 	bytesPerS, minBytesPerS, assuredBytesPerS float64
+	highBytesPerS                             float64
 	gain                                      float64
 
 	// Sums over the ticks of the current period.
 	tickCount, exhaustedCount int
 	schedulingDelay           time.Duration
+	busyShare                 float64
 
 	// safeRate is the rate after the latest reduction for the network's delay.
 	safeRate float64
@@ -56,12 +66,14 @@ func newRateController() rateController {
 	coreCount := float64(runtime.GOMAXPROCS(0))
 	return rateController{
 		bytesPerS: 2 * minRatePerCore * coreCount, minBytesPerS: minRatePerCore * coreCount,
-		assuredBytesPerS: assuredRatePerCore * coreCount, gain: initialRateGain,
+		assuredBytesPerS: assuredRatePerCore * coreCount, highBytesPerS: highRatePerCore * coreCount, gain: initialRateGain,
 	}
 }
 
-// update takes the observations of one tick. isExhausted means that the rate was the limit.
-func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isExhausted bool) {
+// update takes the observations of one tick. busyShare is the share of the processors
+// that the process used. isExhausted means that the rate was the limit.
+func (c *rateController) update(schedulingDelay, networkDelay time.Duration, busyShare float64, isExhausted bool) {
+	c.busyShare += busyShare
 	c.schedulingDelay += min(schedulingDelay, maxSchedulingDelay)
 	if isExhausted {
 		c.exhaustedCount++
@@ -76,6 +88,7 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 		c.gain = rateGain
 	}
 	factor := math.Exp2(c.gain * (1 - load))
+	factor = min(factor, max(math.Exp2(busyGain*(maxBusyShare-c.busyShare/periodTickCount)), c.highBytesPerS/c.bytesPerS))
 	// The rate approaches the assured one from below, and does not fall under it.
 	factor = max(factor, min(c.assuredBytesPerS/c.bytesPerS, networkRateIncrease))
 	switch {
@@ -89,5 +102,5 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, isE
 	}
 	c.bytesPerS = max(c.bytesPerS*factor, c.minBytesPerS)
 	c.previousNetworkDelay, c.slowPeriodCount = networkDelay, max(c.slowPeriodCount-1, 0)
-	c.tickCount, c.exhaustedCount, c.schedulingDelay = 0, 0, 0
+	c.tickCount, c.exhaustedCount, c.schedulingDelay, c.busyShare = 0, 0, 0, 0
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -152,19 +153,22 @@ func (l *Lane) dispatch() {
 // runTicks adds credit. How late it wakes up is the delay that live work
 // currently has in the run queues of the kernel and of the Go scheduler.
 func (l *Lane) runTicks() {
+	coreCount, cpuTime := float64(runtime.GOMAXPROCS(0)), getCPUTime()
 	for isTicking := true; isTicking; {
-		start := time.Now()
+		start, startCPUTime := time.Now(), cpuTime
 		time.Sleep(tickInterval)
 		runtime.Gosched() // an expired timer bypasses the run queue; this does not
 		now := time.Now()
 		elapsed := now.Sub(start)
+		cpuTime = getCPUTime()
+		busyShare := (cpuTime - startCPUTime).Seconds() / (coreCount * elapsed.Seconds())
 		var networkDelay time.Duration
 		if l.getNetworkDelay != nil {
 			networkDelay = l.getNetworkDelay()
 		}
 
 		l.mutex.Lock()
-		l.controller.update(elapsed-tickInterval, networkDelay, l.credit <= 0)
+		l.controller.update(elapsed-tickInterval, networkDelay, busyShare, l.credit <= 0)
 		refill := l.controller.bytesPerS * min(elapsed, 4*tickInterval).Seconds()
 		l.credit = max(l.credit, min(l.credit, 0)+refill)
 		l.dispatch()
@@ -172,4 +176,11 @@ func (l *Lane) runTicks() {
 		l.isTicking = isTicking
 		l.mutex.Unlock()
 	}
+}
+
+// getCPUTime returns the processor time that this process has used.
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
