@@ -35,8 +35,10 @@ func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 	for _, table := range tables {
 		content, err := os.ReadFile(table)
 		require.NoError(t, err)
-		content[len(content)/2] ^= 0xff
-		require.NoError(t, os.WriteFile(table, content, 0o600))
+		if len(content) > len(value) {
+			content[len(content)/2] ^= 0xff
+			require.NoError(t, os.WriteFile(table, content, 0o600))
+		}
 	}
 
 	// Opening reads a key too, which may share the damaged block.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -83,15 +84,29 @@ func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error
 		return errors.Join(err, p.db.Close())
 	}
 	openedLog.Store(p.log)
-	p.stored, p.releasedPosition = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored.releasedPosition
+	p.stored, p.progress = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored
 	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[string]*bucket{}}
-	// Pebble may have some of these writes. Repeating all of them in order gives the same state.
 	for _, record := range recovered.Records {
-		if err := p.applyOperations(record.Payload, record.End()); err != nil {
+		// Pebble may have some of the transient writes. Repeating all of them in order gives the same state.
+		appliedSize := min(max(stored.appliedPosition, record.Start), record.End()) - record.Start
+		operations := append(selectTransientOperations(record.Payload[:appliedSize]), record.Payload[appliedSize:]...)
+		if err := p.applyOperations(operations, record.End()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func selectTransientOperations(operations []byte) []byte {
+	var selected Batch
+	visitOperations(operations, func(kind operationKind, key, value []byte) {
+		if isTransient(key) {
+			selected.add(kind, key, value)
+		} else if kind == operationDeleteRange && isTransient(value) && !bytes.Equal(value, []byte{MinTransientByte}) {
+			selected.DeleteRange([]byte{MinTransientByte}, value)
+		}
+	})
+	return selected.data
 }
 
 // inspectDirectory opens the files read-only, because Pebble would delete the tables
@@ -140,6 +155,9 @@ func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor, beforeTa
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
+	// The default scheduler also has a timer, which can start a compaction inside pebble.Open, and Open
+	// then waits seconds for it. Without the timer, every flush and every finished compaction still schedules.
+	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10

@@ -38,7 +38,7 @@ type Pebble struct {
 	writeMutex sync.Mutex
 	transient  transientTable
 	// A change of releasedPosition also requires releaseMutex.
-	releasedPosition uint64
+	progress
 }
 
 // Write implements Engine.
@@ -67,6 +67,7 @@ func (p *Pebble) Write(batch *Batch, shouldSync bool) error {
 // applyOperations requires writeMutex.
 func (p *Pebble) applyOperations(operations []byte, position uint64) error {
 	batch := p.db.NewBatch()
+	p.appliedPosition = max(p.appliedPosition, position)
 	p.transient.applyOperations(operations, position, batch)
 	return p.commitUnlessEmpty(batch)
 }
@@ -80,7 +81,7 @@ func (p *Pebble) commitUnlessEmpty(batch *pebble.Batch) error {
 
 // commit applies and closes batch. It requires writeMutex. An error fails the engine.
 func (p *Pebble) commit(batch *pebble.Batch) error {
-	_ = batch.Set(progressKey, progress{p.releasedPosition, p.log.End()}.encode(), nil) // A batch without an index returns no error.
+	_ = batch.Set(progressKey, p.progress.encode(), nil) // A batch without an index returns no error.
 	p.fail(p.runUntilFailure(func() error { return errors.Join(p.db.Apply(batch, pebble.NoSync), batch.Close()) }))
 	return p.Err()
 }

@@ -13,7 +13,8 @@ var progressKey = []byte{0}
 // it. Pebble reads a damaged manifest as one that a crash cut short, and then its
 // progress names a part of the log that no longer exists.
 type progress struct {
-	// Pebble has every write up to releasedPosition, and none after appliedPosition.
+	// Pebble has every write up to releasedPosition, those of keys that are not transient
+	// up to appliedPosition, and no later one.
 	releasedPosition, appliedPosition uint64
 }
 
