@@ -91,7 +91,7 @@ One new key and one scan that finds ten, in µs, one run each:
 
 ## Ten times the size
 
-One run each. No time grew faster than the input by more than the noise, and the commands stayed under 250 MiB.
+One run each. Most times grew by a factor of 10 or less, and the commands stayed under 250 MiB. Restoring `random` took 12 to 13 times as long, and the SDKs' next start up to 20 times (Go 1.8 s and Chromium 4.6 s for `orders`); neither was examined. Other runs used the disk at the same time.
 
 | Operation, in s | `orders` | `random` | `large` | `stores` |
 |---|---|---|---|---|
@@ -102,7 +102,7 @@ One run each. No time grew faster than the input by more than the noise, and the
 | Go: catch-up | 32.5 | 12.4 | 12.2 | |
 | Chromium: catch-up, a backlog of 200,000 | 104, 27 | | | |
 | `backup` | 3.6 | 9.3 | 4.1 | 3.1 |
-| `restore` | 18.7 | RR | 19.7 | 33.1 |
+| `restore` | 18.7 | 41.2 | 19.7 | 33.1 |
 | Restart after killing all nodes | 0.3 | | | 6.7 |
 
 The many stores are the exception. Their restart, directly after the load, misses the target of 5 s. Their restore took a node to 1,660 and 1,780 MiB, against 450 at scale 1; a third of the live heap was the index's entry for each device and store. Its CPU time was flat: 20% compaction, 16% garbage collection, 11% looking up heads that do not exist, 10% decompression.

@@ -74,8 +74,8 @@ type input struct {
 	viewChecksum uint32
 	viewSize     int
 	// backlog is nil until loadBacklog, so that it does not count as the memory of a read.
-	backlog      []eventlog.Event
-	backlogSize  int
+	backlog     []eventlog.Event
+	backlogSize int
 	costs
 }
 
