@@ -81,7 +81,7 @@ func (p *Pebble) commitUnlessEmpty(batch *pebble.Batch) error {
 
 // commit applies and closes batch. It requires writeMutex. An error fails the engine.
 func (p *Pebble) commit(batch *pebble.Batch) error {
-	_ = batch.Set(progressKey, p.progress.encode(), nil) // A batch without an index returns no error.
+	_ = batch.Set(progressKey, encodeProgress(p.progress), nil) // A batch without an index returns no error.
 	p.fail(p.runUntilFailure(func() error { return errors.Join(p.db.Apply(batch, pebble.NoSync), batch.Close()) }))
 	return p.Err()
 }

@@ -18,7 +18,7 @@ type progress struct {
 	releasedPosition, appliedPosition uint64
 }
 
-func (p progress) encode() []byte {
+func encodeProgress(p progress) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.releasedPosition), p.appliedPosition)
 }
 

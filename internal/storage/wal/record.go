@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/golang/snappy"
 
 	"github.com/wistera/lineal/internal/eventlog"
 )
@@ -24,7 +24,7 @@ const (
 
 const (
 	encodingPlain = iota
-	encodingS2
+	encodingSnappy
 )
 
 // minCompressedSize is the payload from which the time to write it exceeds that to compress it.
@@ -45,9 +45,9 @@ func (r Record) End() uint64 { return r.Start + uint64(len(r.Payload)) }
 // compressRecord returns plain, which is room for a header and a payload, with a compressed body in buffer.
 func compressRecord(buffer, plain []byte) []byte {
 	payload := plain[headerSize:]
-	buffer = slices.Grow(buffer[:0], headerSize+s2.MaxEncodedLen(len(payload)))
-	buffer = buffer[:headerSize+len(s2.Encode(buffer[headerSize:cap(buffer)], payload))]
-	buffer[encodingOffset] = encodingS2
+	buffer = slices.Grow(buffer[:0], headerSize+snappy.MaxEncodedLen(len(payload)))
+	buffer = buffer[:headerSize+len(snappy.Encode(buffer[headerSize:cap(buffer)], payload))]
+	buffer[encodingOffset] = encodingSnappy
 	return buffer
 }
 
@@ -75,8 +75,8 @@ func findRecords(content []byte, salt uint64) (records []Record, err error) {
 			continue
 		}
 		record := Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]}
-		if content[encodingOffset] == encodingS2 {
-			if record.Payload, err = s2.Decode(nil, record.Payload); err != nil {
+		if content[encodingOffset] == encodingSnappy {
+			if record.Payload, err = snappy.Decode(nil, record.Payload); err != nil {
 				return nil, fmt.Errorf("decompress the record at position %d (%w): %w", record.Start, err, eventlog.ErrCorrupt)
 			}
 		}
