@@ -74,7 +74,9 @@ func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error
 	if err != nil {
 		return err
 	}
-	if p.db, err = pebble.Open(directory, buildPebbleOptions(options, p.failureMonitor, syncLog)); err != nil {
+	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
+	pebbleOptions.Experimental.CompactionScheduler = scheduler
+	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}
 	p.log, err = wal.Open(directory, recovered, wal.Options{
@@ -84,6 +86,8 @@ func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error
 		return errors.Join(err, p.db.Close())
 	}
 	openedLog.Store(p.log)
+	// The replay's writes could stall for ever without compactions.
+	scheduler.start()
 	p.stored, p.progress = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored
 	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[string]*bucket{}}
 	for _, record := range recovered.Records {
@@ -155,9 +159,6 @@ func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor, beforeTa
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
-	// The default scheduler also has a timer, which can start a compaction inside pebble.Open, and Open
-	// then waits seconds for it. Without the timer, every flush and every finished compaction still schedules.
-	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10

@@ -1,10 +1,14 @@
 package kv
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,4 +51,33 @@ func TestIdleEngineReclaimsDeadKeys(t *testing.T) {
 		require.NoError(t, engine.db.Flush())
 	}
 	require.Eventually(t, func() bool { return engine.db.Metrics().DiskSpaceUsage() < liveSize*21/20 }, 30*time.Second, 50*time.Millisecond)
+}
+
+func TestOpenDoesNotWaitForPendingCompaction(t *testing.T) {
+	memory := vfs.NewMem()
+	options := buildPebbleOptions(PebbleOptions{FS: memory, MemTableSize: 256 << 10}, newFailureMonitor(slog.New(slog.DiscardHandler)), func() error { return nil })
+	options.DisableAutomaticCompactions = true
+	db, err := pebble.Open(testDirectory, options)
+	require.NoError(t, err)
+	for range 4 * options.L0CompactionThreshold {
+		require.NoError(t, db.Set([]byte(buildKey(0)), buildValue(0), pebble.NoSync))
+		require.NoError(t, db.Flush())
+	}
+	require.NoError(t, db.Close())
+
+	// A compaction cannot create its table before the test has seen the open engine.
+	opened := make(chan struct{})
+	engine := mustOpenPebble(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			select {
+			case <-opened:
+			case <-time.After(10 * time.Second):
+				t.Error("OpenPebble waits for a compaction")
+			}
+		}
+		return nil
+	})))
+	defer engine.Close()
+	close(opened)
+	require.Eventually(t, func() bool { return engine.db.Metrics().Levels[0].TablesCount == 0 }, 30*time.Second, 10*time.Millisecond)
 }

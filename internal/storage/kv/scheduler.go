@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// gatedScheduler starts no compaction before start. pebble.Open would otherwise begin
+// one and wait for it, which takes seconds after a heavy load.
+type gatedScheduler struct {
+	pebble.CompactionScheduler
+	isStarted atomic.Bool
+}
+
+// newGatedScheduler wraps the only scheduler that Pebble exports. It lacks the default's
+// timer, which would bypass the gate; every flush and finished compaction still schedules.
+func newGatedScheduler() *gatedScheduler {
+	return &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+// TrySchedule implements pebble.CompactionScheduler.
+func (s *gatedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.isStarted.Load() {
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
+}
+
+// start returns an unused grant, which passes to a compaction that was refused.
+func (s *gatedScheduler) start() {
+	s.isStarted.Store(true)
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
+}
