@@ -176,3 +176,27 @@ The rest of a replay is the app's reducer on the queue, about 2.5 ms per second 
 | Backoff | 1,448 | 17,792 | 61,632 |
 | Turns | 17,536 | 46,336 | 0 |
 | Queue | 314 | 1,304 | 0 |
+
+## The four policies on real processes
+
+`docs/contention.md` has the grid, from `77314b4`. Its first cell with 1,000 writers found the collapse above. The 410 ms p99 of 300 writers without link delay is one run on a shared disk; a shorter run before it gave 24 ms.
+
+Tried afterwards in the benchmark, and not kept:
+
+| Idea | Result |
+|---|---|
+| Offers at least 0.3 or 0.5 thresholds apart, to save replays when most events conflict | Offers per event fell from 3.1 to 2.2 and 1.9, but p50 rose from 458 to 483 and 590. A device with its own processor already answers only the latest offer. |
+| 256 KiB instead of 128 for one device's entry, for a poor link that writes at its upload rate | Its p50 went from 22 to 19 s, and nothing else changed. Its answers wait behind its uploads; compressed pushes would help more. |
+
+Not tried: sorting the invalidated part of the queue by round trip after each change. Staging makes the move cheap, but each reordering causes replacements of its own.
+
+## The storm's returning writers
+
+Regional stores of `storm.json` alone, store scope, with the devices returning after 5 s, on 2 server and 6 generator cores, one run each. Catch-up includes the outcomes of all pending events. The two runs differ in more than the queue.
+
+| | Stores | Catch-up p50, p99, maximum in s | Longest gap in acknowledgements, ms |
+|---|---|---|---|
+| `e10f3b3` | 3 | 18, 69, 77 | 972 |
+| `77314b4` | 2 | 4.9, 47, 54 | 811 |
+
+In the benchmark, which has unlimited servers, four seeds give a catch-up p99 of 40 to 56 s, and the writers that are live meanwhile p50 207 and p99 914 ms. A poor link needs 27 s for the backlog alone, so the queue is not what limits the storm.
