@@ -165,7 +165,8 @@ All used the same generator and passed the checker. The first row is commit `e10
 | 8 ms | 10.7 to 10.9 | 26.4, 28.4, 27.6 | 17.4 to 17.9 | 1.16, 1.16, 1.12 | 115 |
 
 In the same runs `lan.json` went from 3.11 to 3.19 cores to 1.85 to 1.91, and its p99 rose from 8.1 to 8.4 ms to 8.6 to 9.4.
-I then lowered the least interval from 3 to 2.5 times a flush's duration, to trade some of those cores back.
+A least interval of 2.5 instead of 3 times a flush's duration gave 8.8 ms on 2.42 cores against 8.9 ms on 2.20, one run each on
+the busy host, so it stays 3. While the host was saturated, the same load had a p99 of 23 ms on 2.7 cores.
 
 The old commit had measured 50 ms on 1.9 cores, and `1a4ff66` 42 ms on 1.23. Most of that difference was the machine: the
 old commit took 1.34 to 1.82 cores on this day, with no relation to the size of the log. Alternating on a busy host,
@@ -204,7 +205,7 @@ The host was taking the processors away in the third pair. Most of the gain is t
 interval follows from its round trip, and gains almost nothing.
 
 ## Higher rates and larger stores
-`lan.json` with nodes on six cores, 10 s each:
+`lan.json` with nodes on six cores, 10 s each, with that factor at 2.5:
 
 | Events/s | p50, ms | p99, ms | Cores |
 |---|---|---|---|

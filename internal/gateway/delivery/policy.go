@@ -11,7 +11,7 @@ const (
 	// minFlushInterval is the delay below which a timer would overshoot by more than it saves.
 	minFlushInterval = 300 * time.Microsecond
 	// Bounds of the ratio of a feed's flush interval to the duration of its flush.
-	minIdleFactor = 2.5
+	minIdleFactor = 3
 	maxIdleFactor = 24
 	// Bounds of the wait for a batch. A feed that takes 1% of a core is not worth delaying.
 	maxBatchInterval = 100 * time.Millisecond
@@ -45,7 +45,7 @@ func (p *FlushPolicy) RecordFlush(start time.Time, duration time.Duration, event
 // ChooseInterval returns the interval for devices with a typical roundTrip, on a
 // node that can afford one flush for batchSize events.
 func (p *FlushPolicy) ChooseInterval(roundTrip time.Duration, batchSize float64) time.Duration {
-	interval := max(cadence.GetHiddenDelay(roundTrip), time.Duration(minIdleFactor*float64(p.duration)))
+	interval := max(cadence.GetHiddenDelay(roundTrip), minIdleFactor*p.duration)
 	interval = min(interval, maxIdleFactor*p.duration, maxFlushInterval)
 	batchInterval := time.Duration((batchSize - 1) * float64(p.spacing) / max(p.eventCount, 1))
 	interval = max(interval, min(batchInterval, maxBatchFactor*p.duration, maxBatchInterval))
