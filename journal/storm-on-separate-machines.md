@@ -46,3 +46,52 @@ at its floor of 12 MB/s, and three of six depots did not drain: median excess ov
   core, about a tenth of the processors. The network's signal still can.
 - A move turns the events since the device connected from live traffic into backlog. A device now moves only while those
   are fewer than the rest of its backlog.
+
+## Sizing the fleet
+`fleet.json` at scale 0.125, with shortened preloads and times in the last two rows.
+
+| Servers | Busy cores, tunnels included | Depot excess p50, p99 | Result |
+|---|---|---|---|
+| 8 machines of 4 cores, 16 nodes | 25 | 374 ms, 3.6 s for the two depots of the best generator | The collapse above |
+| 8 of 6 cores, 16 nodes, after its fix | 32 | 330 ms, 7.3 s | Passed, with a kill |
+| 16 of 3 cores, 16 nodes | 35 | 85 ms, 0.64 s | One of 6,250 returning devices was still reading after 135 s |
+
+More cores for the same machines did not help, and more machines did. So the limit is each machine's tunnel, not the
+node, which used 1.2 to 1.4 cores. I first took the late device for a deadlock, because its recorded position and its
+status differed by one block. The block had arrived between the two readings.
+
+## Full size
+**`storm.json`**, 32 four-core nodes, commit 77314b4. Both scopes passed the checker.
+
+| Scope | Caught up: p50, p99, last, in s | Depot before the storm | During it | After it | Nodes' cores |
+|---|---|---|---|---|---|
+| Keys | 53, 109, 182 | Excess p99 66 to 94 ms | 354 to 2,608 ms | 104 to 908 ms | 39.5 |
+| Store | 49, 103, 145 | Excess p99 1.4 to 4.4 s | Up to 171 s | | 41.4 |
+
+In the storm, a node used 1.5 of its 4 cores (28% in system calls, 13% reading blocks), the tunnel 0.7, the kernel most
+of another, and the hypervisor took 0.2 to 0.4. An ICMP ping between two nodes had a median of 12 to 23 ms and a p99 of
+43 to 98 ms. A commit and its delivery cross four to six links, so 100 ms is out of reach at this rate, and the rate is
+already too low for 90 s. The roofline of 25 s assumes links that carry 3.5 Gbit/s without a queue and nothing else.
+In store scope, nine of the ten depots' generators were short of processors (lag p99 0.16 to 1.1 s), which causes
+evictions, so that row says little about the nodes.
+
+**`fleet.json`**, key scope, 128 three-core nodes and 123 four-core generators, commit e349e57: 200,000 stores, 1.5 million
+connections, 200,000 events/s for 600 s, a kill at 100 s and a power loss at 221 s (planned for 210). **It failed the checker.**
+
+- The crews, branches and regional stores drained and passed, and so did 42 of the 50 depots.
+- Six depots did not drain in 120 s. All violations are of that kind; nothing was lost, repeated or out of order. The
+  three writers that the report names were among their depots' four busiest, on poor links, with 377 to 7,215 pending
+  events. Five of the six generators had a lag p99 of 0.14 to 1 s. I have not separated the two causes.
+- Two more depots did not drain either, and their generators ended without a report, so those stores are unchecked. They
+  were the machines with the most memory in use; I assume that it ran out.
+
+The nodes used 120 cores, about the estimate in the target, but their machines were busy for 280, and the median machine
+was 97% busy as the host measures it. Excess latency had a median of 165 to 211 ms, and a p99 of 1.6 s for crews and 30 s
+for depots (0.6 to 342 s by depot, median 3 s). 99% of the storm was caught up in 171 s. The longest acknowledgement gaps
+at the faults were 734 and 720 ms. One node's profile at 500 s: flushes 24%, storage maintenance 18%, the loop 14%,
+readers 8%, peers 8%, disk writes 6%, garbage collection 6%.
+
+A node's cost at equal load was 0.98 cores with 16 nodes and 0.94 with 128, at different commits and for runs of different length.
+
+So 32 four-core machines are too few here, and 128 three-core ones carry the load only with poor latency. On links
+without a tunnel the nodes' 120 cores would be the measure, but I could not test that. The fleet in store scope was not run.
