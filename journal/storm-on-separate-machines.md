@@ -78,10 +78,10 @@ evictions, so that row says little about the nodes.
 **`fleet.json`**, key scope, 128 three-core nodes and 123 four-core generators, commit e349e57: 200,000 stores, 1.5 million
 connections, 200,000 events/s for 600 s, a kill at 100 s and a power loss at 221 s (planned for 210). **It failed the checker.**
 
-- The crews, branches and regional stores drained and passed, and so did 42 of the 50 depots.
-- Six depots did not drain in 120 s. All violations are of that kind; nothing was lost, repeated or out of order. The
-  three writers that the report names were among their depots' four busiest, on poor links, with 377 to 7,215 pending
-  events. Five of the six generators had a lag p99 of 0.14 to 1 s. I have not separated the two causes.
+- The crews, branches and regional stores drained and passed, and so did 41 of the 50 depots.
+- Seven depots did not drain in 120 s. All 34 violations are of that kind; nothing was lost, repeated or out of order.
+  The four writers with pending events (377 to 8,349) were each among their depot's seven busiest, and on poor links.
+  Six of the seven generators had a lag p99 of 0.14 to 1 s. I have not separated the two causes.
 - Two more depots did not drain either, and their generators ended without a report, so those stores are unchecked. They
   were the machines with the most memory in use; I assume that it ran out.
 
