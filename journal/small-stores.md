@@ -3,7 +3,7 @@
 ## Problem
 `small_stores.json` has 1,000 stores of 5 devices in 1,024 partitions. The target is 40,000 events/s with a p99 under 100 ms on six server cores; 8,000 passed and 12,000 failed. Nearly every event was its own Raft entry on three nodes and its own frame on five sockets.
 
-Unless marked as quiet, the figures are single runs of 7 to 14 s on a 32-vCPU machine that others used. Its host took away between 0.1 and 1.3 cores during a run, and the same build needed 4.3 cores in one run and saturated six in another. They show directions only.
+The figures are single runs of 7 to 14 s on a 32-vCPU machine that others used. Its host took away up to 3.5 cores during a run, and the same build needed 4.3 cores in one run and saturated six in another. They show directions only.
 
 ## Roofline
 The target leaves 150 µs for an event, and about 115 µs at a utilization that keeps the p99. `perf` on all three nodes at 10,000 events/s, before any change, found 512 µs:
@@ -20,7 +20,7 @@ The target leaves 150 µs for an event, and about 115 µs at a utilization that 
 | Applying on three replicas | 23 | event |
 | Garbage collection, scheduler | 94 | all of these |
 
-The profile is flat below that level, and most samples are first touches of a store's, a group's or a socket's memory. So only batching can give a factor. A store gets 40 events/s at the target, and a wait of 40 ms makes entries of 2.6 events. The socket writes then still take 33 µs, and a node that was so overloaded that an entry held about ten events needed 145 µs for each. 40,000 events/s is therefore the throughput limit of these six cores, not a rate with a p99 of 100 ms.
+The profile is flat below that level, and most samples are first touches of a store's, a group's or a socket's memory. So only batching can give a factor. A store gets 40 events/s at the target, and a wait of 40 ms makes entries of 2.6 events. The socket writes then still take 33 µs, and a node that was so overloaded that an entry held about ten events needed 145 µs for each. 40,000 events/s is therefore about the throughput limit of these six cores, not a rate with a p99 of 100 ms.
 
 ## Changes
 | Change | Its gain |
@@ -37,7 +37,25 @@ The profile is flat below that level, and most samples are first touches of a st
 
 The spacing of turns lengthens a round of Raft, which is the signal of congestion. With the signal's gain of 8 the node would never leave that state, so the meter subtracts three intervals.
 
+## Result
+`lineal-harness run workloads/small_stores.json --conflict-scope keys --rate R --server-cores` on six cores, for 14 s. Every run passed the checker. "Stolen" is the time that the host took from the whole machine, in cores.
+
+| Build | Events/s | p50 ms | p99 ms | Server cores | Stolen |
+|---|---|---|---|---|---|
+| Before | 6,000 | 11 | 67 | 4.8 | 0.9 |
+| | 8,000 | 36 | 239 | 4.9 | 3.3 |
+| | 10,000 | 27, 33 | 175, 213 | 5.2, 5.3 | 0.2 in the second |
+| After | 12,000 | 70 | 788 | 4.8 | 0.3 |
+| | 15,000 | 175 | 458 | 5.0 | 3.5 |
+| | 16,000 | 110 | 326 | 5.3 | 0.1 |
+| | 20,000 | 94 to 159 (four runs) | 233 to 434 | 5.4 to 5.5 | up to 0.3 |
+| | 24,000 | 76, 370 | 187, 964 | 5.0, 4.8 | 0.3 in the first |
+| | 30,000 | 149 | 470 | 5.3 | 0.9 |
+
+The CPU time for an event fell from 520 µs at 10,000 events/s to 270 at 20,000 and 180 at 30,000. **No run of the final build had a p99 under 100 ms, so the target is missed and the highest passing rate is not known.** The only such run above 8,000 was with the new log and no batching: 79 ms at 12,000. The best with batching were 119 to 143 ms at 25,000, with huge pages. The search needs an idle machine.
+
 ## Tried and not kept
+- **Huge pages for the heap** (`madvise` on 1 GiB) lowered the p50 in five of six pairs, such as 70 to 53 ms at 25,000 events/s. It relies on the allocator reusing that range, and a fault may then wait for the kernel to compact memory. Setting transparent huge pages to `always` should give the same.
 - **`GOMAXPROCS=2` for each of three nodes on six cores** saved 6 to 10% of the CPU time in spinning and wake-ups. It belongs to this set-up and not to the product.
 - **Checkpoints that bypass the log** would halve its bytes, but a restart would apply up to 15 s of entries again, and every truncation would have to wait for a flush.
 - **Compressing tails at the checkpoint** would spend 5 µs of zstd on each replica to save about 3.

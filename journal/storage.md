@@ -90,6 +90,30 @@ Stores that are written event by event had another cost. Each separately compres
 
 The index adds 13.5 B in each. With 20,000 stores and an event each 2.5 s, the whole directory went from 134.0 B (ratio 1) to 121.6 B, of which the log's files are 4 to 8.
 
+The ratio of 4 now applies only up to 32 KiB, since the saving is fixed and the cost is not. With an event each minute the whole directory took 124.2 B, before that limit.
+
+The reclaimer first counted every upper level as waste under load too. After an import that compacted live data beside the live traffic, so a busy node now counts only Pebble's estimate of deleted bytes.
+
+## Releasing stores
+
+In a profile of a fleet node, releasing stores after 30 s took 23% of the CPU time: each crew store read its tail and its index pages, wrote them, and was loaded again by its next event. A store that is still being written now stays for up to four periods. With the limit above, `BenchmarkFootprint` with 4,000 stores went from 75.1 and 74.2 µs for an event to 47.9 and 47.8, run alternately. The cost is two minutes of uncompressed tail on disk instead of 30 s.
+
+## Restart after a kill
+
+With all three nodes killed right after loading 200,000 stores of 20 events, the cluster was ready after 4.5 to 6.7 s, on 8 cores.
+
+| Guess | Result |
+|---|---|
+| The replay repeats millions of small keys that the tables have. Skip them (kept). | 4.6 s |
+| `pebble.Open` waits for a compaction that its scheduler's timer starts. Remove the timer. | 2.3, 5.0 and 6.0 s. Timestamps showed 0.5 to 4.0 s still inside `Open`: its flush of an empty memtable starts one too. |
+| Grant no compaction until `Open` has returned (kept). | 2.1, 2.1 and 2.3 s |
+
+## Imports
+
+An import of 5 million events takes 19 to 22 s, or about 4 µs for an event. The leader's loop takes 2.1 µs of that and each replica's `Apply` 1.0, mostly to decompress blocks for their IDs. But three nodes also write each 110 B event at least four times (entry, checkpoint, flush, compaction), which is 6.6 GB, and the shared disk took 200 to 950 MB/s. I left it.
+
+Open: `Options.MaxActiveSize` is enforced by one maintenance goroutine and does not slow `Apply`. A restore of 200,000 small stores outruns it, and a node then reached 1,780 MiB.
+
 ## What the fault tests found
 
 **A retransmission could be 20 s late.** A proposal started the leader's heartbeat timer. If the timer ran in the same turn, before Raft had handed over the entry, it found the group quiescent and moved itself to the idle interval. The earlier truncations shifted a seeded test onto that case. The timer now starts when the entry is appended.
