@@ -200,3 +200,13 @@ Regional stores of `storm.json` alone, store scope, with the devices returning a
 | `77314b4` | 2 | 4.9, 47, 54 | 811 |
 
 In the benchmark, which has unlimited servers, four seeds give a catch-up p99 of 40 to 56 s, and the writers that are live meanwhile p50 207 and p99 914 ms. A poor link needs 27 s for the backlog alone, so the queue is not what limits the storm.
+
+## The depot on real processes
+
+`depot.json` at full size at `e5b4ec8`, on 3 server cores of a busy machine. The old commit was not run alternately with it; once, on 13 generator cores, it gave 414 and 1,976. All runs here resolved every event and starved no writer.
+
+| Generator cores | Its lag p99, ms | p50 | p99 | Poor writers p50, p99 in s |
+|---|---|---|---|---|
+| 5 | 73 | 330 | 1,736 | 4.0, 37 |
+| 5 | 29 | 318 | 1,608 | 4.4, 37 |
+| 5 | 215, reported as the bottleneck | 422 | 2,024 | 4.6, 37 |
