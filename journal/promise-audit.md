@@ -86,3 +86,47 @@ Seed 2 on five nodes failed in the tool: the balancer moved a replica while the 
 | The audit's drop check (finding 3) | Uses recorded replays, not the reason | **Weaker**: nothing checked the reason any more. It must now be the general one or come from a replay of that event. |
 | `TestHeartbeatsKeepAnnouncedInterval` | Follows the 5 s interval and the rarer pings | As strict: each new wait has a bound. |
 | `TestDelayMeter` | More samples | As strict: it still fixes the window's size from both sides. |
+
+## After the write-ahead log, joint consensus and staging
+
+A second reader, who wrote none of these changes, read them and every changed test, and repeated the runs. No lost event and no wrong answer was found.
+
+### Findings
+
+1. **`starved_writer_count` could not count a returning writer.** Its wait began at the end of its catch-up, and a catch-up ends only when the offline events have outcomes. It now begins when the device has received what it missed. Test: `TestWriterIsStarvedOnlyAfterItsDownload`.
+2. **No test of `kv` or `wal` failed if a segment was released before its flush** (the bit-flip and idle tests were not run). The code was right, but the model test loses power only between calls. `TestPowerLossBeforeAnyFileOperation` does so within recoveries, flushes, rotations and compactions, with three writers. It failed in 6 of 6 runs with that mutation, and also without the log's sync before a table or without the directory's sync.
+3. **The swap of two voters, which every move uses, had no directed test** and is not in the model. `TestSwapOfVotersSurvivesCutLinksAndALostDisk` cuts links within one change and then rolls back a disk. 5,000 seeds passed, and 256 are kept. Of 600 seeds, a single-step demotion fails 3 and a missing log floor 1. Ignoring the log of a learner that lags in applying fails none.
+4. **`TestControllerFindsSpareCapacity` had lost its 2 GiB/s case and ran four times as long.** The new controller passes the old values, so they are back.
+5. Left as it is: `gatedScheduler` wraps a constructor that Pebble names `...ForTest`, so an upgrade of Pebble may remove it.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| Bug 12's seed, replaced by `reconfigure_test.go` | Stricter. All three cases fail with single-step changes. The seed still passes. |
+| The HTTP rejection test, replaced by `TestDeposedLeaderRejectsNothing` | Stricter. All five cases fail if the leader holds no answer. |
+| The audit's replica check | As strict. A 404 is excused only for an unassigned node, and three whole reads are still required. |
+| Spin's "removal without DEMOTION", now with 4 nodes | As strict. The same bounds with the rule have no error in 10.5 million states; that control is not in the test suite. |
+| Steering, redirects, pacing, `slow_links` | They follow documented changes of behavior: devices on all replicas, two redirects in a row, a longer cadence, no aging during silence. Each keeps a bound. |
+| Storage: model, disk errors, bit flips | Stricter. They add transient keys, releases and a comparison of values. |
+| Shared decoding in the harness | It hides no wrong delivery. A key covers all received bytes and the stream before them, and a cached transition applies only to an equal queue. It would hide a device that modifies shared records after their first digest; `--private-decoders` covers that. |
+
+### Other checks
+
+| Check | Result |
+|---|---|
+| One node without peers to repair it, under HTTP pushes of up to 160 KB: 95 kills and 12 failed table writes (a limit on the file size), in two runs | All 103,381 acknowledged events kept their position and bytes. |
+| A directory of format 1 | Refused with its version. The old binary still reads it afterwards. |
+| The simulator with `StagingSize` also 100 and 500 B, 5,000 seeds from 7,000,000 | No violation. With a stale staged record planted, 4 of 48 seeds fail. |
+| The view log, tab takeover, direct socket writes | Read, with no finding. They got no new test. |
+
+### Runs
+
+On eight cores that were shared with other tests. The harness ran `power_loss` as a kill, so only the tests on an in-memory file system discard unsynced writes.
+
+| Commit | Run | Size | Result |
+|---|---|---|---|
+| `37adda5` | Audit, seed 101, 3 nodes, 90 s | 47,449 events, 478 device processes | No violation |
+| `37adda5` | Audit, seed 102, 5 nodes, 90 s | 39,275 events, 448 device processes | No violation |
+| `37adda5` | `chaos.json`, store and key scope | 13.7 million checks each | No violation |
+| `f25949e` | `chaos.json --secure --private-decoders --seed 77` | 13.7 million checks | No violation |
