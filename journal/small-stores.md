@@ -43,16 +43,17 @@ The spacing of turns lengthens a round of Raft, which is the signal of congestio
 | Build | Events/s | p50 ms | p99 ms | Server cores | Stolen |
 |---|---|---|---|---|---|
 | Before | 6,000 | 11 | 67 | 4.8 | 0.9 |
-| | 8,000 | 36 | 239 | 4.9 | 3.3 |
+| | 8,000 | 20, 36 | 123, 239 | 5.3, 4.9 | 0.1, 3.3 |
 | | 10,000 | 27, 33 | 175, 213 | 5.2, 5.3 | 0.2 in the second |
-| After | 12,000 | 70 | 788 | 4.8 | 0.3 |
+| After | 12,000 | 83, 70 | 201, 788 | 5.2, 4.8 | 0.4, 0.3 |
 | | 15,000 | 175 | 458 | 5.0 | 3.5 |
 | | 16,000 | 110 | 326 | 5.3 | 0.1 |
+| | 18,000 | 141 | 318 | 5.5 | 0.2 |
 | | 20,000 | 94 to 159 (four runs) | 233 to 434 | 5.4 to 5.5 | up to 0.3 |
 | | 24,000 | 76, 370 | 187, 964 | 5.0, 4.8 | 0.3 in the first |
 | | 30,000 | 149 | 470 | 5.3 | 0.9 |
 
-The CPU time for an event fell from 520 µs at 10,000 events/s to 270 at 20,000 and 180 at 30,000. **No run of the final build had a p99 under 100 ms, so the target is missed and the highest passing rate is not known.** The only such run above 8,000 was with the new log and no batching: 79 ms at 12,000. The best with batching were 119 to 143 ms at 25,000, with huge pages. The search needs an idle machine.
+The CPU time for an event fell from 520 µs at 10,000 events/s to 270 at 20,000 and 180 at 30,000. **No run of the final build had a p99 under 100 ms, so the target is missed and the highest passing rate is not known.** The only such run above 8,000 was with the new log and no batching: 79 ms at 12,000. The best with batching were 119 to 143 ms at 25,000, with huge pages. The search needs an idle machine. It should also compare batching on and off near 12,000 events/s, where a store rarely gets a second push within the hold, so that the hold and the spacing may cost latency and save little.
 
 ## Tried and not kept
 - **Huge pages for the heap** (`madvise` on 1 GiB) lowered the p50 in five of six pairs, such as 70 to 53 ms at 25,000 events/s. It relies on the allocator reusing that range, and a fault may then wait for the kernel to compact memory. Setting transparent huge pages to `always` should give the same.
