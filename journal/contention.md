@@ -210,3 +210,4 @@ In the benchmark, which has unlimited servers, four seeds give a catch-up p99 of
 | 5 | 73 | 330 | 1,736 | 4.0, 37 |
 | 5 | 29 | 318 | 1,608 | 4.4, 37 |
 | 5 | 215, reported as the bottleneck | 422 | 2,024 | 4.6, 37 |
+| 13 | 2.4 | 310 | 1,304 | 4.3, 37 |
