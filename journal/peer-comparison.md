@@ -23,11 +23,49 @@ The driver compares every delivery's payload with the generated one, and require
 The systems do different work:
 
 - Lineal keeps each writer's order. The NATS driver overlaps a writer's requests and does not check that order.
-- A Lineal device is the full SDK, with decompression, the hash chain and a reducer. A NATS device parses a header and compares bytes. So Lineal's generator saturates at fewer deliveries per core of the servers.
+- A Lineal device is the full SDK, with decompression, the hash chain and a reducer. A NATS device parses a header and compares bytes. Since commit 17baecc, the devices of a large store share the decoding of identical bytes; before it, Lineal's generator saturated first.
 - The harness also reads every replica's log. The NATS driver does not.
 - NATS runs without compression, over TCP. Lineal uses zstd over WebSocket.
 
-## Results
+## Results after the second round
+
+Commit e5b4ec8 on a 32-vCPU AMD EPYC virtual machine, with `scripts/compare-nats.sh`: 6 server cores, and the generator cores and durations below. The warm-up was 2 s (4 s for `catch-up`). The cores were exclusive, but builds and other benchmarks shared the machine and its disk (load average about 30), so the tails are noisy for both systems. Every run is listed. All that finished passed their checks; one NATS run of `catch-up` failed in its preload with "no response from stream".
+
+| `latency`, 10 s, 18 cores | p50 ms | p99 ms | Server cores | B per delivery |
+|---|---|---|---|---|
+| Lineal | 6.4, 6.7, 7.3 | 11.4, 11.3, 596 | 2.8, 2.9, 2.7 | 121 |
+| NATS | 11.9, 15.2, 17.1 | 39, 46, 48 | 4.9, 4.9, 4.6 | 515 |
+
+Lineal's third run had one acknowledgement gap of 463 ms. I suspect the shared disk, but did not confirm it.
+
+| Search | System | Events/s | p99 ms | Server cores | Generator cores |
+|---|---|---|---|---|---|
+| `rate`, 6 s | Lineal | **30,000** | 61, 72, 63 | 4.8 to 4.9 | 5.4 to 5.6 of 10 |
+| | | 40,000 | 3,632, 2,416, 103 | 3.5, 4.3, 5.2 | 6.0 to 6.9 of 18 |
+| | NATS | **3,000** | 69, 91, 76 | 5.3 | 6.7 to 6.9 of 10 |
+| | | 3,000 | 556, 73, 55 | 3.6, 5.2, 5.2 | 7.1 to 8.7 of 18 |
+| | | 4,500 | 1,048, 1,464 | 5.6 | 9.4 to 10.1 of 18 |
+| `small-stores`, 6 s | Lineal | 16,000 | 205, 294, 191 | 5.4 | 5.0 to 5.2 of 10 |
+| 7 s | | 30,000 | 474, 580 | 5.4 | 7.0 of 18 |
+| 6 s | NATS | 6,000 | 113, 128, 57 | 5.0 to 5.1 | 3.0 to 3.2 of 10 |
+| 6 s | | 8,000 | 110 | 5.3 | 3.7 of 10 |
+| 7 s | | 10,000 | 179, 402 | 4.9 | 4.6 to 4.7 of 18 |
+
+| `catch-up`, 12 s, 10 cores | Last of 200 caught up, s | Live p99 ms | CPU s per million deliveries | MB per million |
+|---|---|---|---|---|
+| Lineal | 1.8, 1.7, 1.7 | 23, 37, 27 | 0.80, 0.73, 0.80 | 114 |
+| NATS | 44, 61 | 1,432, 1,160 | 6.4, 7.7 | 488, 496 |
+
+| `failover`, 12 s, 10 cores | Longest gap ms | p99 ms |
+|---|---|---|
+| Lineal | 94, 31, 36 | 52, 23, 26 |
+| NATS | 5,627, 7,315, 7,272 | 5,984, 7,648, 7,520 |
+
+- One busy store sustains 30,000 events/s, ten times NATS's rate.
+- The search for small stores found no limit for either system: Lineal was not run below 16,000 events/s, and NATS passed once, at 6,000. At a p99 of about 200 ms, Lineal carried 16,000 and NATS 10,000. [fan-out.md](fan-out.md) has a Lineal run with 82 ms at 20,000, so repeat this on an idle machine.
+- These runs miss the targets for `lan.json` (10 ms on 2.4 cores) and for small stores (40,000 events/s). The live p99 during catch-up met 30 ms in two runs of three. The CPU time per million includes the live load, so it does not show the target of 0.3 s for catch-up alone.
+
+## Results of the first round
 
 Commit 8c89fbd on a 32-vCPU AMD EPYC virtual machine: `scripts/compare-nats.sh TARGET 12-17 18-31`, with the durations below and a warm-up of 2 s (4 s for `catch-up`). The machine was not idle. Other work shared its disk and was asked to keep to cores 0-11; the load average, this benchmark included, was 21 to 28. Every run is listed, and all passed their checks. Only `latency` has three runs, and the reference machine was faster for NATS (p99 21 ms, limits of 5,700 and 13,500 events/s), so repeat these on an idle machine.
 
