@@ -26,12 +26,13 @@ const (
 	maxOutboxLength = 1 << 14
 	// replyInterval stands in for the heartbeat interval while a Hello or a Push
 	// waits for its answer.
-	replyInterval = 2 * time.Second
-	// The margin of the silence timeout is a multiple of the time that the
-	// handshake took, within these bounds, because slow links also stall longest.
-	minSilenceMargin    = 2 * time.Second
+	replyInterval = 3 * time.Second
+	// The margin of the silence timeout is a multiple of the time that the handshake
+	// took, within these bounds. That time is what a needless reconnect costs, and
+	// slow links also stall longest.
+	minSilenceMargin    = 500 * time.Millisecond
 	maxSilenceMargin    = 6 * time.Second
-	silenceMarginFactor = 16
+	silenceMarginFactor = 4
 	// minUploadRate, in bytes a second, allows for a push that is still on its way.
 	minUploadRate = 8 << 10
 )

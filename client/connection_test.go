@@ -142,7 +142,7 @@ func TestSlowMessageIsNotSilence(t *testing.T) {
 	data, err := proto.Marshal(&wire.ServerEnvelope{Messages: []*wire.ServerMessage{{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}}}})
 	require.NoError(t, err)
 	store := openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) {
-		device.send(newWelcome(50))
+		device.send(newWelcome(800))
 		// The message takes 4 s, about twice the silence timeout.
 		writer, err := device.Writer(device.ctx, websocket.MessageBinary)
 		for start := 0; err == nil && start < len(data); start += 10_000 {
@@ -193,7 +193,7 @@ func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
 		store := openStore(t, cluster.URLs(), client.Options{StoreID: fmt.Sprint("idle-", index), Server: server})
 		confirm(t, store, newEvent("note", index))
 	}
-	time.Sleep(11 * time.Second) // the longest reply timeout is 10 s
+	time.Sleep(13 * time.Second) // the longest reply timeout is 12 s
 	require.EqualValues(t, deviceCount, dialCount.Load())
 }
 

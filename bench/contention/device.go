@@ -19,7 +19,7 @@ import (
 
 const (
 	// silenceTimeout is how long a device takes to notice a silent outage.
-	silenceTimeout = 7 * time.Second
+	silenceTimeout = 3 * time.Second
 	// A device is live again once it has missed at most maxResumeSize bytes.
 	maxResumeSize = 16 << 10
 	// preloadedEventSize is the size of an event in a compressed block.

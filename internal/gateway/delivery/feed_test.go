@@ -253,7 +253,7 @@ func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 		device.catchUp(feed, leader)
 		require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{leader.step(t)}}))
 	}
-	require.Equal(t, time.Second, getInterval())
+	require.Equal(t, 500*time.Millisecond, getInterval())
 	require.Equal(t, 1, streams.acquiredCount)
 
 	for idleTime := now.Add(activeDuration); now.Before(idleTime.Add(2 * MaxHeartbeatInterval)); {

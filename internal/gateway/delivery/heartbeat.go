@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	minHeartbeatInterval = time.Second
+	minHeartbeatInterval = 500 * time.Millisecond
 	// activeHeartbeatInterval holds for activeDuration after an update, because a
 	// device that has missed one must not take most of a minute to notice.
 	activeHeartbeatInterval = 5 * time.Second
@@ -19,8 +19,9 @@ const (
 	MaxHeartbeatInterval = 20 * time.Second
 	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
 	flushesPerHeartbeat = 10
-	// heartbeatsPerPing limits the pongs, each of which wakes the node for a read.
+	// heartbeatsPerPing and minPingInterval limit the pongs, each of which wakes the node for a read.
 	heartbeatsPerPing = 3
+	minPingInterval   = 2500 * time.Millisecond
 	// MaxPingInterval is the longest time for which a healthy device is silent.
 	MaxPingInterval = heartbeatsPerPing * MaxHeartbeatInterval
 	// activePingInterval limits them where frames bring the heartbeats forward.
@@ -61,7 +62,7 @@ func (h *heartbeatSchedule) advance(now time.Time, hasUpdates, isOverloaded bool
 	}
 	switch {
 	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
-		h.interval = min(elapsed.Round(minHeartbeatInterval), maxInterval)
+		h.interval = min(elapsed.Truncate(minHeartbeatInterval)+minHeartbeatInterval, maxInterval)
 	case hasUpdates && (h.interval > maxInterval || elapsed >= activeHeartbeatInterval/2):
 		h.interval = maxInterval // sharing this write saves one of its own
 	case !now.Before(h.getDeadline()):
@@ -80,8 +81,11 @@ func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heart
 // takePingID returns 0 if no ping is due.
 func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
 	h.heartbeatCount++
-	isQuiet := h.interval >= activeHeartbeatInterval
-	if h.heartbeatCount < heartbeatsPerPing || (isQuiet && now.Sub(h.pingedAt) < activePingInterval) {
+	pingInterval := minPingInterval
+	if h.interval >= activeHeartbeatInterval {
+		pingInterval = activePingInterval
+	}
+	if h.heartbeatCount < heartbeatsPerPing || now.Sub(h.pingedAt) < pingInterval {
 		return 0
 	}
 	h.heartbeatCount, h.pingedAt = 0, now

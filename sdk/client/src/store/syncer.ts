@@ -22,7 +22,7 @@ const STALE_TIMEOUT_MS = 2000;
 const ACTIVE_SILENCE_MS = 2000;
 /** Limits the rate of refreshes when a token source repeats a token. */
 const MIN_REFRESH_DELAY_MS = 100;
-const MAX_MARGIN_FACTOR = 64;
+const MAX_MARGIN_FACTOR = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
 export interface LinkState {

@@ -10,12 +10,12 @@ import type { DialTarget } from "./redial.js";
 /** WebSocket has no backpressure, so a device that cannot keep up reconnects and reads paced blocks. */
 const MAX_INBOX_SIZE = 4 * MAX_PLAIN_SIZE;
 /** Stands in for the heartbeat interval while a Hello or a Push waits for its answer. */
-const REPLY_INTERVAL_MS = 2000;
-// The margin of the silence timeout is a multiple of the time that the handshake
-// took, within these bounds, because slow links also stall longest.
-const MIN_SILENCE_MARGIN_MS = 2000;
+const REPLY_INTERVAL_MS = 3000;
+// The margin of the silence timeout is a multiple of the time that the handshake took, within
+// these bounds. That time is what a needless reconnect costs, and slow links also stall longest.
+const MIN_SILENCE_MARGIN_MS = 500;
 const MAX_SILENCE_MARGIN_MS = 6000;
-const SILENCE_MARGIN_FACTOR = 16;
+const SILENCE_MARGIN_FACTOR = 4;
 /** After a blocked or suspended event loop, a timer can run before the messages that arrived in time. */
 const SILENCE_RECHECK_MS = 200;
 
