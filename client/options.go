@@ -66,7 +66,7 @@ type Options struct {
 	StartOffline bool
 	// RetainedSize is how many bytes of the latest confirmed events the device
 	// keeps, in memory and in its storage, for offline streams and for recovery.
-	// The default is 1 MiB. A negative value keeps them only while a stream is open.
+	// The default is 1 MiB. A negative value keeps none.
 	RetainedSize int
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int

@@ -32,19 +32,28 @@ type retainedLog struct {
 	size    int
 }
 
-// add appends records and discards the oldest batches that are not needed to
-// keep minSize bytes.
-func (l *retainedLog) add(start, end Cursor, records []Record, minSize int) {
-	if minSize < 0 {
-		*l = retainedLog{}
-		return
-	}
-	l.appendBatch(newConfirmedBatch(start, end, records))
-	for l.size-l.batches[0].size >= minSize {
-		l.size -= l.batches[0].size
-		l.batches[0], l.batches = confirmedBatch{}, l.batches[1:]
+// add appends batch and discards the oldest batches that are not needed to keep
+// minSize bytes.
+func (l *retainedLog) add(batch confirmedBatch, minSize int) {
+	l.appendBatch(batch)
+	for len(l.batches) > 0 && l.size-l.batches[0].size >= minSize {
+		l.discardFirstBatch()
 	}
 }
+
+// discardThrough discards the batches that hold no event after seq.
+func (l *retainedLog) discardThrough(seq uint64) {
+	for len(l.batches) > 0 && l.batches[0].end.Seq <= seq {
+		l.discardFirstBatch()
+	}
+}
+
+func (l *retainedLog) discardFirstBatch() {
+	l.size -= l.batches[0].size
+	l.batches[0], l.batches = confirmedBatch{}, l.batches[1:]
+}
+
+func (l *retainedLog) clone() *retainedLog { return &retainedLog{slices.Clone(l.batches), l.size} }
 
 func (l *retainedLog) appendBatch(batch confirmedBatch) {
 	l.batches, l.size = append(l.batches, batch), l.size+batch.size

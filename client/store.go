@@ -60,8 +60,9 @@ type Store struct {
 	unresolved eventstream.IDList
 	drops      []eventstream.Drop
 
-	retained    retainedLog
-	streamCount int
+	retained retainedLog
+	// streamBacklogs holds, for each live stream, the latest events that it has not read.
+	streamBacklogs []*retainedLog
 	// fetched holds the events that a read last had to get from the server.
 	fetched retainedLog
 
@@ -176,7 +177,7 @@ func (s *Store) flush() {
 	}
 	status := s.machine.Status()
 	if len(effects.Confirmed) > 0 {
-		s.retained.add(s.machineStatus.Cursor, status.Cursor, effects.Confirmed, s.getRetainedSize())
+		s.retainEvents(s.machineStatus.Cursor, status.Cursor, effects.Confirmed)
 	}
 	hasDelivery := len(effects.Confirmed) > 0 || effects.Checkpoint != nil
 	if hasDelivery {
@@ -241,11 +242,16 @@ func (s *Store) runCallbacks(effects *syncstate.Effects) {
 	}
 }
 
-func (s *Store) getRetainedSize() int {
-	if s.options.RetainedSize < 0 && s.streamCount > 0 {
-		return defaultRetainedSize
+func (s *Store) retainEvents(start, end Cursor, records []Record) {
+	if s.options.RetainedSize < 0 && len(s.streamBacklogs) == 0 {
+		s.retained = retainedLog{}
+		return
 	}
-	return s.options.RetainedSize
+	batch := newConfirmedBatch(start, end, records)
+	s.retained.add(batch, s.options.RetainedSize)
+	for _, backlog := range s.streamBacklogs {
+		backlog.add(batch, maxStreamBacklogSize)
+	}
 }
 
 // RecoverySnapshot returns the Start for a new storage, with the same ClientID,

@@ -19,6 +19,11 @@ const (
 	maxFetchSize    = 4 << 20
 )
 
+// maxStreamBacklogSize bounds the unread events that a device keeps for a live stream.
+// A stream beyond it downloads events a second time, and never reaches the head on a
+// link with less than twice the store's rate.
+const maxStreamBacklogSize = 32 << 20
+
 // storeSnapshot is what a read needs to know of a Store at one instant.
 type storeSnapshot struct {
 	Status
@@ -35,14 +40,14 @@ type storeSnapshot struct {
 // A slow consumer never delays sync. An error is the last item.
 func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Message, error] {
 	return newStream(ctx, s.options.StoreID, options.Filter, func(c *consumer) (err error) {
-		s.addStreamCount(1)
-		defer s.addStreamCount(-1)
+		backlog := s.openBacklog(options.IsLive)
+		defer s.closeBacklog(backlog)
 		snapshot, changed := s.takeSnapshot(options.IncludePending)
 		if c.position, err = s.resolvePosition(options.After, snapshot); err != nil {
 			return err
 		}
 		for {
-			isAtEnd, err := s.streamBatch(c, snapshot)
+			isAtEnd, err := s.streamBatch(c, snapshot, backlog)
 			switch {
 			case err == nil && isAtEnd && !options.IsLive:
 				return signalFreshness(c, snapshot, true)
@@ -67,10 +72,21 @@ func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Mes
 	})
 }
 
-func (s *Store) addStreamCount(difference int) {
+// openBacklog returns the retained events. If isLive, the Store adds new ones until closeBacklog.
+func (s *Store) openBacklog(isLive bool) *retainedLog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.streamCount += difference
+	backlog := s.retained.clone()
+	if isLive {
+		s.streamBacklogs = append(s.streamBacklogs, backlog)
+	}
+	return backlog
+}
+
+func (s *Store) closeBacklog(backlog *retainedLog) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streamBacklogs = slices.DeleteFunc(s.streamBacklogs, func(other *retainedLog) bool { return other == backlog })
 }
 
 // takeSnapshot also returns a channel that the next change closes.
@@ -104,8 +120,11 @@ func (s *Store) resolvePosition(cursor string, snapshot storeSnapshot) (*eventst
 	return parsePosition(s.options.StoreID, cursor, func() (Cursor, error) { return snapshot.Cursor, nil })
 }
 
-func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot) (isAtEnd bool, err error) {
-	records, err := s.readConfirmed(c.ctx, c.position.Confirmed, snapshot, batchEventCount)
+func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retainedLog) (isAtEnd bool, err error) {
+	s.mutex.Lock()
+	backlog.discardThrough(c.position.Confirmed.Seq)
+	s.mutex.Unlock()
+	records, err := s.readConfirmed(c.ctx, c.position.Confirmed, snapshot, batchEventCount, backlog)
 	if err == nil {
 		err = c.advance(records, snapshot.device)
 	}
@@ -137,8 +156,8 @@ func signalFreshness(c *consumer, snapshot storeSnapshot, isFinal bool) error {
 }
 
 // readConfirmed returns up to maxCount of the events from after to the snapshot's
-// cursor, and at least one if there are any.
-func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeSnapshot, maxCount int) ([]Record, error) {
+// cursor, and at least one if there are any. backlog may hold more than the Store retains.
+func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeSnapshot, maxCount int, backlog *retainedLog) ([]Record, error) {
 	if after.Seq > snapshot.Cursor.Seq && snapshot.State == StateLive {
 		// After a crash the device is behind its consumers for a while. If it is live
 		// and still behind, only the server can tell whether the cursor is foreign.
@@ -150,7 +169,7 @@ func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeS
 		return nil, err
 	}
 	untilSeq := min(snapshot.Cursor.Seq, after.Seq+uint64(maxCount))
-	batches := s.findBatches(after.Seq, untilSeq)
+	batches := s.findBatches(after.Seq, untilSeq, backlog)
 	if batches == nil {
 		// Fetching more than a small page lets the next pages share the request.
 		fetched, err := s.fetchBatches(ctx, after, min(snapshot.Cursor.Seq, max(untilSeq, after.Seq+batchEventCount)))
@@ -169,10 +188,10 @@ func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeS
 }
 
 // findBatches returns nil if the device does not have event afterSeq+1.
-func (s *Store) findBatches(afterSeq, untilSeq uint64) []confirmedBatch {
+func (s *Store) findBatches(afterSeq, untilSeq uint64, backlog *retainedLog) []confirmedBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, log := range []*retainedLog{&s.retained, &s.fetched} {
+	for _, log := range []*retainedLog{backlog, &s.retained, &s.fetched} {
 		if log.containsEvent(afterSeq + 1) {
 			return log.selectBatches(afterSeq, untilSeq)
 		}
@@ -241,7 +260,7 @@ func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, e
 	if options.Before != "" {
 		return s.readBackwardPage(ctx, position.Confirmed, options, scanCount)
 	}
-	records, err := s.readConfirmed(ctx, position.Confirmed, snapshot, scanCount)
+	records, err := s.readConfirmed(ctx, position.Confirmed, snapshot, scanCount, &retainedLog{})
 	if err != nil {
 		return Page{}, err
 	}

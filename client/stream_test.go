@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -309,6 +310,40 @@ func TestOffsetPagerIsCaughtAndCursorPagerIsNot(t *testing.T) {
 	skipCount, repeatCount := countSkipsAndRepeats(log, wrong.rows)
 	t.Logf("the offset pager skipped %d and repeated %d of %d events", skipCount, repeatCount, len(log))
 	require.Positive(t, skipCount+repeatCount)
+}
+
+func TestLaggingStreamReadsItsBacklogWithoutTheServer(t *testing.T) {
+	server := client.Server{URLs: startCluster(t).URLs()}
+	for _, retainedSize := range []int{1000, -1} {
+		store := openStore(t, server.URLs, client.Options{StoreID: fmt.Sprint("retained", retainedSize), RetainedSize: retainedSize})
+		var view timeline
+		readUntil := pullStream(t, &view, store.Stream(newContext(t), client.StreamOptions{IsLive: true}))
+		readUntil(client.MessageCaughtUp)
+		for range 10 {
+			confirm(t, store, newNotes(500)...)
+		}
+		store.GoOffline()
+		readUntil(client.MessageStale)
+		require.Len(t, view.confirmed, 5000)
+	}
+}
+
+func TestStreamBeyondItsBacklogReadsFromTheServer(t *testing.T) {
+	server := client.Server{URLs: startCluster(t).URLs()}
+	store := openStore(t, server.URLs, client.Options{})
+	var view timeline
+	readUntil := pullStream(t, &view, store.Stream(newContext(t), client.StreamOptions{IsLive: true}))
+	readUntil(client.MessageCaughtUp)
+	const eventCount = 40
+	for range eventCount {
+		confirm(t, store, newEvent("note", strings.Repeat("a", 1_000_000)))
+	}
+	store.GoOffline()
+	readUntil(client.MessageStale)
+	require.Empty(t, view.confirmed, "40 MB exceed the backlog")
+	store.GoOnline()
+	readUntil(client.MessageCaughtUp)
+	require.Len(t, view.confirmed, eventCount)
 }
 
 func TestBlockedConsumerDoesNotDelaySync(t *testing.T) {

@@ -123,6 +123,20 @@ test("events that an offline store no longer retains fail a page and delay a liv
   expect(listSeqs(await readThrough(stream, "caught_up"))).toEqual(createRange(1, 9000));
 });
 
+test("a live stream that lags behind the retained events reads its backlog without the server", async () => {
+  const storeId = createStoreId();
+  const store = await openSyncedDevice(storeId, 0);
+  const stream = store.stream({ isLive: true });
+  await readThrough(stream, "caught_up");
+  for (let count = 500; count <= 2000; count += 500) {
+    await getNode().seed(storeId, 500);
+    await expect.poll(() => store.getStatus().seq).toBe(count);
+  }
+  store.goOffline();
+  expect(listSeqs(await readThrough(stream, "stale"))).toEqual(createRange(1, 2000));
+  await stream.return();
+});
+
 test("a reader reports a dead node as stale and continues without a gap", async () => {
   const [storeId, node] = [createStoreId(), await startOwnNode()];
   await node.seed(storeId, 2);

@@ -61,7 +61,27 @@ export class DeviceReader implements Reader {
     const snapshot = this.#takeSnapshot(options);
     const position = this.#resolvePosition(options.after, snapshot);
     const consumer = new Consumer(position, options.signal);
-    return consumer.deliver(this.#follow(consumer, position, snapshot, options));
+    return consumer.deliver(this.#followWithBacklog(consumer, position, snapshot, options));
+  }
+
+  async *#followWithBacklog(
+    consumer: Consumer,
+    position: Position,
+    snapshot: ReadSnapshot,
+    options: StreamOptions,
+  ): AsyncGenerator<Message | Iterable<Message>> {
+    const { retained, streamBacklogs } = this.#source.replica;
+    const backlog = retained.clone();
+    const release = () => streamBacklogs.delete(backlog);
+    if (options.isLive) streamBacklogs.add(backlog);
+    // After an abort, the app may never resume this generator.
+    options.signal?.addEventListener("abort", release);
+    try {
+      yield* this.#follow(consumer, position, snapshot, options, backlog);
+    } finally {
+      options.signal?.removeEventListener("abort", release);
+      release();
+    }
   }
 
   async *#follow(
@@ -69,11 +89,13 @@ export class DeviceReader implements Reader {
     position: Position,
     snapshot: ReadSnapshot,
     options: StreamOptions,
+    backlog: RetainedLog,
   ): AsyncGenerator<Message | Iterable<Message>> {
     const { isLive, filter, signal } = options;
     for (; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
       try {
-        const records = await this.#readConfirmed(position.confirmed, snapshot, BATCH_EVENT_COUNT, signal);
+        backlog.discardThrough(position.confirmed.seq);
+        const records = await this.#readConfirmed(position.confirmed, snapshot, BATCH_EVENT_COUNT, signal, backlog);
         yield advancePosition(position, records, snapshot.device, filter);
         if (!checkEnd(position.confirmed, snapshot)) {
           await yieldToEventLoop();
@@ -101,6 +123,7 @@ export class DeviceReader implements Reader {
     snapshot: ReadSnapshot,
     maxCount: number,
     signal: AbortSignal | undefined,
+    backlog?: RetainedLog,
   ): Promise<readonly LogRecord[]> {
     if (after.seq > snapshot.cursor.seq && snapshot.status.state === "live") {
       // After a crash the device is behind its consumers for a while. If it is live
@@ -111,8 +134,8 @@ export class DeviceReader implements Reader {
     }
     if (checkEnd(after, snapshot)) return [];
     const untilSeq = Math.min(snapshot.cursor.seq, after.seq + maxCount);
-    let log = [this.#source.replica.retained, this.#fetched].find((candidate) =>
-      candidate.containsEvent(after.seq + 1),
+    let log = [backlog, this.#source.replica.retained, this.#fetched].find((candidate) =>
+      candidate?.containsEvent(after.seq + 1),
     );
     if (!log) {
       // Fetching more than a small page lets the next pages share the request.

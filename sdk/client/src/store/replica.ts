@@ -1,3 +1,4 @@
+import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual, type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
@@ -16,6 +17,12 @@ import type { Json } from "../types.js";
 import { RetainedLog } from "./retained.js";
 
 /**
+ * Bounds the unread events that a device keeps for a live stream. A stream beyond it downloads events
+ * a second time, and never reaches the head on a link with less than twice the store's rate.
+ */
+const MAX_STREAM_BACKLOG_SIZE = 32 << 20;
+
+/**
  * The state of one open store in memory. The owner's replica is ahead of the storage by at most one
  * unsaved checkpoint. That of another tab only follows the storage, so it never moves backward when
  * the owner closes.
@@ -24,6 +31,8 @@ export class Replica {
   /** Is replaced when another tab's checkpoint is loaded, and so never during a connection. */
   machine: Machine;
   readonly retained = new RetainedLog();
+  /** For each live stream, the latest events that it has not read. */
+  readonly streamBacklogs = new Set<RetainedLog>();
   /** The stored commits whose outcome has not been reported, in order. */
   readonly pending: PendingCommit[] = [];
   pendingSize = 0;
@@ -73,7 +82,7 @@ export class Replica {
       this.#view.applyChanges(changes);
     }
     const cursor = parseCursor(header.cursor);
-    for (const batch of rows.confirmed) this.retained.add(batch, this.retainedSize);
+    this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
     this.#addDrops(rows.drops);
     this.#savedSeq = cursor.seq;
@@ -110,6 +119,13 @@ export class Replica {
     this.applyRows({ ...rows, pending: deleted.concat(rows.pending) }, onResolved);
   }
 
+  #retainBatches(batches: readonly RecordBatch[]): void {
+    for (const batch of batches) {
+      this.retained.add(batch, this.retainedSize);
+      for (const backlog of this.streamBacklogs) backlog.add(batch, MAX_STREAM_BACKLOG_SIZE);
+    }
+  }
+
   #takePending(count: number): PendingCommit[] {
     const rows = this.pending.splice(0, count);
     for (const { record } of rows) this.pendingSize -= record.bytes.length;
@@ -124,7 +140,7 @@ export class Replica {
 
   /** Records the result of the owner's machine.flush. */
   applyEffects({ confirmed, checkpoint }: Effects): void {
-    for (const batch of confirmed) this.retained.add(batch, this.retainedSize);
+    this.#retainBatches(confirmed);
     if (!checkpoint) return;
     this.#takePending(checkpoint.outcomes.length);
     this.#unsaved ??= { cursor: checkpoint.cursor, viewChanges: new Map(), outcomes: [] };

@@ -25,6 +25,18 @@ export class RetainedLog {
     }
   }
 
+  /** Discards the batches that hold no event after seq. */
+  discardThrough(seq: number): void {
+    const count = this.#batches.findLastIndex((batch) => batch.end.seq <= seq) + 1;
+    for (const batch of this.#batches.splice(0, count)) this.size -= measureRecords(batch.records);
+  }
+
+  clone(): RetainedLog {
+    const copy = new RetainedLog();
+    [copy.#batches, copy.size] = [this.#batches.slice(), this.size];
+    return copy;
+  }
+
   clear(): void {
     this.#batches = [];
     this.size = 0;
