@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/peerwire"
@@ -38,7 +36,7 @@ func (n *Node) NewConnectionID() uint64 { return n.lastID.Add(1) }
 
 // Send implements backend.Backend.
 func (n *Node) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
-	n.inbox.addOrMarkLoss(storeID, func(time.Time) { n.engine.Relay.Send(storeID, connection, message) }, proto.Size(message), func() input {
+	n.inbox.addOrMarkLoss(storeID, func(time.Time) { n.engine.Relay.Send(storeID, connection, message) }, message.SizeVT(), func() input {
 		return func(time.Time) { n.engine.Relay.Resubscribe(storeID) }
 	})
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/wistera/lineal/internal/backend"
 	"github.com/wistera/lineal/internal/peer"
 	"github.com/wistera/lineal/internal/peerwire"
@@ -160,7 +158,7 @@ type peerHandler struct{ *Node }
 
 func (h peerHandler) OnMessage(from uint64, _ peer.Lane, data []byte) error {
 	envelope := &peerwire.Envelope{}
-	if err := proto.Unmarshal(data, envelope); err != nil {
+	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
 	}
 	switch {

@@ -14,7 +14,7 @@ const (
 	maxPooledSize = 4 << 20
 )
 
-// frameBuffer holds encoded frames. The senders share the empty ones, because a node may have hundreds.
+// frameBuffer holds encoded frames. All connections share the empty ones, because a node may have hundreds.
 type frameBuffer []byte
 
 var bufferPool sync.Pool
@@ -27,6 +27,12 @@ func (b frameBuffer) acquire() frameBuffer {
 		}
 	}
 	return b
+}
+
+func (b frameBuffer) release() {
+	if b != nil && cap(b) <= maxPooledSize {
+		bufferPool.Put(&b)
+	}
 }
 
 // queueBudget bounds the bytes that all senders have queued or are writing.
@@ -43,7 +49,5 @@ func (b *queueBudget) hasRoom(queueSize int) bool {
 
 func (b *queueBudget) release(frames frameBuffer) {
 	b.usedSize.Add(-int64(len(frames)))
-	if frames != nil && cap(frames) <= maxPooledSize {
-		bufferPool.Put(&frames)
-	}
+	frames.release()
 }

@@ -112,9 +112,5 @@ func writeJSON(connection net.Conn, value any) error {
 }
 
 func readJSON(reader *bufio.Reader, maxSize int, value any) error {
-	payload, err := readFrame(reader, maxSize)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(payload, value)
+	return readFrame(reader, maxSize, func(payload []byte) error { return json.Unmarshal(payload, value) })
 }

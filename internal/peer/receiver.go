@@ -86,18 +86,16 @@ func (t *Transport) receiveMessages(hello handshake, connection net.Conn, reader
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	for {
-		payload, err := readFrame(reader, MaxMessageSize)
-		if err != nil {
+	handle := func(payload []byte) error {
+		if len(payload) == 0 {
+			_, err := connection.Write([]byte{0})
 			return err
 		}
-		if len(payload) == 0 {
-			_, err = connection.Write([]byte{0})
-		} else {
-			t.Counters.ReceivedBytes.Add(uint64(frameHeaderSize + len(payload)))
-			err = t.config.Handler.OnMessage(hello.From, hello.Lane, payload)
-		}
-		if err != nil {
+		t.Counters.ReceivedBytes.Add(uint64(frameHeaderSize + len(payload)))
+		return t.config.Handler.OnMessage(hello.From, hello.Lane, payload)
+	}
+	for {
+		if err := readFrame(reader, MaxMessageSize, handle); err != nil {
 			return err
 		}
 	}

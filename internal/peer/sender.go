@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/wistera/lineal/internal/rawsocket"
 )
 
@@ -57,19 +55,18 @@ func newSender(transport *Transport, key senderKey) *sender {
 	return &sender{senderKey: key, transport: transport, queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1)}
 }
 
-func (s *sender) enqueue(message proto.Message, canWrite bool) bool {
+func (s *sender) enqueue(message Message, canWrite bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	budget, start := &s.transport.budget, len(s.queue)
 	if !budget.hasRoom(start) {
 		return false
 	}
-	queue, err := proto.MarshalOptions{}.MarshalAppend(append(s.queue.acquire(), pingFrame[:]...), message)
-	if size := len(queue) - start - frameHeaderSize; err != nil || size > MaxMessageSize {
-		s.transport.config.Logger.Error("cannot encode a peer message", "peer", s.nodeID, "size", size, "error", err)
+	queue, err := appendFrame(s.queue.acquire(), message)
+	if err != nil {
+		s.transport.config.Logger.Error("cannot encode a peer message", "peer", s.nodeID, "error", err)
 		return false
 	}
-	sealFrame(queue[start:])
 	s.queue = queue
 	budget.usedSize.Add(int64(len(queue) - start))
 	if canWrite && start == 0 && s.writeDirectly() {

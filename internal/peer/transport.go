@@ -15,8 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // Lane selects one of the connections to a peer.
@@ -30,6 +28,13 @@ const (
 	// laneRequest carries one request from a node that is starting, and may not be a member.
 	laneRequest
 )
+
+// Message is a protobuf message with generated codecs.
+type Message interface {
+	SizeVT() int
+	// MarshalToSizedBufferVT writes to the end of buffer.
+	MarshalToSizedBufferVT(buffer []byte) (size int, err error)
+}
 
 // Handler receives a Transport's input. Its methods are called concurrently.
 type Handler interface {
@@ -115,17 +120,17 @@ func (t *Transport) Serve(listener net.Listener) {
 
 // Send encodes message and queues it without blocking. It returns false if it
 // dropped the message because the queue is full.
-func (t *Transport) Send(nodeID uint64, lane Lane, message proto.Message) bool {
+func (t *Transport) Send(nodeID uint64, lane Lane, message Message) bool {
 	return t.send(senderKey{nodeID, lane}, message, false)
 }
 
 // SendDirectly is Send on LaneLive, but writes on the caller's goroutine if it can
 // without blocking. That costs the caller the write, and saves waking a thread.
-func (t *Transport) SendDirectly(nodeID uint64, message proto.Message) bool {
+func (t *Transport) SendDirectly(nodeID uint64, message Message) bool {
 	return t.send(senderKey{nodeID, LaneLive}, message, true)
 }
 
-func (t *Transport) send(key senderKey, message proto.Message, canWrite bool) bool {
+func (t *Transport) send(key senderKey, message Message, canWrite bool) bool {
 	isQueued := t.getSender(key).enqueue(message, canWrite)
 	if !isQueued {
 		t.Counters.DroppedMessages.Add(1)

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/wistera/lineal/internal/certificates"
 	"github.com/wistera/lineal/internal/certificates/certificatetest"
@@ -51,13 +49,20 @@ func startPair(t *testing.T) (sender, receiver *endpoint) {
 }
 
 func (e *endpoint) OnMessage(_ uint64, lane Lane, data []byte) error {
-	var message wrapperspb.BytesValue
-	err := proto.Unmarshal(data, &message)
 	select {
-	case e.received[lane] <- message.GetValue():
+	case e.received[lane] <- bytes.Clone(data):
 	case <-e.ctx.Done():
 	}
-	return err
+	return nil
+}
+
+// rawMessage is its own encoding.
+type rawMessage []byte
+
+func (m rawMessage) SizeVT() int { return len(m) }
+
+func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer[len(buffer)-len(m):], m), nil
 }
 
 func (e *endpoint) OnUnreachable(uint64, Lane) { signal(e.unreachable) }
@@ -82,13 +87,13 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	require.Zero(t, sender.Counters.OpenConnections.Load())
 	sizes := []int{1, readBufferSize - 8, readBufferSize, readBufferSize + 1, 5 << 20, 2}
 	for index, size := range sizes {
-		require.True(t, sender.Send(2, LaneLive, wrapperspb.Bytes(bytes.Repeat([]byte{byte(index)}, size))))
+		require.True(t, sender.Send(2, LaneLive, rawMessage(bytes.Repeat([]byte{byte(index)}, size))))
 	}
 	for index, size := range sizes {
 		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, receiver.received[LaneLive])), "message %d", index)
 	}
 	// The receiver knows the sender's address only from the handshake.
-	receiver.Send(1, LaneLive, wrapperspb.Bytes([]byte("answer")))
+	receiver.Send(1, LaneLive, rawMessage("answer"))
 	require.Equal(t, "answer", string(receive(t, sender.received[LaneLive])))
 }
 
@@ -97,10 +102,10 @@ func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
 	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize
 	sender, receiver := startPair(t)
 	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxDirectSize-1000-index) }
-	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("opens the connection")))
+	sender.Send(2, LaneLive, rawMessage("opens the connection"))
 	receive(t, receiver.received[LaneLive])
 	for index := range messageCount {
-		require.True(t, sender.SendDirectly(2, wrapperspb.Bytes(newPayload(index))))
+		require.True(t, sender.SendDirectly(2, rawMessage(newPayload(index))))
 	}
 	for index := range messageCount {
 		require.True(t, bytes.Equal(newPayload(index), receive(t, receiver.received[LaneLive])), "message %d", index)
@@ -110,10 +115,10 @@ func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
 func TestDirectWritesDoNotHideASilentPeer(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
-	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("the last that is read")))
+	sender.Send(2, LaneLive, rawMessage("the last that is read"))
 	receive(t, receiver.received[LaneLive])
 	require.Eventually(t, func() bool {
-		sender.SendDirectly(2, wrapperspb.Bytes([]byte("never read")))
+		sender.SendDirectly(2, rawMessage("never read"))
 		return len(sender.unreachable) > 0
 	}, testTimeout, 5*time.Millisecond)
 }
@@ -121,25 +126,25 @@ func TestDirectWritesDoNotHideASilentPeer(t *testing.T) {
 func TestBlockedBulkLaneIsBoundedAndDoesNotDelayTheLiveLane(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
-	chunk, queuedSize := wrapperspb.Bytes(make([]byte, 1<<20)), 0
+	chunk, queuedSize := rawMessage(make([]byte, 1<<20)), 0
 	for sender.Send(2, LaneBulk, chunk) {
-		queuedSize += len(chunk.GetValue())
+		queuedSize += len(chunk)
 		require.Less(t, queuedSize, 4*maxQueueSize)
 	}
-	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("live")))
+	sender.Send(2, LaneLive, rawMessage("live"))
 	require.Equal(t, "live", string(receive(t, receiver.received[LaneLive])))
 }
 
 func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
-	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("never read, so the ping behind it gets no answer")))
+	sender.Send(2, LaneLive, rawMessage("never read, so the ping behind it gets no answer"))
 	receive(t, sender.unreachable)
 
 	replacement := startEndpoint(t, 2, nil)
 	sender.peerAddress.Store(replacement.address)
 	receiver.Close()
-	sender.Send(2, LaneLive, wrapperspb.Bytes([]byte("again")))
+	sender.Send(2, LaneLive, rawMessage("again"))
 	require.Equal(t, "again", string(receive(t, replacement.received[LaneLive])))
 	replacement.Close()
 	receive(t, sender.unreachable)
@@ -192,9 +197,10 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(append(encodeFrame([]byte("payload"))[:frameHeaderSize], "damaged"...))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if payload, err := readFrame(bufio.NewReaderSize(bytes.NewReader(data), 16), 1<<10); err == nil {
+		_ = readFrame(bufio.NewReaderSize(bytes.NewReader(data), 16), 1<<10, func(payload []byte) error {
 			require.True(t, bytes.HasPrefix(data, encodeFrame(payload)))
-		}
+			return nil
+		})
 	})
 }
 
@@ -206,7 +212,7 @@ func TestStalledPeersShareOneBudget(t *testing.T) {
 		addresses[nodeID] = startEndpoint(t, nodeID, nil).address
 	}
 	sender.budget.maxSize, sender.config.ResolveAddress = maxSize, func(nodeID uint64) string { return addresses[nodeID] }
-	message := wrapperspb.Bytes(make([]byte, messageSize))
+	message := rawMessage(make([]byte, messageSize))
 	for range 500 {
 		for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
 			sender.Send(nodeID, LaneBulk, message)

@@ -1,15 +1,13 @@
 package peerwire
 
-import "google.golang.org/protobuf/proto"
-
 // targetBatchSize keeps a batch far below the transport's limit for one message.
 const targetBatchSize = 4 << 20
 
 // SplitBatch divides messages into the first batch and the rest.
-func SplitBatch[M proto.Message](messages []M) (batch, rest []M) {
+func SplitBatch[M interface{ SizeVT() int }](messages []M) (batch, rest []M) {
 	size := 0
 	for index := 1; index < len(messages); index++ {
-		if size += proto.Size(messages[index-1]); size >= targetBatchSize {
+		if size += messages[index-1].SizeVT(); size >= targetBatchSize {
 			return messages[:index:index], messages[index:]
 		}
 	}

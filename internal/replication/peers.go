@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/wistera/lineal/internal/replication/replicationpb"
 )
 
@@ -119,11 +117,11 @@ func (h *Host) runPeerTimers() {
 	}
 }
 
-// Receive handles an envelope from another node. An error means that data is malformed.
+// Receive handles an envelope from another node, and may retain data. An error means that data is malformed.
 func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	h.now = h.clock.Advance(now)
 	envelope := &replicationpb.Envelope{}
-	if err := proto.Unmarshal(data, envelope); err != nil {
+	if err := envelope.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("decode envelope from node %d: %w", from, err)
 	}
 	if envelope.Version != formatVersion {
@@ -223,6 +221,11 @@ func (h *Host) sealEnvelope(p *peer) {
 	envelope.IsWatching = h.isWatching(p)
 	envelope.AvoidsLeadership = h.shouldAvoidLeadership()
 	envelope.DiskDelayMs = uint32(h.measureDiskDelay().Milliseconds())
-	h.output.Envelopes = append(h.output.Envelopes, Envelope{To: p.nodeID, Data: mustMarshal(envelope)})
+	h.output.Envelopes = append(h.output.Envelopes, Envelope{To: p.nodeID, Data: encodeEnvelope(envelope)})
 	p.outbox, p.outboxSize, p.sendTime = nil, 0, h.now
+}
+
+func encodeEnvelope(envelope *replicationpb.Envelope) []byte {
+	data, _ := envelope.MarshalVT() // The generated encoder has no failure.
+	return data
 }

@@ -118,7 +118,7 @@ func (h *Host) sendSnapshotChunks(t *outgoingSnapshot, firstOffset int) {
 			Group: t.replica.group, TransferId: t.id, From: uint64(t.replica.id), To: uint64(t.to.id), Term: t.term,
 			ChunkIndex: t.acknowledgedCount + uint64(offset), Data: t.unacknowledged[offset],
 		}
-		data := mustMarshal(&replicationpb.Envelope{Version: formatVersion, SnapshotChunks: []*replicationpb.SnapshotChunk{chunk}})
+		data := encodeEnvelope(&replicationpb.Envelope{Version: formatVersion, SnapshotChunks: []*replicationpb.SnapshotChunk{chunk}})
 		h.output.Envelopes = append(h.output.Envelopes, Envelope{To: t.to.peer.nodeID, Data: data, IsBulk: true})
 		h.counters.SnapshotByteCount += uint64(len(data))
 		// The credit of one timer step keeps the rounding of deadlines from lowering the rate.
