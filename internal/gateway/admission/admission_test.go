@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -164,6 +165,17 @@ func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {
 	for _, retryTime := range retryTimes {
 		require.Zero(t, gate.Admit(retryTime))
 	}
+}
+
+func TestPushLimiterRemembersRefusedSenderAmongManyOthers(t *testing.T) {
+	limiter, now := NewPushLimiter(100, 1000), time.Unix(1, 0)
+	require.Zero(t, limiter.Admit(now, "store", "a", 500, 0))
+	for index := range 2 * generationSize {
+		if limiter.Admit(now, strconv.Itoa(index), "b", 1, 0); index%1000 == 0 {
+			require.Positive(t, limiter.Admit(now, "store", "a", 1, 0))
+		}
+	}
+	require.LessOrEqual(t, len(limiter.current)+len(limiter.previous), 3*generationSize)
 }
 
 func TestPushLimiter(t *testing.T) {

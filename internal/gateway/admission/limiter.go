@@ -1,10 +1,9 @@
 package admission
 
 import (
+	"hash/maphash"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
@@ -12,8 +11,8 @@ const (
 	BytesPerEvent = 4 << 10
 	// burstDuration is how far a sender may run ahead of its rate.
 	burstDuration = 2 * time.Second
-	// maxSenderCount bounds the state. The senders that are evicted are the least active.
-	maxSenderCount = 1 << 15
+	// generationSize bounds the state. A sender is forgotten after at least this many others have pushed.
+	generationSize = 1 << 15
 )
 
 // senderKey names a client, or a whole store if clientID is empty.
@@ -24,36 +23,51 @@ type senderKey struct{ storeID, clientID string }
 // within the limit before it, so no push is too large to pass.
 type PushLimiter struct {
 	clientRate, storeRate float64
+	seed                  maphash.Seed
 
-	mutex sync.Mutex
-	// paidUntil holds the time at which a sender's admitted events fit its rate.
-	paidUntil *simplelru.LRU[senderKey, time.Time]
+	mutex     sync.Mutex
+	startTime time.Time
+	// Both generations map a sender's hash to the time after startTime at which its admitted
+	// events fit its rate. Without strings and lists, a lookup misses the cache only once.
+	current, previous map[uint64]time.Duration
 }
 
 // NewPushLimiter takes positive rates, in events per second.
 func NewPushLimiter(clientRate, storeRate float64) *PushLimiter {
-	paidUntil, _ := simplelru.NewLRU[senderKey, time.Time](maxSenderCount, nil) // fails only for a size below 1
-	return &PushLimiter{clientRate: clientRate, storeRate: storeRate, paidUntil: paidUntil}
+	return &PushLimiter{clientRate: clientRate, storeRate: storeRate, seed: maphash.MakeSeed(), current: map[uint64]time.Duration{}}
 }
 
 // Admit charges a push of eventCount events and size bytes and returns 0, or
 // charges nothing and returns the delay after which the push may pass.
 func (p *PushLimiter) Admit(now time.Time, storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
+	clientKey, storeKey := maphash.Comparable(p.seed, senderKey{storeID, clientID}), maphash.Comparable(p.seed, senderKey{storeID: storeID})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	clientKey, storeKey := senderKey{storeID, clientID}, senderKey{storeID: storeID}
-	clientDebt, storeDebt := p.getDebt(now, clientKey), p.getDebt(now, storeKey)
+	if p.startTime.IsZero() {
+		p.startTime = now
+	}
+	elapsed := now.Sub(p.startTime)
+	clientDebt, storeDebt := p.getDebt(elapsed, clientKey), p.getDebt(elapsed, storeKey)
 	if excess := max(clientDebt, storeDebt) - burstDuration; excess > 0 {
 		// The sender returns with half a burst, enough for several pipelined pushes.
 		return excess + burstDuration/2
 	}
 	cost := float64(max(1, eventCount, size/BytesPerEvent)) * float64(time.Second)
-	p.paidUntil.Add(clientKey, now.Add(clientDebt+time.Duration(cost/p.clientRate)))
-	p.paidUntil.Add(storeKey, now.Add(storeDebt+time.Duration(cost/p.storeRate)))
+	p.current[clientKey] = elapsed + clientDebt + time.Duration(cost/p.clientRate)
+	p.current[storeKey] = elapsed + storeDebt + time.Duration(cost/p.storeRate)
+	if len(p.current) >= generationSize {
+		p.previous, p.current = p.current, map[uint64]time.Duration{}
+	}
 	return 0
 }
 
-func (p *PushLimiter) getDebt(now time.Time, key senderKey) time.Duration {
-	paidUntil, _ := p.paidUntil.Get(key)
-	return max(paidUntil.Sub(now), 0)
+func (p *PushLimiter) getDebt(elapsed time.Duration, key uint64) time.Duration {
+	paidUntil, isFound := p.current[key]
+	if !isFound {
+		// A sender that is only refused must stay known too.
+		if paidUntil, isFound = p.previous[key]; isFound {
+			p.current[key] = paidUntil
+		}
+	}
+	return max(paidUntil-elapsed, 0)
 }
