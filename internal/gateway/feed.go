@@ -134,7 +134,7 @@ func (f *feed) scheduleFlush() {
 		inbox.input, inbox.err = delivery.Input{}, &refusal{code: wire.CodeOverloaded, reason: "the node fell behind the store's updates"}
 	}
 	if !inbox.isFlushing && f.claimDueInput() {
-		go f.flush()
+		f.gateway.flushes.addFeed(f)
 	}
 }
 
@@ -160,11 +160,10 @@ func (f *feed) setTimer(due time.Time) {
 }
 
 func (f *feed) flush() {
-	// Connections can join and leave between consecutive flushes.
-	for isDue := true; isDue; {
-		f.mutex.Lock()
-		isDue = f.err == nil && f.flushOnce()
-		f.mutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err == nil && f.flushOnce() {
+		f.gateway.flushes.addFeed(f)
 	}
 }
 

@@ -60,6 +60,7 @@ type Gateway struct {
 	budget   *admission.FlushBudget
 	limiter  *admission.PushLimiter
 	streams  delivery.StreamPool
+	flushes  flushQueue
 	// inbound holds the bytes of large messages that are being received.
 	inbound *semaphore.Weighted
 	// queuedSize is the sum of the sockets' queues.
@@ -88,6 +89,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
 		inbound: semaphore.NewWeighted(max(config.MemoryBudget/inboundDivisor, 2*wire.MaxClientEnvelopeSize)),
 	}
+	g.flushes.maxWorkerCount = coreCount
 	g.budget = admission.NewFlushBudget(g.lane)
 	var lane logread.Lane
 	if !config.Tuning.DisableLane {

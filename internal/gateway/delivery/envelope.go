@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,11 +17,20 @@ import (
 const (
 	envelopeMessagesField = 1
 	messageBlockField     = 3
+	messageFrameField     = 2
 	blockDataField        = 7
 )
 
+// maxMessageHeaderSize covers two tags and sizes.
+const maxMessageHeaderSize = 2 * (1 + binary.MaxVarintLen32)
+
 func appendFieldHeader(data []byte, field protowire.Number, size int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(size))
+}
+
+// appendMessageHeader starts a message in envelope, whose body is the given field and has size bytes.
+func appendMessageHeader(envelope []byte, field protowire.Number, size int) []byte {
+	return appendFieldHeader(appendFieldHeader(envelope, envelopeMessagesField, protowire.SizeTag(field)+protowire.SizeBytes(size)), field, size)
 }
 
 // AppendMessage appends message to an encoded wire.ServerEnvelope.
@@ -39,16 +50,23 @@ func AppendRestart(envelope []byte, code, text string, retryAfter time.Duration)
 }
 
 func appendFrame(envelope []byte, frame *wire.Frame) []byte {
-	return AppendMessage(envelope, &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: frame}})
+	size := frame.SizeVT()
+	envelope = appendMessageHeader(slices.Grow(envelope, maxMessageHeaderSize+size), messageFrameField, size)
+	envelope = envelope[:len(envelope)+size]
+	_, _ = frame.MarshalToSizedBufferVT(envelope) // The generated encoder has no failure.
+	return envelope
 }
 
 func appendHeartbeat(envelope []byte, heartbeat *wire.Heartbeat) []byte {
 	return AppendMessage(envelope, &wire.ServerMessage{Body: &wire.ServerMessage_Heartbeat{Heartbeat: heartbeat}})
 }
 
-func marshalUpdate(update *wire.Update) []byte {
-	plain, _ := proto.Marshal(update) // cannot fail: an Update has no string field
-	return plain
+// marshalUpdate uses the memory of buffer if it is large enough.
+func marshalUpdate(buffer []byte, update *wire.Update) []byte {
+	size := update.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	_, _ = update.MarshalToSizedBufferVT(buffer) // The generated encoder has no failure.
+	return buffer
 }
 
 // EncodeBlock returns an envelope with block, in two parts. The data of a block
@@ -61,9 +79,5 @@ func EncodeBlock(block eventlog.Block) (prefix, data []byte) {
 	data, message.Data = message.GetData(), nil
 	fields, _ := proto.Marshal(message) // cannot fail: a Block has no string field
 	fields = appendFieldHeader(fields, blockDataField, len(data))
-	blockSize := len(fields) + len(data)
-
-	prefix = appendFieldHeader(nil, envelopeMessagesField, protowire.SizeTag(messageBlockField)+protowire.SizeBytes(blockSize))
-	prefix = appendFieldHeader(prefix, messageBlockField, blockSize)
-	return append(prefix, fields...), data
+	return append(appendMessageHeader(nil, messageBlockField, len(fields)+len(data)), fields...), data
 }

@@ -12,6 +12,7 @@ package delivery
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
@@ -25,7 +26,12 @@ const (
 	// maxResumeSize bounds the records that Resume compresses itself, because its
 	// caller holds up the live sessions meanwhile.
 	maxResumeSize = 32 << 10
+	// A typical update fits these, and so needs no allocation besides its frame.
+	updateBufferSize   = 32 << 10
+	typicalRecordCount = 8
 )
+
+var updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
 
 // Sink is a connection as its feed sees it. Its methods must not block or call the feed.
 type Sink interface {
@@ -190,7 +196,7 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 	case cursor.Seq != f.queue.Head.Seq:
 		return action, block
 	}
-	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(f.queue.Snapshot()), 1)))
+	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
 	resumed.isLive = true
 	f.liveCount++
 	f.encoder.restartStream()
@@ -215,10 +221,12 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			isDeliverable = isDeliverable && f.queue.Head == previousHead
 		}
 		if isDeliverable && f.liveCount > 0 {
-			plain := marshalUpdate(update)
+			buffer := updateBuffers.Get().(*[updateBufferSize]byte)
+			plain := marshalUpdate(buffer[:], update)
 			if isDeliverable = len(plain) <= eventlog.MaxPlainSize; isDeliverable {
 				frames = appendFrame(frames, f.encoder.encode(now, plain, f.liveCount))
 			}
+			updateBuffers.Put(buffer)
 		}
 	}
 
@@ -245,7 +253,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 
 func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	start := f.queue.Head
-	confirmed, err := f.queue.Apply(update, nil)
+	confirmed, err := f.queue.Apply(update, make([]eventlog.Record, 0, typicalRecordCount))
 	switch {
 	case err != nil:
 		return err

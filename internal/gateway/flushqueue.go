@@ -1,0 +1,43 @@
+package gateway
+
+import "sync"
+
+// flushQueue runs the flushes that are due on a bounded number of goroutines, which exist
+// only while it has work. One turn of the node makes hundreds of small feeds due, and a
+// goroutine for each would cost an eighth of their flushes, mostly to grow its stack.
+type flushQueue struct {
+	maxWorkerCount int
+
+	mutex       sync.Mutex
+	feeds       []*feed
+	workerCount int
+}
+
+func (q *flushQueue) addFeed(due *feed) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.feeds = append(q.feeds, due)
+	if q.workerCount < q.maxWorkerCount {
+		q.workerCount++
+		go q.runWorker()
+	}
+}
+
+func (q *flushQueue) runWorker() {
+	for due := q.takeFeed(); due != nil; due = q.takeFeed() {
+		due.flush()
+	}
+}
+
+// takeFeed returns the oldest feed, or nil if the worker must end.
+func (q *flushQueue) takeFeed() (due *feed) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.feeds) == 0 {
+		q.workerCount--
+		return nil
+	}
+	due, q.feeds[0] = q.feeds[0], nil
+	q.feeds = q.feeds[1:]
+	return due
+}
