@@ -38,7 +38,7 @@ func (s *Sequencer) proposeItem(proposed *item, chainID uint64) {
 	if record.IsTombstone() {
 		open.commit.Tombstones = append(open.commit.Tombstones, record.Key())
 	} else {
-		open.commit.Block.Data = append(open.commit.Block.Data, record.Bytes...)
+		open.commit.Block.PlainSize += len(record.Bytes)
 		s.proposedHead = s.proposedHead.Advance(record.Bytes, 1)
 		outcome.Seq = s.proposedHead.Seq
 		s.history.add(outcome.Seq, chainID, record.ConflictKeys)
@@ -93,7 +93,13 @@ func (s *Sequencer) canProposeNext(c *chain) bool {
 func (s *Sequencer) closeBatch() {
 	if open := s.getLastBatch(); open != nil && open.isOpen {
 		open.isOpen = false
-		open.commit.Block.End, open.commit.Block.PlainSize = s.proposedHead, len(open.commit.Block.Data)
+		block := &open.commit.Block
+		block.End, block.Data = s.proposedHead, slices.Grow(block.Data, block.PlainSize)
+		for _, proposed := range open.items {
+			if !proposed.record.IsTombstone() {
+				block.Data = append(block.Data, proposed.record.Bytes...)
+			}
+		}
 		s.effects.Commits = append(s.effects.Commits, open.commit)
 	}
 }
@@ -107,19 +113,21 @@ func (s *Sequencer) Confirm() {
 	s.config.Counters.ConfirmedEventCount += uint64(confirmed.commit.Block.EventCount())
 	s.config.Counters.DroppedEventCount += uint64(len(confirmed.commit.Tombstones))
 
-	wasQueued := false
+	wasQueued := slices.ContainsFunc(confirmed.items, func(done *item) bool { return done.ref != 0 })
 	for _, done := range confirmed.items {
 		delete(s.proposed, done.record.Key())
 		s.proposedSize -= len(done.record.Bytes)
 		if done.ref != 0 {
 			s.changes.AddConfirmQueued(done.ref)
-			done.isRemoved, wasQueued = true, true
-		} else if !done.record.IsTombstone() {
+			done.isRemoved = true
+		} else if wasQueued && !done.record.IsTombstone() {
 			s.changes.AddConfirmRecords(done.record.Bytes)
 		}
 	}
 	if wasQueued {
 		s.compactQueue()
+	} else if records := confirmed.commit.Block.Data; len(confirmed.items) > 0 && len(records) > 0 {
+		s.changes.AddConfirmRecords(records)
 	}
 	if len(confirmed.imported) > 0 {
 		for _, key := range confirmed.imported {

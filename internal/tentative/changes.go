@@ -1,6 +1,10 @@
 package tentative
 
-import "github.com/wistera/lineal/internal/wire"
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/wire"
+)
 
 // ChangeList builds the changes of an update and merges adjacent ones of a kind.
 // The zero value is empty.
@@ -18,10 +22,14 @@ func (c *ChangeList) extend(kind wire.ChangeKind, ref, nextRef uint64) *wire.Cha
 	return c.changes[len(c.changes)-1]
 }
 
-// AddConfirmRecords appends records to the log.
+// AddConfirmRecords appends records to the log. It may retain records.
 func (c *ChangeList) AddConfirmRecords(records []byte) {
 	change := c.extend(wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS, 0, 0)
-	change.Records = append(change.Records, records...)
+	if change.Records == nil {
+		change.Records = slices.Clip(records)
+	} else {
+		change.Records = append(change.Records, records...)
+	}
 }
 
 // AddConfirmQueued moves version ref from the queue to the log.
