@@ -1,9 +1,13 @@
 package leader
 
-import "time"
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/peerwire"
+)
 
 const (
-	// maxBatchSize is the size of an entry that gains too little by waiting for a batch.
+	// maxBatchSize is the size of the pushes from which a batch gains too little by waiting.
 	maxBatchSize = 16 << 10
 	// With minSpacedBatchCount open batches, a batch's delay spans turnsPerBatch turns of the node.
 	minSpacedBatchCount = 32
@@ -12,43 +16,53 @@ const (
 	turnsPerRound = 3
 )
 
-// pushBatch holds the stores of a partition whose sequencers have pushes that no flush
-// has seen. With many small stores, nearly every push would otherwise be its own commit,
-// its own Raft entry and its own frame to each device, which is most of its cost.
-// journal/small-stores.md has the measurements.
+// pushBatch holds the pushes to a partition that no sequencer has seen. With many small
+// stores, nearly every push would otherwise be its own commit, its own Raft entry and its
+// own frame to each device, which is most of its cost. A store's state is also loaded
+// into the processor's cache once for all of them. journal/small-stores.md has the measurements.
 type pushBatch struct {
 	partition *partition
 	dueTime   time.Time
-	// stores has an element for each push.
-	stores    [targetBatchCount]*store
+	pushes    [targetBatchCount]heldPush
 	pushCount int
+	size      int
 }
 
-// flushAfterPush makes a flush visit target, at the latest when the batch of its partition is due.
-func (l *Leader) flushAfterPush(now time.Time, target *store) {
-	owner := target.partition
+type heldPush struct {
+	source *subscription
+	input  *peerwire.DeviceInput
+}
+
+// holdPush reports whether it has added input to the batch of its partition.
+func (l *Leader) holdPush(now time.Time, source *subscription, input *peerwire.DeviceInput) bool {
+	owner := source.store.partition
 	if owner.batch == nil {
-		delay := target.pacer.chooseBatchDelay(l.load.getLoad(now))
+		delay := source.store.pacer.chooseBatchDelay(l.load.getLoad(now))
 		if delay == 0 {
-			l.markStoreDirty(target)
-			return
+			return false
 		}
 		owner.batch = &pushBatch{partition: owner, dueTime: now.Add(delay)}
 		l.batches = append(l.batches, owner.batch)
 	}
 	batch := owner.batch
-	batch.stores[batch.pushCount] = target
-	if batch.pushCount++; batch.pushCount == len(batch.stores) {
-		l.releaseBatch(batch)
+	batch.pushes[batch.pushCount] = heldPush{source, input}
+	batch.pushCount++
+	if batch.size += input.SizeVT(); batch.pushCount == len(batch.pushes) || batch.size >= maxBatchSize {
+		l.releaseBatch(now, batch)
 	}
+	return true
 }
 
-func (l *Leader) releaseBatch(batch *pushBatch) {
-	if owner := batch.partition; owner.batch == batch {
-		owner.batch = nil
-		l.markPartitionDirty(owner)
-		for _, target := range batch.stores[:batch.pushCount] {
-			l.markStoreDirty(target)
+// releaseBatch accepts nil. It must precede any other input from the devices of the batch's partition.
+func (l *Leader) releaseBatch(now time.Time, batch *pushBatch) {
+	if batch == nil || batch.partition.batch != batch {
+		return
+	}
+	batch.partition.batch = nil
+	for _, push := range batch.pushes[:batch.pushCount] {
+		// After the end of a subscription, its devices get a reset and push again.
+		if source := push.source; source.attachment.subscriptions[source.id] == source {
+			l.executeDeviceInput(now, source, push.input)
 		}
 	}
 }
@@ -56,7 +70,7 @@ func (l *Leader) releaseBatch(batch *pushBatch) {
 // releaseDueBatches keeps the order of the batches. None waits longer than maxBatchDelay.
 func (l *Leader) releaseDueBatches(now time.Time) {
 	for ; len(l.batches) > 0 && !now.Before(l.batches[0].dueTime); l.batches = l.batches[1:] {
-		l.releaseBatch(l.batches[0])
+		l.releaseBatch(now, l.batches[0])
 		l.batches[0] = nil
 	}
 }

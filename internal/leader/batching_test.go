@@ -1,41 +1,135 @@
 package leader
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/wire"
 )
 
-func TestCongestedLeaderCollectsPushesUntilBatchIsFullOrDue(t *testing.T) {
-	now, l := time.Unix(1, 0), New(Config{})
-	l.Flush(now)
-	newStore := func() *store { return &store{partition: &partition{}, pacer: pacer{gap: maxBatchDelay / 2}} }
-	l.flushAfterPush(now, newStore())
-	require.Len(t, l.dirtyStores, 1, "without congestion")
+// fixture is a Leader with one relay, and its collaborators. Partition p has one store,
+// whose attachment, subscription and only connection have the ID p.
+type fixture struct {
+	*Leader
+	t          *testing.T
+	now        time.Time
+	pushCounts map[uint64]uint64
+	// commitSizes holds the number of events in each proposed commit.
+	commitSizes []int
+}
 
-	l.load = loadMeter{sampleTime: now, delay: maxDelaySample}
-	full, neighbor := newStore(), newStore()
-	neighbor.partition = full.partition
+func newFixture(t *testing.T, partitionCount uint64) *fixture {
+	f := &fixture{t: t, now: time.Unix(1, 0), pushCounts: map[uint64]uint64{}}
+	f.Leader = New(Config{Cluster: f, Stores: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), MaxUnappliedSize: 1 << 20})
+	for id := range partitionCount {
+		f.StartTerm(f.now, id, 1)
+		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Attach{Attach: &peerwire.Attach{Partition: id}}})
+		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Subscribe{Subscribe: &peerwire.Subscribe{AttachmentId: id, StoreId: "store"}}})
+		f.partitions[id].stores["store"].pacer = pacer{gap: maxBatchDelay / 2, inputCount: averagedInputCount, inputTime: f.now}
+	}
+	f.Flush(f.now)
+	f.load = loadMeter{sampleTime: f.now, delay: maxDelaySample}
+	return f
+}
+
+func (f *fixture) Propose(_, _ uint64, data []byte) bool {
+	command, err := storage.DecodeCommand(data)
+	require.NoError(f.t, err)
+	for _, commit := range command.Commits {
+		f.commitSizes = append(f.commitSizes, commit.Commit.Block.EventCount())
+	}
+	return true
+}
+
+func (*fixture) StartRead(_, _ uint64)                      {}
+func (*fixture) IsCongested(uint64) bool                    { return false }
+func (f *fixture) Resign(_ uint64, err error)               { f.t.Fatal(err) }
+func (*fixture) FindLeader(uint64) *peerwire.Location       { return nil }
+func (*fixture) SendToRelay(uint64, *peerwire.LeaderBatch)  {}
+func (f *fixture) OpenIndex(uint64, string) sequencer.Index { return f }
+
+func (*fixture) ReadHead(_ uint64, storeID string) (storage.Head, error) {
+	return storage.Head{Cursor: eventlog.StartCursor(storeID)}, nil
+}
+
+func (*fixture) FindOutcome(eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	return eventlog.Outcome{}, false, nil
+}
+
+func (f *fixture) receive(message *peerwire.RelayMessage) {
+	f.Receive(f.now, 1, &peerwire.RelayBatch{Messages: []*peerwire.RelayMessage{message}})
+}
+
+func (f *fixture) pushEvent(id uint64, dataSize int) {
+	index := f.pushCounts[id]
+	f.pushCounts[id]++
+	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: fmt.Sprint(index), Type: "noted", Data: make([]byte, dataSize)})
+	push := &wire.Push{Chain: 1, Versions: []*wire.Version{{Index: index, Record: record}}}
+	f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
+		ConnectionId: id, ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}},
+	}}})
+	f.Flush(f.now)
+}
+
+func TestPushIsNotHeldWithoutCongestion(t *testing.T) {
+	f := newFixture(t, 1)
+	f.load = loadMeter{}
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{1}, f.commitSizes)
+}
+
+func TestBatchIsReleasedWhenFull(t *testing.T) {
+	f := newFixture(t, 2)
 	for range targetBatchCount - 1 {
-		l.flushAfterPush(now, full)
+		f.pushEvent(0, 1)
 	}
-	require.False(t, full.isDirty)
-	require.Zero(t, l.GetTurnInterval(), "one store is not the cause")
-	l.flushAfterPush(now, neighbor)
-	require.True(t, full.isDirty && neighbor.isDirty)
+	require.Empty(t, f.commitSizes)
+	require.Zero(t, f.GetTurnInterval(), "one store is not the cause")
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{targetBatchCount}, f.commitSizes)
 
-	l.dirtyStores = nil
-	for range minSpacedBatchCount {
-		l.flushAfterPush(now, newStore())
+	f.pushEvent(1, 1)
+	f.pushEvent(1, maxBatchSize)
+	require.Equal(t, []int{targetBatchCount, 2}, f.commitSizes)
+}
+
+func TestBatchIsReleasedWhenDue(t *testing.T) {
+	f := newFixture(t, minSpacedBatchCount)
+	for id := range uint64(minSpacedBatchCount) {
+		f.pushEvent(id, 1)
 	}
-	require.Positive(t, l.GetTurnInterval())
-	require.Equal(t, now.Add(maxBatchDelay), l.Deadline())
-	l.releaseDueBatches(l.Deadline().Add(-1))
-	require.Empty(t, l.dirtyStores)
-	l.releaseDueBatches(l.Deadline())
-	require.Len(t, l.dirtyStores, minSpacedBatchCount)
-	require.Zero(t, l.GetTurnInterval())
+	require.Positive(t, f.GetTurnInterval())
+	require.Equal(t, f.now.Add(maxBatchDelay), f.Deadline())
+	f.Flush(f.Deadline().Add(-1))
+	require.Empty(t, f.commitSizes)
+	f.Flush(f.Deadline())
+	require.Len(t, f.commitSizes, minSpacedBatchCount)
+	require.Zero(t, f.GetTurnInterval())
+}
+
+func TestHeldPushDoesNotOutliveItsSender(t *testing.T) {
+	for name, endSender := range map[string]func(*fixture){
+		"disconnect":  func(f *fixture) { f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_DisconnectedId{}}) },
+		"unsubscribe": func(f *fixture) { f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_Unsubscribe{}}) },
+		"unreachable": func(f *fixture) { f.ReportUnreachable(1) },
+		"closed term": func(f *fixture) { f.CloseTerm(f.now, 0) },
+		"new term":    func(f *fixture) { f.StartTerm(f.now, 0, 2) },
+	} {
+		f := newFixture(t, 1)
+		f.pushEvent(0, 1)
+		endSender(f)
+		f.Flush(f.now.Add(maxBatchDelay))
+		require.Empty(t, f.batches, name)
+		require.Empty(t, f.commitSizes, name)
+	}
 }
 
 func TestTurnIntervalDoesNotSustainCongestion(t *testing.T) {

@@ -189,9 +189,6 @@ func (l *Leader) flushPartitions(now time.Time) {
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
 			isLast := target.proposedCount == len(target.entries)-1
-			if isLast && target.batch != nil && next.size < maxBatchSize {
-				break // The end of the batch marks the partition.
-			}
 			if isLast && now.Before(next.dueTime) {
 				l.retryTime = deadline.Earliest(l.retryTime, next.dueTime)
 				return false

@@ -116,6 +116,14 @@ func (s *store) findSubscription(nodeID uint64) *subscription {
 }
 
 func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+	source.store.pacer.recordInput(now, time.Duration(input.GetRoundTripNs()), time.Duration(input.GetFlushIntervalNs()))
+	if input.GetMessage().GetPush() == nil || !l.holdPush(now, source, input) {
+		l.releaseBatch(now, source.store.partition.batch)
+		l.executeDeviceInput(now, source, input)
+	}
+}
+
+func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	target, origin := source.store, source.getOrigin(input.GetConnectionId())
 	if target.partition.isClosing() {
 		return
@@ -130,14 +138,8 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 		return
 	}
 	if l.startSequencer(target) {
-		roundTrip := time.Duration(input.GetRoundTripNs())
-		target.pacer.recordInput(now, roundTrip, time.Duration(input.GetFlushIntervalNs()))
-		target.sequencer.Receive(now, origin, input.GetClientId(), roundTrip, input.GetMessage())
-		if input.GetMessage().GetPush() != nil {
-			l.flushAfterPush(now, target)
-		} else {
-			l.markStoreDirty(target)
-		}
+		target.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
+		l.markStoreDirty(target)
 	}
 }
 
