@@ -67,10 +67,12 @@ type source struct {
 	storedLimit uint64
 	// pending holds the outcomes that are not on disk, ordered by counter.
 	pending []pendingEntry
+	// pendingLimit is above every counter in pending. It saves reading that array for a new event.
+	pendingLimit uint64
 }
 
 func (s *source) findPending(counter uint64) (index int, isFound bool) {
-	if len(s.pending) == 0 || counter > s.pending[len(s.pending)-1].counter {
+	if counter >= s.pendingLimit {
 		return len(s.pending), false
 	}
 	return slices.BinarySearchFunc(s.pending, counter, func(entry pendingEntry, counter uint64) int { return cmp.Compare(entry.counter, counter) })
@@ -209,6 +211,7 @@ func (m *memoryIndex) addPending(event *indexedEvent) {
 	}
 	if index, isFound := source.findPending(event.counter); !isFound {
 		source.pending = slices.Insert(source.pending, index, pendingEntry{event.counter, event.seq})
+		source.pendingLimit = max(source.pendingLimit, event.counter+1)
 		m.pendingCount++
 	}
 }

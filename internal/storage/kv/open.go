@@ -159,6 +159,7 @@ func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor, beforeTa
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/golang/snappy"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/wistera/lineal/internal/eventlog"
 )
@@ -45,8 +45,8 @@ func (r Record) End() uint64 { return r.Start + uint64(len(r.Payload)) }
 // compressRecord returns plain, which is room for a header and a payload, with a compressed body in buffer.
 func compressRecord(buffer, plain []byte) []byte {
 	payload := plain[headerSize:]
-	buffer = slices.Grow(buffer[:0], headerSize+snappy.MaxEncodedLen(len(payload)))
-	buffer = buffer[:headerSize+len(snappy.Encode(buffer[headerSize:cap(buffer)], payload))]
+	buffer = slices.Grow(buffer[:0], headerSize+s2.MaxEncodedLen(len(payload)))
+	buffer = buffer[:headerSize+len(s2.EncodeSnappy(buffer[headerSize:cap(buffer)], payload))]
 	buffer[encodingOffset] = encodingSnappy
 	return buffer
 }
@@ -76,7 +76,7 @@ func findRecords(content []byte, salt uint64) (records []Record, err error) {
 		}
 		record := Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]}
 		if content[encodingOffset] == encodingSnappy {
-			if record.Payload, err = snappy.Decode(nil, record.Payload); err != nil {
+			if record.Payload, err = s2.Decode(nil, record.Payload); err != nil {
 				return nil, fmt.Errorf("decompress the record at position %d (%w): %w", record.Start, err, eventlog.ErrCorrupt)
 			}
 		}
