@@ -107,3 +107,23 @@ The node's profile showed every read of a store's head loading its index and fil
 ## Key scope with a saturated generator
 
 With the first generator, `storm.json --scale 0.01` in key scope passed the checker twice, but it saturated the generator (p99 lag 0.5 s) from the start of the storm. The depot's throughput then fell from 2,000 to between 350 and 1,000 events/s until the load ended, and its p99 reached 46 to 64 s. Devices that answer offers seconds late would explain that. At half that scale, with a generator that keeps up and the same server, the depot's worst window has an excess p99 of 38 ms.
+
+## Running out of memory
+
+`small_stores.json --rate 8000` is 8 million events/s. The generator grew to 118 GiB and never ended. Two generators of the fleet run died without a report after their devices had stopped.
+
+Refusing a run in advance would need the cluster's capacity, since the memory goes to the events that it has not confirmed. So a guard polls the machine's and the cgroups' free memory, sets the collector's soft limit from it, and ends the run at a reserve. The nodes have no such code to share: they know only `--memory-budget`.
+
+| Version, with `--max-memory-mib 6000`; the guard fires at 5,812 | Peak in MiB |
+|---|---|
+| Cancel the run and return without waiting for the devices | 8,099 (one run) |
+| The devices also stop committing their due events | 5,872 and 5,914, ended 2 s later |
+
+The final read was the peak of a long run. Each replica's log had its own list of entries until it was finished, the stopped devices and their decode cache stayed reachable, and the read's garbage then doubled that heap. Now the replicas share the entries on which they agree, and the devices are released first. The two were not measured apart. One store with 5 million preloaded and 1.2 million live events, 20 devices, one run each:
+
+| | Resident when the devices stop | Peak | Final read and check |
+|---|---|---|---|
+| Before | 3,026 MiB | 5,655 MiB | 22 s |
+| After | 2,935 MiB | 3,918 MiB | 20 s |
+
+That run drained. The fleet's two did not, so their devices held more, and I have not reproduced their deaths.

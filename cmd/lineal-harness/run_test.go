@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -149,6 +153,27 @@ func TestRunFailsIfItDoesNotDrain(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "did not drain")
 	require.Contains(t, output, "FAILED")
+}
+
+func TestRunEndsAndStopsNodesIfMemoryRunsOut(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the memory limits are read from /proc")
+	}
+	for _, generatorCount := range []string{"1", "2"} {
+		startTime := time.Now()
+		output, err := runHarness(t, "run", smokePath, "--rate", "1000000", "--duration", "3s", "--drain-timeout", "10m",
+			"--max-memory-mib", "256", "--generator-count", generatorCount)
+		require.Error(t, err)
+		require.Regexp(t, `out of memory: this process uses .* of 256 MiB.* events/s in 11 stores.*--rate \(which is for each store\)`, output)
+		require.Less(t, time.Since(startTime), 5*time.Minute, "the run waited for the drain")
+		addresses := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(output, 3)
+		require.Len(t, addresses, 3)
+		for _, address := range addresses {
+			listener, err := net.Listen("tcp", address)
+			require.NoError(t, err, "the node still holds its port")
+			require.NoError(t, listener.Close())
+		}
+	}
 }
 
 func TestRunNamesCauseOfBadInput(t *testing.T) {

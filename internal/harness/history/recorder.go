@@ -56,6 +56,8 @@ type StoreRecorder struct {
 	mutex   sync.Mutex
 	actors  []*ActorRecorder
 	logs    []Log
+	// entries holds what the replicas' logs have in common, once for all of them.
+	entries []Entry
 }
 
 // Witness returns the witness for the views of the store's devices.
@@ -97,6 +99,8 @@ type LogRecorder struct {
 	log   Log
 	// marks lists the positions that still need a prefix digest, in ascending order.
 	marks []uint64
+	// hasDiverged is set once log.Entries is no longer a prefix of the store's entries.
+	hasDiverged bool
 }
 
 // BeginLog starts the record of a replica's log. Call it after the store's actors
@@ -133,9 +137,36 @@ func (l *LogRecorder) Add(event *eventlog.Event) {
 	}
 	log.Digest += DigestEvent(log.HeadSeq, event)
 	if log.HeadSeq > l.store.preload.EventCount {
-		log.Entries = append(log.Entries, Entry{ClientID: strings.Clone(event.ClientID), Version: describeVersion(event)})
+		l.addEntry(event)
 	}
 	l.recordMark()
+}
+
+func (l *LogRecorder) addEntry(event *eventlog.Event) {
+	if !l.hasDiverged {
+		if entries, isEqual := l.store.shareEntry(len(l.log.Entries), event); isEqual {
+			l.log.Entries = entries
+			return
+		}
+		l.hasDiverged = true
+	}
+	l.log.Entries = append(l.log.Entries, newEntry(event))
+}
+
+// shareEntry returns the store's entries up to index, if event is the first or an equal
+// event at that index. An append to the result copies it.
+func (s *StoreRecorder) shareEntry(index int, event *eventlog.Event) (entries []Entry, isEqual bool) {
+	hash := HashEvent(event)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index == len(s.entries) {
+		s.entries = append(s.entries, newEntry(event))
+	}
+	return slices.Clip(s.entries[:index+1]), s.entries[index].Hash == hash
+}
+
+func newEntry(event *eventlog.Event) Entry {
+	return Entry{ClientID: strings.Clone(event.ClientID), Version: describeVersion(event)}
 }
 
 func (l *LogRecorder) recordMark() {

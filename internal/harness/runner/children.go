@@ -122,7 +122,7 @@ func (g *childGroup) close() {
 func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Logger) (err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r, decoder := &run{abort: abort}, json.NewDecoder(input)
+	r, decoder := &run{logger: logger, abort: abort}, json.NewDecoder(input)
 	if err := decoder.Decode(&r.config); err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
@@ -134,23 +134,28 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 	}
 	g := newGenerator(r)
 	g.logger = logger.With("generator_index", g.share.Index)
-	defer g.close()
-	if err := g.prepare(ctx); err != nil {
-		return err
-	}
-	var startTime time.Time
-	if _, err := output.Write([]byte{'\n'}); err != nil || r.config.IsPreloadOnly {
-		return err
-	}
-	if err := decoder.Decode(&startTime); err != nil {
-		return fmt.Errorf("read start time: %w", err)
-	}
-	if err := g.run(ctx, startTime); err != nil {
-		return context.Cause(ctx)
-	}
-	result, err := g.check()
-	if err != nil {
+	result, err := r.runWithinMemory(ctx, func() (*report.Report, error) { return g.runForParent(ctx, decoder, output) })
+	if err != nil || result == nil {
 		return err
 	}
 	return json.NewEncoder(output).Encode(result)
+}
+
+// runForParent returns no report after a preload alone.
+func (g *generator) runForParent(ctx context.Context, input *json.Decoder, output io.Writer) (*report.Report, error) {
+	defer g.close()
+	if err := g.prepare(ctx); err != nil {
+		return nil, err
+	}
+	var startTime time.Time
+	if _, err := output.Write([]byte{'\n'}); err != nil || g.config.IsPreloadOnly {
+		return nil, err
+	}
+	if err := input.Decode(&startTime); err != nil {
+		return nil, fmt.Errorf("read start time: %w", err)
+	}
+	if err := g.run(ctx, startTime); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	return g.check()
 }

@@ -18,6 +18,7 @@ type Config struct {
 	ReportNetworks     []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
 	HistoryPath        string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
+	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
 
 	Overrides    `embed:"" group:"Overrides of the workload"`
 	LocalCluster `embed:"" group:"Local cluster"`
@@ -31,7 +32,7 @@ type Overrides struct {
 	Duration     *time.Duration `help:"Length of the load, such as 30s."`
 	Warmup       *time.Duration `help:"Time that the statistics exclude."`
 	DrainTimeout *time.Duration `help:"Time that the devices get to reach the head."`
-	EventRate    *float64       `name:"rate" help:"events_per_s of the first group; the other groups change by the same factor."`
+	EventRate    *float64       `name:"rate" help:"Events per second for each store of the first group, not for all together; the other groups change by the same factor."`
 	WriterCount  *int           `help:"writer_count of every group, at most its device_count."`
 	PreloadCount *int           `name:"preload-events" help:"preload_events of every group."`
 	ServerCount  *int           `help:"server_count, after scaling."`
@@ -85,6 +86,8 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 		}
 	}
 	switch index := c.GeneratorIndex; {
+	case c.MaxMemoryMiB < 0 || c.MaxMemoryMiB > 1<<30:
+		return nil, fmt.Errorf("--max-memory-mib is %d, expected 0 to %d", c.MaxMemoryMiB, 1<<30)
 	case c.GeneratorCount < 1:
 		return nil, fmt.Errorf("--generator-count is %d, expected at least 1", c.GeneratorCount)
 	case index != nil && (*index < 0 || *index >= c.GeneratorCount):

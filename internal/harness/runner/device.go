@@ -133,17 +133,17 @@ func (d *device) updateCatchUps(now time.Duration) {
 }
 
 // schedule commits event without blocking, so that a busy device delays no other.
-func (d *device) schedule(event workload.Event) {
+func (d *device) schedule(ctx context.Context, event workload.Event) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.dueEvents, d.unresolvedTimes = append(d.dueEvents, event), append(d.unresolvedTimes, event.Time)
 	if !d.isCommitting {
 		d.isCommitting = true
-		d.store.tasks.Go(d.commitDueEvents)
+		d.store.tasks.Go(func() { d.commitDueEvents(ctx) })
 	}
 }
 
-func (d *device) commitDueEvents() {
+func (d *device) commitDueEvents(ctx context.Context) {
 	for {
 		d.mutex.Lock()
 		events := d.dueEvents
@@ -153,6 +153,9 @@ func (d *device) commitDueEvents() {
 			return
 		}
 		for index := range events {
+			if ctx.Err() != nil {
+				return
+			}
 			d.store.statistics.addScheduledEvent(events[index].Time, d.store.clock.Now()-events[index].Time)
 			if err := d.commit(&events[index]); err != nil {
 				d.store.abort(err)

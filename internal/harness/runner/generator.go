@@ -98,6 +98,9 @@ func (g *generator) prepare(ctx context.Context) error {
 			return err
 		}
 	}
+	if g.config.MaxMemoryMiB > 0 {
+		heapSize = min(heapSize, maxMemoryShare*float64(g.config.MaxMemoryMiB<<20))
+	}
 	g.ballast = PrepareHeap(heapSize)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
@@ -162,14 +165,23 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 		s.recordEnd()
 	}
 	g.close()
-	g.ballast = nil
+	g.addResults()
+	g.releaseDevices()
 
 	replicas := &replicaReader{
 		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},
 	}
 	g.forEachStore(requestCount, func(index int, s *storeRun) { replicas.recordLogs(ctx, s, g.selectNode(index)) })
-	g.addResults()
 	return ctx.Err()
+}
+
+// releaseDevices frees what the stopped devices hold, before the logs and the checker need memory.
+func (g *generator) releaseDevices() {
+	for _, s := range g.stores {
+		s.devices, s.readers, s.decodeCache = nil, nil, nil
+	}
+	g.ballast = nil
+	runtime.GC()
 }
 
 func (g *generator) forEachStore(concurrency int, visit func(index int, s *storeRun)) {
@@ -219,7 +231,7 @@ func (g *generator) addResults() {
 		}
 	}
 	share := &g.share
-	share.StoreCount, share.DeviceCount, share.PeakRSSBytes = g.report.Run.StoreCount, g.report.Run.DeviceCount, readPeakResidentSize()
+	share.StoreCount, share.DeviceCount = g.report.Run.StoreCount, g.report.Run.DeviceCount
 	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)
 	generator.Shares = []report.Share{*share}
 	if generator.IsBottleneck = isLagging || share.CPUCores > maxCoreShare*float64(share.CoreCount); generator.IsBottleneck {
@@ -235,6 +247,7 @@ func (g *generator) finish(server *report.Report) (*report.Report, error) {
 
 // check writes the history and adds the checker's result to the report.
 func (g *generator) check() (*report.Report, error) {
+	g.report.Generator.Shares[0].PeakRSSBytes = readPeakResidentSize()
 	if g.config.HistoryPath != "" {
 		if err := g.writeHistory(); err != nil {
 			return nil, err

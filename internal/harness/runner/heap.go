@@ -1,11 +1,17 @@
 package runner
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wistera/lineal/internal/harness/memory"
+	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
 )
 
 const (
@@ -16,7 +22,7 @@ const (
 	heapDuration = 30 * time.Second
 
 	maxHeapSize, maxHeapSizePerCore = 4 << 30, 512 << 20
-	// maxMemoryShare bounds the prepared heap by the machine's memory.
+	// maxMemoryShare bounds the prepared heap by the memory of the machine or cgroup.
 	maxMemoryShare = 0.125
 	touchChunkSize = 64 << 20
 )
@@ -39,7 +45,7 @@ func (s *storeRun) estimateHeapSize() float64 {
 // leaves it to the runtime for reuse. The result is ballast that makes collections
 // rare; it is never touched, and the caller must keep it alive.
 func PrepareHeap(requestedSize float64) (ballast []byte) {
-	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(getMachineMemorySize())))
+	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(memory.ReadCapacity())))
 	heap := make([]byte, size)
 	requestHugePages(heap)
 	var group sync.WaitGroup
@@ -55,4 +61,34 @@ func PrepareHeap(requestedSize float64) (ballast []byte) {
 	runtime.KeepAlive(heap)
 	runtime.GC()
 	return ballast
+}
+
+// runWithinMemory returns the result of work. If the memory runs out first, it aborts
+// the run and returns at once: the devices could take minutes to stop, and the checker
+// cannot be interrupted. The caller is expected to end the process then.
+func (r *run) runWithinMemory(ctx context.Context, work func() (*report.Report, error)) (*report.Report, error) {
+	var result *report.Report
+	var workErr error
+	// An interrupted run needs the guard until it has stopped.
+	guardCtx, stopGuard := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer stopGuard()
+		result, workErr = work()
+	}()
+	if err := memory.Guard(guardCtx, r.config.MaxMemoryMiB<<20); err != nil {
+		err = fmt.Errorf("%w; %s: lower --rate (which is for each store), --scale or --duration, or use more machines", err, describeLoad(r.workload))
+		r.abort(err)
+		// The kernel may still end this process before it has cleaned up.
+		r.logger.Error("aborting the run", "error", err)
+		return nil, err
+	}
+	return result, workErr
+}
+
+func describeLoad(w *workload.Workload) string {
+	storeCount, eventRate := 0, 0.0
+	for _, group := range w.Groups {
+		storeCount, eventRate = storeCount+group.StoreCount, eventRate+float64(group.StoreCount)*group.EventRate
+	}
+	return fmt.Sprintf("the workload has %.0f events/s in %d stores for %v", eventRate, storeCount, w.Duration)
 }

@@ -2,14 +2,6 @@ package runner
 
 import "golang.org/x/sys/unix"
 
-func getMachineMemorySize() int64 {
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) != nil {
-		return 0
-	}
-	return int64(info.Totalram) * int64(info.Unit)
-}
-
 // requestHugePages helps because thousands of devices, each with its own
 // buffers, miss the TLB all the time. Many systems give huge pages only on request.
 func requestHugePages(memory []byte) {

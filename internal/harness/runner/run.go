@@ -54,6 +54,7 @@ type run struct {
 
 // Run runs a workload and returns its report, which is nil after a preload alone. An
 // error means that the run could not be completed; a broken promise is in the report.
+// After memory.ErrExhausted the nodes have stopped, but the generator may still be running.
 func Run(ctx context.Context, config Config, logger *slog.Logger) (result *report.Report, err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -84,10 +85,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 			return nil, err
 		}
 	}
-	if config.GeneratorCount > 1 && config.GeneratorIndex == nil {
-		return r.runLoad(ctx, &childGroup{parent: r})
-	}
-	return r.runLoad(ctx, newGenerator(r))
+	return r.runWithinMemory(ctx, func() (*report.Report, error) {
+		if config.GeneratorCount > 1 && config.GeneratorIndex == nil {
+			return r.runLoad(ctx, &childGroup{parent: r})
+		}
+		return r.runLoad(ctx, newGenerator(r))
+	})
 }
 
 func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {

@@ -115,7 +115,7 @@ func (s *storeRun) scheduleEvents(ctx context.Context) {
 		if !s.clock.SleepUntil(ctx, event.Time) {
 			return
 		}
-		s.devices[event.Writer].schedule(event)
+		s.devices[event.Writer].schedule(ctx, event)
 	}
 }
 
