@@ -3,36 +3,39 @@ package client
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/syncstate"
 )
 
 const (
 	// checkpointDelay is how long changes accumulate before a checkpoint stores them.
 	checkpointDelay = 200 * time.Millisecond
-	// maxViewChangesCount bounds the overwritten values that wait for a stalled disk.
-	maxViewChangesCount = 512
+	// viewChangesSlackSize bounds the overwritten values that wait for a stalled disk.
+	viewChangesSlackSize = 64 << 20
 )
 
-// summedCheckpoint is the sum of consecutive checkpoints. Their view changes stay
-// apart, so that the saver and not the sync goroutine merges them.
+// summedCheckpoint is the sum of consecutive checkpoints.
 type summedCheckpoint struct {
 	syncstate.Checkpoint
-	viewChanges []map[string][]byte
+	// viewChanges may repeat keys, so that the saver and not the sync goroutine merges them.
+	viewChanges []keyvalue.Entry
+	// mergedSize is what changesSize was after the last merge.
+	changesSize, mergedSize int
 }
 
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 	c.Cursor, c.ViewSize = next.Cursor, next.ViewSize
 	c.Outcomes = append(c.Outcomes, next.Outcomes...)
 	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
-	if len(c.viewChanges) == maxViewChangesCount {
-		maps.Copy(c.viewChanges[maxViewChangesCount-1], next.ViewChanges)
-	} else if len(next.ViewChanges) > 0 {
-		c.viewChanges = append(c.viewChanges, next.ViewChanges)
+	c.viewChanges, c.changesSize = append(c.viewChanges, next.ViewChanges...), c.changesSize+measureEntries(next.ViewChanges)
+	if c.changesSize > 2*c.mergedSize+viewChangesSlackSize {
+		c.viewChanges = keepLastEntries(c.viewChanges, true)
+		c.changesSize = measureEntries(c.viewChanges)
+		c.mergedSize = c.changesSize
 	}
 }
 

@@ -84,7 +84,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	err = d.runTransaction(func(t *sqliteTransaction) {
 		if tableCount == 0 {
 			t.createState(initial)
-			d.view.appendChanges(t, initial.View)
+			d.view.appendChanges(t, initial.View.Entries())
 		} else {
 			state = t.loadState(initial.storeID)
 			state.View = d.view.loadView(t)

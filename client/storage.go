@@ -6,6 +6,7 @@ import (
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/syncstate"
 )
 
@@ -61,13 +62,15 @@ func newStoredState(options *Options) (*storedState, error) {
 	}
 	start := cmp.Or(options.Start, &Snapshot{})
 	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
-	state.View = make(map[string][]byte, len(start.View))
+	entries := make([]keyvalue.Entry, 0, len(start.View))
 	for key, value := range start.View {
-		// Elsewhere a nil value means a deletion.
-		if state.View[key] = value; value == nil {
-			state.View[key] = []byte{}
+		if value == nil {
+			// Elsewhere a nil value means a deletion.
+			value = []byte{}
 		}
+		entries = append(entries, keyvalue.Entry{Key: key, Value: value})
 	}
+	state.View = keyvalue.NewTable(entries)
 	isUsed := make(map[string]bool, len(start.Pending))
 	for _, event := range start.Pending {
 		if err := event.Validate(); err != nil {

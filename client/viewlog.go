@@ -1,13 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/keyvalue"
 )
 
 const (
@@ -19,12 +20,6 @@ const (
 	// compactionRate is the bytes that a checkpoint may compact for each byte that it adds.
 	compactionRate = 4
 )
-
-// viewEntry is one change of the view. A nil value deletes the key.
-type viewEntry struct {
-	key   string
-	value []byte
-}
 
 // viewLog stores the view as rows of changes, because a row for each key would cost each
 // change a page write and more time than a reducer needs; see journal/client-storage.md.
@@ -43,45 +38,59 @@ type viewShard struct {
 	size      int
 }
 
-func appendViewEntry(row []byte, entry viewEntry) []byte {
-	row = append(binary.AppendUvarint(row, uint64(len(entry.key))), entry.key...)
-	if entry.value == nil {
+func appendViewEntry(row []byte, entry keyvalue.Entry) []byte {
+	row = append(binary.AppendUvarint(row, uint64(len(entry.Key))), entry.Key...)
+	if entry.Value == nil {
 		return append(row, 0)
 	}
-	return append(binary.AppendUvarint(row, uint64(len(entry.value))+1), entry.value...)
+	return append(binary.AppendUvarint(row, uint64(len(entry.Value))+1), entry.Value...)
 }
 
 // decodeViewRow appends the entries of row, whose values are slices of it, to entries.
-func decodeViewRow(entries []viewEntry, row []byte) ([]viewEntry, error) {
+func decodeViewRow(entries []keyvalue.Entry, row []byte) ([]keyvalue.Entry, error) {
 	for len(row) > 0 {
 		keySize, keyOffset := binary.Uvarint(row)
 		if keyOffset <= 0 || keySize > uint64(len(row)-keyOffset) {
 			return nil, fmt.Errorf("view row has a malformed key %d bytes before its end", len(row))
 		}
-		entry := viewEntry{key: string(row[keyOffset : keyOffset+int(keySize)])}
+		entry := keyvalue.Entry{Key: string(row[keyOffset : keyOffset+int(keySize)])}
 		row = row[keyOffset+int(keySize):]
 		tag, valueOffset := binary.Uvarint(row)
 		if valueOffset <= 0 || tag > uint64(len(row)-valueOffset)+1 {
 			return nil, fmt.Errorf("view row has a malformed value %d bytes before its end", len(row))
 		}
 		if row = row[valueOffset:]; tag > 0 {
-			entry.value, row = row[:tag-1], row[tag-1:]
+			entry.Value, row = row[:tag-1], row[tag-1:]
 		}
 		entries = append(entries, entry)
 	}
 	return entries, nil
 }
 
-// encodeViewRow keeps the last entry of each key.
-func encodeViewRow(entries []viewEntry, keepsDeletions bool) []byte {
-	isSeen, kept, size := make(map[string]bool, len(entries)), make([]viewEntry, 0, len(entries)), 0
+// keepLastEntries returns the last entry of each key, in reverse order.
+func keepLastEntries(entries []keyvalue.Entry, keepsDeletions bool) []keyvalue.Entry {
+	isSeen, kept := make(map[string]bool, len(entries)), make([]keyvalue.Entry, 0, len(entries))
 	for _, entry := range slices.Backward(entries) {
-		if !isSeen[entry.key] && (entry.value != nil || keepsDeletions) {
-			kept, size = append(kept, entry), size+len(entry.key)+len(entry.value)+2*binary.MaxVarintLen32
+		if !isSeen[entry.Key] && (entry.Value != nil || keepsDeletions) {
+			kept = append(kept, entry)
 		}
-		isSeen[entry.key] = true
+		isSeen[entry.Key] = true
 	}
-	row := make([]byte, 0, size)
+	return kept
+}
+
+// measureEntries returns at least the size of entries in a row.
+func measureEntries(entries []keyvalue.Entry) (size int) {
+	for _, entry := range entries {
+		size += entry.Size() + 2*binary.MaxVarintLen32
+	}
+	return size
+}
+
+// encodeViewRow keeps the last entry of each key.
+func encodeViewRow(entries []keyvalue.Entry, keepsDeletions bool) []byte {
+	kept := keepLastEntries(entries, keepsDeletions)
+	row := make([]byte, 0, measureEntries(kept))
 	for _, entry := range kept {
 		row = appendViewEntry(row, entry)
 	}
@@ -102,13 +111,11 @@ func (l *viewLog) insertRow(t *sqliteTransaction, shardIndex int, row []byte) {
 }
 
 // appendChanges stores changes, which are in order, and returns the size that they add.
-func (l *viewLog) appendChanges(t *sqliteTransaction, changes ...map[string][]byte) (addedSize int) {
-	var entriesByShard [viewShardCount][]viewEntry
-	for _, values := range changes {
-		for key, value := range values {
-			entries := &entriesByShard[xxh3.HashString(key)%viewShardCount]
-			*entries = append(*entries, viewEntry{key, value})
-		}
+func (l *viewLog) appendChanges(t *sqliteTransaction, changes []keyvalue.Entry) (addedSize int) {
+	var entriesByShard [viewShardCount][]keyvalue.Entry
+	for _, change := range changes {
+		entries := &entriesByShard[xxh3.HashString(change.Key)%viewShardCount]
+		*entries = append(*entries, change)
 	}
 	previousSize := l.totalSize
 	for shardIndex, entries := range entriesByShard {
@@ -120,8 +127,8 @@ func (l *viewLog) appendChanges(t *sqliteTransaction, changes ...map[string][]by
 }
 
 // saveChanges takes the size of the view after changes.
-func (l *viewLog) saveChanges(t *sqliteTransaction, changes []map[string][]byte, viewSize int) {
-	budget := compactionRate * l.appendChanges(t, changes...)
+func (l *viewLog) saveChanges(t *sqliteTransaction, changes []keyvalue.Entry, viewSize int) {
+	budget := compactionRate * l.appendChanges(t, changes)
 	maxSize := 2*viewSize + viewSlackSize
 	for visitCount := 0; visitCount < viewShardCount && budget > 0 && l.totalSize > maxSize; visitCount++ {
 		budget -= l.shards[l.nextShardIndex].size
@@ -131,7 +138,7 @@ func (l *viewLog) saveChanges(t *sqliteTransaction, changes []map[string][]byte,
 }
 
 func (l *viewLog) compactShard(t *sqliteTransaction, shardIndex int) {
-	var entries []viewEntry
+	var entries []keyvalue.Entry
 	var row []byte
 	shard := l.shards[shardIndex]
 	for _, position := range shard.positions {
@@ -144,27 +151,24 @@ func (l *viewLog) compactShard(t *sqliteTransaction, shardIndex int) {
 	l.insertRow(t, shardIndex, encodeViewRow(entries, false))
 }
 
-func (l *viewLog) loadView(t *sqliteTransaction) map[string][]byte {
+func (l *viewLog) loadView(t *sqliteTransaction) *keyvalue.Table {
 	var (
-		view       = map[string][]byte{}
+		view       = new(keyvalue.Table)
 		position   int64
 		shardIndex uint8
 		row        []byte
-		entries    []viewEntry
+		entries    []keyvalue.Entry
 	)
 	// Short runs of an app must not all compact the same shards.
 	l.nextShardIndex = rand.IntN(viewShardCount)
 	t.scanRows(`SELECT position, shard, changes FROM view ORDER BY position`, []any{&position, &shardIndex, &row}, func() (err error) {
 		l.recordRow(position, int(shardIndex), row)
 		entries, err = decodeViewRow(entries[:0], row)
-		for _, entry := range entries {
-			if entry.value == nil {
-				delete(view, entry.key)
-			} else {
-				// A slice of row would keep its obsolete values in memory.
-				view[entry.key] = bytes.Clone(entry.value)
-			}
+		for index, entry := range entries {
+			// A slice of row would keep its obsolete values in memory.
+			entries[index] = entry.Clone()
 		}
+		view.Apply(entries)
 		return err
 	})
 	return view

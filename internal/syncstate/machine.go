@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/deadline"
 	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/tentative"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -64,14 +65,11 @@ func New(config Config, state State) *Machine {
 		state.Cursor = eventlog.StartCursor(config.StoreID)
 	}
 	if state.View == nil {
-		state.View = map[string][]byte{}
+		state.View = new(keyvalue.Table)
 	}
 	m := &Machine{
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
 		confirmed: &layer{stored: state.View},
-	}
-	for key, value := range state.View {
-		m.confirmed.storedSize += len(key) + len(value)
 	}
 	m.local.base, m.scratch.base = m.confirmed, m.confirmed
 	for _, pending := range state.Pending {
@@ -129,7 +127,7 @@ func (m *Machine) takeCheckpoint() *Checkpoint {
 	m.checkpointCursor = m.cursor
 	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
 	changes := m.confirmed.mergeIntoStored()
-	return &Checkpoint{Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.storedSize, Outcomes: outcomes, DeferredOutcomes: deferred}
+	return &Checkpoint{Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred}
 }
 
 // ConfirmedView returns the state at the cursor. It is valid until the next input.

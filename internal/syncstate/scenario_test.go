@@ -3,7 +3,6 @@ package syncstate_test
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/eventstream"
 	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/syncstate"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -30,7 +30,7 @@ func TestScenarios(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			s := &scenario{
 				now: time.Unix(1000, 0), server: scriptedServer{queued: map[uint64]eventlog.Record{}},
-				saved: syncstate.State{View: map[string][]byte{}}, consumers: map[string]*eventstream.Position{},
+				saved: syncstate.State{View: new(keyvalue.Table)}, consumers: map[string]*eventstream.Position{},
 			}
 			s.openDevice(command{})
 			datadriven.RunTest(t, path, s.runStep)
@@ -116,20 +116,19 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 
 func (s *scenario) openDevice(c command) {
 	if seq := c.getNumber("at"); seq > 0 {
-		s.saved.Cursor, s.saved.View = s.server.getCursor(seq), map[string][]byte{}
+		s.saved.Cursor, s.saved.View = s.server.getCursor(seq), new(keyvalue.Table)
 	}
 	s.unsaved = nil
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: scenarioStoreID, ClientID: "me", Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
 		SkipEvent: func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
-	}, syncstate.State{Cursor: s.saved.Cursor, View: maps.Clone(s.saved.View), Pending: s.saved.Pending})
+	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending})
 }
 
 func (s *scenario) saveCheckpoints() {
 	for _, checkpoint := range s.unsaved {
 		s.saved.Cursor = checkpoint.Cursor
-		maps.Copy(s.saved.View, checkpoint.ViewChanges)
-		maps.DeleteFunc(s.saved.View, func(_ string, value []byte) bool { return value == nil })
+		s.saved.View.Apply(checkpoint.ViewChanges)
 		for _, outcome := range checkpoint.DeferredOutcomes {
 			index := slices.IndexFunc(s.saved.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == outcome.Event.ID })
 			s.saved.Pending[index].Outcome = &outcome

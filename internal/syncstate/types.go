@@ -6,6 +6,7 @@ import (
 
 	"github.com/wistera/lineal/internal/decoding"
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/wire"
 )
 
@@ -81,8 +82,8 @@ type Pending struct {
 // State is what a device stores.
 type State struct {
 	Cursor eventlog.Cursor
-	// View is the reducer's state at Cursor. The Machine takes ownership of it.
-	View map[string][]byte
+	// View is the reducer's state at Cursor. The Machine takes ownership of it. It may be nil.
+	View *keyvalue.Table
 	// Pending is in commit order.
 	Pending []Pending
 }
@@ -91,8 +92,8 @@ type State struct {
 // latest checkpoints is safe: the device receives the same events again.
 type Checkpoint struct {
 	Cursor eventlog.Cursor
-	// ViewChanges maps keys to their new values; nil deletes a key.
-	ViewChanges map[string][]byte
+	// ViewChanges lists each changed key once. It must not be modified.
+	ViewChanges []keyvalue.Entry
 	// ViewSize is the bytes of all keys and values after ViewChanges.
 	ViewSize int
 	// Outcomes are final and in commit order. Their events leave State.Pending.

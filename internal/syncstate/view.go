@@ -1,32 +1,27 @@
 package syncstate
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
 
-	"github.com/google/btree"
-
 	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/keyvalue"
 )
 
 // maxRetainedWriteCount is the size above which a cleared layer releases its
 // memory, because clearing costs time in proportion to a map's capacity.
 const maxRetainedWriteCount = 256
 
-const keyTreeDegree = 32
-
 // layer holds writes on top of a base layer or, at the bottom, of stored values.
 type layer struct {
-	base   *layer
-	stored map[string][]byte
-	// storedSize is the bytes of the keys and values in stored.
-	storedSize int
-	// storedKeys is built by the first Scan, so that other apps pay nothing for it.
-	storedKeys *btree.BTreeG[string]
-	values     map[string]slot
+	base *layer
+	// stored is set if base is nil.
+	stored *keyvalue.Table
+	values map[string]slot
+	// mergedCount is the number of keys in the last merge, and so the likely size of values.
+	mergedCount int
 	// undo lists the writes that can be rolled back. The first has the number
 	// firstWrite, and the others follow consecutively.
 	undo       deque[undoRecord]
@@ -50,8 +45,7 @@ func (l *layer) Get(key string) ([]byte, bool) {
 			return found.value, found.value != nil
 		}
 		if l.base == nil {
-			value, isFound := l.stored[key]
-			return value, isFound
+			return l.stored.Get(key)
 		}
 	}
 }
@@ -77,21 +71,9 @@ func (l *layer) appendKeys(keys []string, prefix string) []string {
 			keys = append(keys, key)
 		}
 	}
-	if len(l.stored) == 0 {
-		return keys
+	if l.base == nil {
+		return l.stored.AppendKeys(keys, prefix)
 	}
-	if l.storedKeys == nil {
-		l.storedKeys = btree.NewOrderedG[string](keyTreeDegree)
-		for key := range l.stored {
-			l.storedKeys.ReplaceOrInsert(key)
-		}
-	}
-	l.storedKeys.AscendGreaterOrEqual(prefix, func(key string) (isMatch bool) {
-		if isMatch = strings.HasPrefix(key, prefix); isMatch {
-			keys = append(keys, key)
-		}
-		return isMatch
-	})
 	return keys
 }
 
@@ -106,7 +88,8 @@ func (l *layer) Delete(key string) { l.write(key, nil) }
 
 func (l *layer) write(key string, value []byte) {
 	if l.values == nil {
-		l.values = map[string]slot{}
+		l.values = make(map[string]slot, l.mergedCount)
+		l.undo.items = slices.Grow(l.undo.items, l.mergedCount)
 	}
 	previous, isFound := l.values[key]
 	l.values[key] = slot{value, l.getNextWrite()}
@@ -165,35 +148,17 @@ func (l *layer) release(end int) {
 }
 
 // mergeIntoStored moves the writes of the bottom layer to its stored values, and returns them.
-func (l *layer) mergeIntoStored() map[string][]byte {
+func (l *layer) mergeIntoStored() []keyvalue.Entry {
 	if len(l.values) == 0 {
 		return nil
 	}
-	changes := make(map[string][]byte, len(l.values))
+	changes := make([]keyvalue.Entry, 0, len(l.values))
 	for key, written := range l.values {
 		// A key or value that is part of an event would keep its whole block in memory.
-		key, value := strings.Clone(key), bytes.Clone(written.value)
-		changes[key] = value
-		l.storeValue(key, value)
+		changes = append(changes, keyvalue.Entry{Key: key, Value: written.value}.Clone())
 	}
+	l.stored.Apply(changes)
 	l.clear()
+	l.mergedCount = len(changes)
 	return changes
-}
-
-// storeValue deletes key if value is nil.
-func (l *layer) storeValue(key string, value []byte) {
-	previous, isFound := l.stored[key]
-	if isFound {
-		l.storedSize -= len(key) + len(previous)
-	}
-	if value == nil {
-		delete(l.stored, key)
-	} else {
-		l.stored[key], l.storedSize = value, l.storedSize+len(key)+len(value)
-	}
-	if l.storedKeys != nil && value == nil {
-		l.storedKeys.Delete(key)
-	} else if l.storedKeys != nil && !isFound {
-		l.storedKeys.ReplaceOrInsert(key)
-	}
 }

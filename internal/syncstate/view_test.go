@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/keyvalue"
 )
 
 func TestScanFindsExactlyTheKeysWithItsPrefix(t *testing.T) {
-	random, bottom, expected := rand.New(rand.NewPCG(1, 2)), &layer{stored: map[string][]byte{}}, map[string]bool{}
+	random, bottom, expected := rand.New(rand.NewPCG(1, 2)), &layer{stored: new(keyvalue.Table)}, map[string]bool{}
 	drawKey := func() string { return strconv.FormatInt(random.Int64N(300), 5) }
 	for range 2000 {
 		if key := drawKey(); random.IntN(3) > 0 {
@@ -41,9 +43,9 @@ func TestScanFindsExactlyTheKeysWithItsPrefix(t *testing.T) {
 func BenchmarkScan(b *testing.B) {
 	for _, keyCount := range []int{100_000, 1_000_000} {
 		b.Run(strconv.Itoa(keyCount), func(b *testing.B) {
-			view := &layer{stored: map[string][]byte{}}
+			view := &layer{stored: new(keyvalue.Table)}
 			for index := range keyCount {
-				view.stored[fmt.Sprintf("job/%d/%d", index/10, index%10)] = []byte{}
+				view.stored.Apply([]keyvalue.Entry{{Key: fmt.Sprintf("job/%d/%d", index/10, index%10), Value: []byte{}}})
 			}
 			view.Scan("job/0/")(func(string, []byte) bool { return false })
 			for index := 0; b.Loop(); index++ {

@@ -3,7 +3,6 @@ package simulator
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/eventstream"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/keyvalue"
 	"github.com/wistera/lineal/internal/syncstate"
 	"github.com/wistera/lineal/internal/wire"
 )
@@ -34,11 +34,11 @@ type deviceDisk struct {
 }
 
 func newDeviceDisk(store *store) deviceDisk {
-	return deviceDisk{State: syncstate.State{Cursor: eventlog.StartCursor(store.id), View: map[string][]byte{}}}
+	return deviceDisk{State: syncstate.State{Cursor: eventlog.StartCursor(store.id), View: new(keyvalue.Table)}}
 }
 
 func (d deviceDisk) clone() deviceDisk {
-	d.View, d.Pending, d.log, d.drops = maps.Clone(d.View), slices.Clone(d.Pending), slices.Clip(d.log), slices.Clip(d.drops)
+	d.View, d.Pending, d.log, d.drops = keyvalue.NewTable(d.View.Entries()), slices.Clone(d.Pending), slices.Clip(d.log), slices.Clip(d.drops)
 	return d
 }
 
@@ -233,7 +233,7 @@ func (d *device) storeCheckpoint() {
 	checkpoint, disk := d.unstored[0], &d.disk
 	d.unstored = d.unstored[1:]
 	disk.Cursor, disk.log = checkpoint.Cursor, d.log[:checkpoint.Cursor.Seq]
-	maps.Copy(disk.View, checkpoint.ViewChanges)
+	disk.View.Apply(checkpoint.ViewChanges)
 	findPending := func(id string) int {
 		return slices.IndexFunc(disk.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == id })
 	}
