@@ -9,8 +9,9 @@ import type { Page } from "playwright-core";
 import { launchChromium, servePage } from "../test/support/browser.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/server.js";
 import { type DeviceOptions, getQuantile, measureCatchUp, measureCommits } from "./device.js";
+import { runJob } from "./plain-chromium.js";
 
-const MESSAGE_SIZE = 8 << 20;
+const PAGE_PATH = join(REPOSITORY_DIRECTORY, "sdk/client/bench/page.ts");
 
 const { values: flags, positionals } = parseArgs({
   allowPositionals: true,
@@ -32,7 +33,7 @@ const reader = createReader(device.storeId, device);
 const directory = createTemporaryDirectory();
 
 async function runInChromium<Result>(measure: (page: Page) => Promise<Result>): Promise<Result> {
-  const site = await servePage(join(REPOSITORY_DIRECTORY, "sdk/client/bench/page.ts"));
+  const site = await servePage(PAGE_PATH);
   const browser = await launchChromium(directory);
   try {
     const page = await browser.newPage();
@@ -47,7 +48,7 @@ async function runInChromium<Result>(measure: (page: Page) => Promise<Result>): 
 async function runCatchUp() {
   const { cursor, ...result } = await (flags.sqlite
     ? measureCatchUp(device, sqliteFileStorage(join(directory, "store.db")))
-    : runInChromium((page) => page.evaluate((options) => bench.measureCatchUp(options), device)));
+    : runJob(PAGE_PATH, directory, { name: "measureCatchUp", options: device }));
   const { messages } = await reader.readPage({ before: HEAD, limit: 1 });
   if (cursor !== messages[0]?.cursor) throw new Error(`the stored cursor ${cursor} is not the server's head`);
   return result;
@@ -59,16 +60,7 @@ async function runCommits() {
   for await (const line of createInterface(input)) if (options.lines.push(line) >= Number(flags["event-count"])) break;
   input.destroy();
   if (flags.sqlite) return measureCommits(options, (name) => sqliteFileStorage(join(directory, `${name}.db`)));
-  return runInChromium(async (page) => {
-    // Chromium exits on a protocol message of 100 MB.
-    const upload = await page.evaluateHandle((): string[] => []);
-    for (let text = options.lines.join("\n"); text !== ""; text = text.slice(MESSAGE_SIZE))
-      await upload.evaluate((parts, part) => parts.push(part), text.slice(0, MESSAGE_SIZE));
-    return upload.evaluate((parts, rest) => bench.measureCommits({ ...rest, lines: parts.join("").split("\n") }), {
-      ...options,
-      lines: [],
-    });
-  });
+  return runJob(PAGE_PATH, directory, { name: "measureCommits", options });
 }
 
 function summarize(samples: number[]) {
@@ -123,5 +115,6 @@ try {
   if (!run) throw new Error("the first argument must be catch-up, commit or live");
   console.log(JSON.stringify(await run()));
 } finally {
-  rmSync(directory, { recursive: true, force: true });
+  // The helper processes of Chromium write for a moment after its exit.
+  rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
 }

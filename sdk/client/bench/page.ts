@@ -19,3 +19,16 @@ declare global {
   function reportLive(): Promise<void>;
 }
 globalThis.bench = functions;
+
+export type Job =
+  { name: "measureCatchUp"; options: DeviceOptions } | { name: "measureCommits"; options: CommitOptions };
+export type JobResult<Name extends Job["name"]> = Awaited<ReturnType<(typeof functions)[Name]>>;
+
+if (location.hash === "#job") {
+  const { name, options }: Job = await (await fetch("/job")).json();
+  const answer = await (name === "measureCatchUp" ? functions[name](options) : functions[name](options)).then(
+    (result) => ({ result }),
+    (error) => ({ error: String(error) }),
+  );
+  await fetch("/job", { method: "POST", body: JSON.stringify(answer) });
+}

@@ -1,6 +1,6 @@
 // Real Chromium, and a server for a page that runs one bundled script.
 import { existsSync } from "node:fs";
-import { createServer } from "node:http";
+import { createServer, type RequestListener } from "node:http";
 import { delimiter, join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
@@ -23,11 +23,15 @@ export function shouldSkipBrowserTests(): boolean {
   return isSkipped;
 }
 
+export function getChromiumPath(): string {
+  if (!CHROMIUM_PATH) throw new Error(MISSING_MESSAGE);
+  return CHROMIUM_PATH;
+}
+
 /** Starts Chromium with its profile in directory. A context without a profile would keep IndexedDB in memory. */
 export function launchChromium(directory: string) {
-  if (!CHROMIUM_PATH) throw new Error(MISSING_MESSAGE);
   return chromium.launchPersistentContext(directory, {
-    executablePath: CHROMIUM_PATH,
+    executablePath: getChromiumPath(),
     args: ["--disable-gpu", "--disable-quic"],
   });
 }
@@ -46,9 +50,14 @@ export async function bundleForBrowser(entryPath: string, external: string[] = [
   return outputFiles.map((file) => file.text).join("");
 }
 
-export async function servePage(entryPath: string): Promise<{ url: string; close(): void }> {
+export async function servePage(
+  entryPath: string,
+  routes: Record<string, RequestListener> = {},
+): Promise<{ url: string; close(): void }> {
   const script = await bundleForBrowser(entryPath);
   const server = createServer((request, response) => {
+    const route = routes[request.url ?? ""];
+    if (route) return route(request, response);
     const isScript = request.url === "/page.js";
     response.setHeader("Content-Type", isScript ? "text/javascript; charset=utf-8" : "text/html");
     response.end(
