@@ -11,6 +11,7 @@ export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflict
 /** An event with its canonical encoding. It is immutable, and parses its payload on first use. */
 export class LogRecord {
   #event: LogEvent | undefined;
+  #dataJson: string | undefined;
 
   constructor(
     readonly seq: number,
@@ -27,10 +28,19 @@ export class LogRecord {
     return this.dataSize === 0;
   }
 
+  get isDecoded(): boolean {
+    return this.#event !== undefined;
+  }
+
+  /** Supplies the text of the payload, so that event need not decode it. */
+  setDataJson(text: string): void {
+    this.#dataJson = text;
+  }
+
   /** The form that the app sees. A tombstone has none. */
   get event(): LogEvent {
     if (!this.#event) {
-      const dataJson = decodeText(this.bytes, this.bytes.length - this.dataSize);
+      const dataJson = this.#dataJson ?? decodeText(this.bytes, this.bytes.length - this.dataSize);
       this.#event = this.#createEvent(dataJson, parseJson(dataJson));
     }
     return this.#event;
@@ -49,11 +59,18 @@ export class LogRecord {
   }
 }
 
+/** Growing a new writer's buffer was half the cost of a commit. One that an exception interrupts is not reused. */
+let spareWriter: BinaryWriter | undefined;
+
 export function createRecord(fields: RecordFields, seq = 0): LogRecord {
-  const writer = new BinaryWriter().string(fields.clientId).string(fields.id).string(fields.type);
+  const writer = spareWriter ?? new BinaryWriter();
+  spareWriter = undefined;
+  writer.string(fields.clientId).string(fields.id).string(fields.type);
   writer.uint32(fields.conflictKeys ? fields.conflictKeys.length + 1 : 0);
   for (const key of fields.conflictKeys ?? []) writer.string(key);
-  return new RecordReader(writer.string(fields.dataJson).finish()).readRecord(seq);
+  const bytes = writer.string(fields.dataJson).finish();
+  spareWriter = writer;
+  return decodeRecord(bytes, seq);
 }
 
 /** Decodes concatenated records. They are numbered from afterSeq + 1 if it is given, and else have seq 0. */

@@ -1,6 +1,5 @@
-// The compressed block that is being decoded. It is a copy, because the engine compiles
-// accesses to a constant buffer best, and because wide reads need padding at both ends.
-// Decoding a block is synchronous, so all decoders share it.
+// The compressed block that is being decoded. It is a copy, because wide reads need padding
+// at both ends. Decoding a block is synchronous, so all decoders share it.
 
 export const MAX_BLOCK_SIZE = 128 << 10;
 export const PADDING_SIZE = 16;
