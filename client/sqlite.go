@@ -75,8 +75,9 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	case tableCount > 0 && version != sqliteSchemaVersion:
 		return nil, fmt.Errorf("schema version is %d, this SDK supports %d: %w", version, sqliteSchemaVersion, ErrInvalid)
 	}
+	// A sync takes twice as long while the WAL file grows, so early checkpoints let it be reused sooner.
 	_, err = d.connection.ExecContext(context.Background(), `PRAGMA page_size = 16384; PRAGMA journal_mode = WAL;
-		PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -16384`)
+		PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA wal_autocheckpoint = 100`)
 	if err != nil {
 		return nil, err
 	}

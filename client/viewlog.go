@@ -1,10 +1,12 @@
 package client
 
 import (
+	"database/sql"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -46,14 +48,14 @@ func appendViewEntry(row []byte, entry keyvalue.Entry) []byte {
 	return append(binary.AppendUvarint(row, uint64(len(entry.Value))+1), entry.Value...)
 }
 
-// decodeViewRow appends the entries of row, whose values are slices of it, to entries.
+// decodeViewRow appends the entries of row, whose keys and values share its memory, to entries.
 func decodeViewRow(entries []keyvalue.Entry, row []byte) ([]keyvalue.Entry, error) {
 	for len(row) > 0 {
 		keySize, keyOffset := binary.Uvarint(row)
 		if keyOffset <= 0 || keySize > uint64(len(row)-keyOffset) {
 			return nil, fmt.Errorf("view row has a malformed key %d bytes before its end", len(row))
 		}
-		entry := keyvalue.Entry{Key: string(row[keyOffset : keyOffset+int(keySize)])}
+		entry := keyvalue.Entry{Key: unsafe.String(unsafe.SliceData(row[keyOffset:]), keySize)}
 		row = row[keyOffset+int(keySize):]
 		tag, valueOffset := binary.Uvarint(row)
 		if valueOffset <= 0 || tag > uint64(len(row)-valueOffset)+1 {
@@ -156,7 +158,7 @@ func (l *viewLog) loadView(t *sqliteTransaction) *keyvalue.Table {
 		view       = new(keyvalue.Table)
 		position   int64
 		shardIndex uint8
-		row        []byte
+		row        sql.RawBytes
 		entries    []keyvalue.Entry
 	)
 	// Short runs of an app must not all compact the same shards.
@@ -165,7 +167,7 @@ func (l *viewLog) loadView(t *sqliteTransaction) *keyvalue.Table {
 		l.recordRow(position, int(shardIndex), row)
 		entries, err = decodeViewRow(entries[:0], row)
 		for index, entry := range entries {
-			// A slice of row would keep its obsolete values in memory.
+			// The next row replaces this one, and a slice of it would keep its obsolete values in memory.
 			entries[index] = entry.Clone()
 		}
 		view.Apply(entries)

@@ -69,6 +69,8 @@ class SqliteDatabase implements Database {
       "synchronous = FULL",
       "fullfsync = ON",
       "journal_size_limit = 16777216",
+      // A sync takes twice as long while the WAL file grows, so early checkpoints let it be reused sooner.
+      "wal_autocheckpoint = 100",
     ]) {
       await this.#execute(`PRAGMA ${setting}`);
     }
