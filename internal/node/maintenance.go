@@ -14,7 +14,10 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
-	diskCheckInterval   = time.Second
+	// Maintenance that is not overdue pauses for maintenancePauseFactor times its duration. Stores
+	// that fill their blocks together would otherwise take a whole processor from live work for seconds.
+	maintenancePauseFactor = 3
+	diskCheckInterval      = time.Second
 	// minFreeDiskSize is the free space, in bytes, below which a node gives up its leaderships.
 	minFreeDiskSize = 256 << 20
 
@@ -30,7 +33,7 @@ const (
 func (n *Node) sleep(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
-		return true
+		return n.ctx.Err() == nil
 	case <-n.ctx.Done():
 		return false
 	}
@@ -38,16 +41,22 @@ func (n *Node) sleep(duration time.Duration) bool {
 
 // runMaintenance seals blocks and releases the memory of idle stores.
 func (n *Node) runMaintenance() {
-	for n.sleep(maintenanceInterval) {
-		for hasMore := true; hasMore && n.ctx.Err() == nil; {
-			var err error
-			var groupErr *storage.GroupError
-			if hasMore, err = n.db.Maintain(time.Now()); errors.As(err, &groupErr) {
-				n.reportDamage(groupErr.Group, err)
-			} else if err != nil {
-				n.logger.Error("storage maintenance failed", "error", err)
-				break
-			}
+	for pause := maintenanceInterval; n.sleep(pause); {
+		start := time.Now()
+		hasMore, err := n.db.Maintain(start)
+		if groupErr, isGroupError := errors.AsType[*storage.GroupError](err); isGroupError {
+			n.reportDamage(groupErr.Group, err)
+		} else if err != nil {
+			n.logger.Error("storage maintenance failed", "error", err)
+			hasMore = false
+		}
+		switch {
+		case !hasMore:
+			pause = maintenanceInterval
+		case n.db.IsMaintenanceOverdue():
+			pause = 0
+		default:
+			pause = min(maintenancePauseFactor*time.Since(start), maintenanceInterval)
 		}
 	}
 }

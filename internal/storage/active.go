@@ -44,6 +44,7 @@ type activeStore struct {
 	activationTime time.Time
 	isQueued       bool
 	accountedSize  int64
+	isOverdue      bool
 
 	isRemoved atomic.Bool
 }
@@ -57,6 +58,8 @@ type activeStores struct {
 	byAge     []*activeStore
 	workQueue []*activeStore
 	size      int64
+	// overdueCount counts the queued stores whose tail fills two blocks.
+	overdueCount int
 	// now is the time of the latest DB.Maintain.
 	now time.Time
 }
@@ -100,6 +103,10 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options)) && !store.isQueued {
 		store.isQueued = true
 		a.workQueue = append(a.workQueue, store)
+	}
+	if store.head.tailSize >= 2*uint64(options.BlockSize) && !store.isOverdue {
+		store.isOverdue = true
+		a.overdueCount++
 	}
 }
 
@@ -148,8 +155,18 @@ func (a *activeStores) popQueued() *activeStore {
 		return nil
 	}
 	store := popFront(&a.workQueue)
-	store.isQueued = false
+	if store.isOverdue {
+		a.overdueCount--
+	}
+	store.isQueued, store.isOverdue = false, false
 	return store
+}
+
+func (a *activeStores) isOverdue(options *Options) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.overdueCount > 0 || a.size > options.MaxActiveSize ||
+		len(a.byAge) > 0 && a.now.Sub(a.byAge[0].activationTime) >= options.ActivePeriod+options.ActivePeriod/overdueDivisor
 }
 
 // findExpired returns the oldest store if it is due for release, or nil.

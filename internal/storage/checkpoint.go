@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -170,8 +169,14 @@ func (db *DB) lockAndCheckpoint(group uint64) error {
 // checkpointMatching locks for one group at a time, so that Apply waits only briefly.
 func (db *DB) checkpointMatching(isDue func(*groupBuffer) bool) error {
 	db.stateMutex.Lock()
-	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(db.buffers)), func(group uint64) bool { return !isDue(db.buffers[group]) })
+	var groups []uint64
+	for group, buffer := range db.buffers {
+		if isDue(buffer) {
+			groups = append(groups, group)
+		}
+	}
 	db.stateMutex.Unlock()
+	slices.Sort(groups)
 	for _, group := range groups {
 		if err := db.lockAndCheckpoint(group); err != nil {
 			return err

@@ -103,8 +103,11 @@ type DB struct {
 	checkpointMutex   sync.Mutex
 	checkpointIndexes map[uint64]uint64
 
+	// maintenanceMutex guards mergedSize, the size of the records that the current Maintain has rewritten.
 	maintenanceMutex sync.Mutex
-	active           activeStores
+	mergedSize       int
+
+	active activeStores
 }
 
 // Open initializes an empty engine or checks the format of an existing one. Its

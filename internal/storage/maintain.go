@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxMaintenanceStepCount bounds one Maintain to a few tens of milliseconds.
+	// One Maintain ends after maxMaintenanceStepCount steps or a block's size of compression, so it takes a few milliseconds.
 	maxMaintenanceStepCount = 16
+	// A release is overdue after a further Options.ActivePeriod divided by overdueDivisor.
+	overdueDivisor = 4
 	// minCompressedSize is the size below which compression saves too little for an open tail.
 	minCompressedSize = 512
 	// Each separate segment costs about 600 B, so one of up to maxSmallSegmentSize plain
@@ -36,7 +38,8 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return buffer.isDue(now, db.options.CheckpointInterval) }); err != nil {
 		return false, err
 	}
-	for range maxMaintenanceStepCount {
+	db.mergedSize = 0
+	for stepCount := 0; stepCount < maxMaintenanceStepCount && db.mergedSize < db.options.BlockSize; stepCount++ {
 		queued, expired := db.active.popQueued(), db.active.findExpired(&db.options)
 		if queued == nil && expired == nil {
 			return false, nil
@@ -53,6 +56,10 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	}
 	return true, nil
 }
+
+// IsMaintenanceOverdue reports whether the next Maintain should follow without a pause: a
+// store has a second block to seal, or the release of memory is late.
+func (db *DB) IsMaintenanceOverdue() bool { return db.active.isOverdue(&db.options) }
 
 func wrapMaintenanceError(store *activeStore, err error) error {
 	if err == nil {
@@ -177,6 +184,7 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 	if err != nil {
 		return 0, false, err
 	}
+	db.mergedSize += merged.PlainSize
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	return endSeq, run.isComplete, db.changeStore(store, func(batch *batch) error {
