@@ -58,6 +58,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	ctx, p.stopBackground = context.WithCancel(context.Background())
 	p.background.Go(func() { p.runLogReleaser(ctx) })
 	p.background.Go(func() { p.runReclaimer(ctx) })
+	p.background.Go(func() { p.runCompactionPacer(ctx) })
 	return p, nil
 }
 
@@ -75,7 +76,7 @@ func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error
 		return err
 	}
 	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
-	pebbleOptions.Experimental.CompactionScheduler = scheduler
+	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{pebbleOptions.FS, &p.isPacing}
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}

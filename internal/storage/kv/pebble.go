@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +29,7 @@ type Pebble struct {
 	maxLogSize     uint64
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
+	isPacing       atomic.Bool
 
 	// releaseMutex guards the following fields, and is locked before writeMutex.
 	releaseMutex    sync.Mutex

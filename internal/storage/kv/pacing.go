@@ -1,0 +1,69 @@
+package kv
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+	pacingCheckInterval = 250 * time.Millisecond
+	// A paced compaction pauses for compactionPauseFactor times each compactionSlice of work.
+	compactionSlice       = time.Millisecond
+	compactionPauseFactor = 3
+	maxCompactionPause    = 20 * time.Millisecond
+	// Beyond these, compactions are behind and run at full speed.
+	maxPacedSublevelCount = 16
+	maxPacedDebt          = 2 << 30
+)
+
+// pacedFS slows compactions down while isPacing is set. At full speed, one takes more than
+// a processor from a busy node's live work for seconds. See journal/small-stores.md.
+type pacedFS struct {
+	vfs.FS
+	isPacing *atomic.Bool
+}
+
+func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != compactionCategory {
+		return file, err
+	}
+	return &pacedFile{File: file, isPacing: fs.isPacing, sliceStart: time.Now()}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	isPacing   *atomic.Bool
+	sliceStart time.Time
+}
+
+// Write holds up the whole compaction, because Pebble queues no blocks for its writer.
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if duration := time.Since(f.sliceStart); duration >= compactionSlice && f.isPacing.Load() {
+		time.Sleep(min(compactionPauseFactor*duration, maxCompactionPause))
+		f.sliceStart = time.Now()
+	}
+	return f.File.Write(data)
+}
+
+// runCompactionPacer paces compactions while the engine is busy and they are not behind.
+func (p *Pebble) runCompactionPacer(ctx context.Context) {
+	defer p.isPacing.Store(false)
+	for position := p.log.End(); sleep(ctx, pacingCheckInterval) && p.Err() == nil; {
+		previousPosition := position
+		position = p.log.End()
+		shouldPace := float64(position-previousPosition) > minBusyRate*pacingCheckInterval.Seconds()
+		if shouldPace {
+			metrics := p.db.Metrics()
+			shouldPace = metrics.Levels[0].Sublevels <= maxPacedSublevelCount && metrics.Compact.EstimatedDebt <= maxPacedDebt
+		}
+		p.isPacing.Store(shouldPace)
+	}
+}
