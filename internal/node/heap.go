@@ -18,9 +18,10 @@ const (
 	minBaseSize = 32 << 20
 )
 
-// TuneHeap adapts the garbage collector of this process to a node with memoryBudget
+// TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
+	requestHugePages(memoryBudget / 2)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The rest is for the program's code and for overshoot during a collection.
 		debug.SetMemoryLimit(memoryBudget / 8 * 7)
