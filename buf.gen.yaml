@@ -3,11 +3,22 @@ plugins:
   - local: protoc-gen-go
     out: .
     opt: module=github.com/wistera/lineal
-  # Codecs without reflection, for the messages between nodes. They do not validate
-  # UTF-8, so messages from and to devices use the package proto.
+  # Codecs without reflection, for the path of an event on a server. They do not validate UTF-8.
   - local: protoc-gen-go-vtproto
     out: .
-    opt: module=github.com/wistera/lineal,features=size+marshal+unmarshal
+    opt:
+      - module=github.com/wistera/lineal
+      - features=size+marshal+unmarshal
+      # A device's messages, whose unknown fields must not be forwarded to the leader.
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.ClientMessage
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Push
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Replay
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Version
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Scope
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Hello
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Pong
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Progress
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.RefreshToken
     types: [lineal.peer.v1, lineal.v1]
   - local: protoc-gen-go-vtproto
     out: .

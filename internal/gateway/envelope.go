@@ -10,7 +10,6 @@ import (
 
 	"github.com/lxzan/gws"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/gateway/delivery"
@@ -93,7 +92,7 @@ func decodeEnvelope(envelope []byte, handle func(message *wire.ClientMessage, si
 			return err
 		}
 		message := &wire.ClientMessage{}
-		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, message); err != nil {
+		if err := message.UnmarshalVT(encoded); err != nil {
 			return fmt.Errorf("decode message (%w): %w", err, eventlog.ErrInvalid)
 		}
 		return handle(message, len(encoded))
