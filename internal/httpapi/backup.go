@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -23,7 +24,8 @@ const (
 	// maxConcurrentStoreCount bounds the stores of one request that are restored at a time.
 	maxConcurrentStoreCount = 1024
 	// maxTombstoneCount bounds one append, whose index lookups run on the leader's loop.
-	maxTombstoneCount = 128
+	maxTombstoneCount   = 128
+	releasePollInterval = 10 * time.Millisecond
 )
 
 // NewBackupHandler serves backupwire.PagePath. The caller must require the admin right.
@@ -37,15 +39,25 @@ func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.Pag
 	})
 }
 
+// RestoreTarget is what a restore needs from its node besides the Backend.
+type RestoreTarget struct {
+	DeleteStore func(ctx context.Context, storeID string) error
+	// IsReleaseBehind reports that the recently written stores hold too much memory.
+	IsReleaseBehind func() bool
+}
+
 // NewRestoreHandler serves backupwire.RestorePath. The caller must require the admin
 // right. A request is idempotent, and never replaces what a store already has.
-func (s *Server) NewRestoreHandler(deleteStore func(ctx context.Context, storeID string) error) http.Handler {
+func (s *Server) NewRestoreHandler(target RestoreTarget) http.Handler {
 	return s.newMessageHandler(backupwire.MaxPageSize, func(ctx context.Context, body []byte) ([]byte, error) {
 		page := &backupwire.Page{}
 		if err := decodeMessage(body, page); err != nil {
 			return nil, err
 		}
-		job := &pageRestore{Server: s, deleteStore: deleteStore}
+		if err := s.waitForRelease(ctx, target); err != nil {
+			return nil, err
+		}
+		job := &pageRestore{Server: s, deleteStore: target.DeleteStore}
 		stores, ctx := errgroup.WithContext(ctx)
 		stores.SetLimit(maxConcurrentStoreCount)
 		for _, fragment := range page.GetFragments() {
@@ -56,6 +68,22 @@ func (s *Server) NewRestoreHandler(deleteStore func(ctx context.Context, storeID
 		}
 		return proto.Marshal(&job.result)
 	})
+}
+
+// waitForRelease paces a restore of small stores, which activates them faster than a node
+// releases them. Stores spread evenly, so this node stands for the others.
+func (s *Server) waitForRelease(ctx context.Context, target RestoreTarget) error {
+	for deadline := time.Now().Add(s.config.BackendTimeout); target.IsReleaseBehind(); {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("recently written stores have exceeded their share of the memory budget for %v: %w", s.config.BackendTimeout, backend.ErrUnavailable)
+		}
+		select {
+		case <-time.After(releasePollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func decodeMessage(body []byte, message proto.Message) error {

@@ -65,7 +65,9 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
 	route(http.MethodGet, "backup", n.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))
-	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(n.DeleteStore))
+	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(httpapi.RestoreTarget{
+		DeleteStore: n.DeleteStore, IsReleaseBehind: func() bool { return n.db.IsReleaseBehind() },
+	}))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
 	})

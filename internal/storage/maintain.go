@@ -61,6 +61,14 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 // store has a second block to seal, or the release of memory is late.
 func (db *DB) IsMaintenanceOverdue() bool { return db.active.isOverdue(&db.options) }
 
+// IsReleaseBehind reports that the active stores exceed Options.MaxActiveSize by a quarter.
+// Apply does not wait for Maintain, so bulk writers should.
+func (db *DB) IsReleaseBehind() bool {
+	db.active.mutex.Lock()
+	defer db.active.mutex.Unlock()
+	return db.active.size > db.options.MaxActiveSize+db.options.MaxActiveSize/overdueDivisor
+}
+
 func wrapMaintenanceError(store *activeStore, err error) error {
 	if err == nil {
 		return nil
