@@ -1,6 +1,16 @@
 package gateway
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// backlogPerWorker is the number of waiting feeds that justifies waking another thread.
+	backlogPerWorker = 32
+	// minCostlyInterval marks a feed whose flush would hold up others; see delivery.FlushPolicy.
+	minCostlyInterval = 2 * time.Millisecond
+)
 
 // flushQueue runs the flushes that are due on a bounded number of goroutines, which exist
 // only while it has work. One turn of the node makes hundreds of small feeds due, and a
@@ -14,10 +24,14 @@ type flushQueue struct {
 }
 
 func (q *flushQueue) addFeed(due *feed) {
+	if time.Duration(due.interval.Load()) >= minCostlyInterval {
+		go due.flush()
+		return
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.feeds = append(q.feeds, due)
-	if q.workerCount < q.maxWorkerCount {
+	if len(q.feeds) > backlogPerWorker*q.workerCount && q.workerCount < q.maxWorkerCount {
 		q.workerCount++
 		go q.runWorker()
 	}
