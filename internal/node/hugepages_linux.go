@@ -1,8 +1,8 @@
 package node
 
 import (
-	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,17 +13,17 @@ const (
 	machineMemoryDivisor = 4
 )
 
-// requestHugePages asks for transparent huge pages for the next size bytes of the heap. The
-// state of thousands of stores and connections misses the TLB all the time, and many systems
-// give huge pages only on request, which the runtime never makes. So this allocates the range
-// without touching it, and returns it to the runtime, which uses the lowest addresses first.
-func requestHugePages(size int64) {
+// reserveHeap returns a function that requests transparent huge pages for the next size bytes
+// of the heap. Many systems give them only on request, which the runtime never makes, and a
+// range must be mapped to accept one. So this allocates the range without touching it, and
+// returns it to the runtime, which uses the lowest addresses first.
+func reserveHeap(size int64) (requestHugePages func()) {
 	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) != nil {
-		return
-	}
-	heap := make([]byte, min(size, maxHugePageHeapSize, int64(info.Totalram)*int64(info.Unit)/machineMemoryDivisor))
-	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Without them the node is only slower.
-	runtime.KeepAlive(heap)
+	_ = unix.Sysinfo(&info) // It fails only for invalid arguments.
+	size = min(size, maxHugePageHeapSize, int64(info.Totalram)*int64(info.Unit)/machineMemoryDivisor)
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size))))
 	debug.FreeOSMemory()
+	return func() {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_HUGEPAGE) // Without them the node is only slower.
+	}
 }

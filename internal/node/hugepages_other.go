@@ -2,4 +2,4 @@
 
 package node
 
-func requestHugePages(int64) {}
+func reserveHeap(int64) (requestHugePages func()) { return func() {} }
