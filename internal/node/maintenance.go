@@ -16,7 +16,7 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// Maintenance that is not overdue pauses for maintenancePauseFactor times its duration. Stores
 	// that fill their blocks together would otherwise take a whole processor from live work for seconds.
-	maintenancePauseFactor = 3
+	maintenancePauseFactor = 2
 	diskCheckInterval      = time.Second
 	// minFreeDiskSize is the free space, in bytes, below which a node gives up its leaderships.
 	minFreeDiskSize = 256 << 20

@@ -57,9 +57,9 @@ type activeStores struct {
 	// byAge is ordered by activationTime.
 	byAge     []*activeStore
 	workQueue []*activeStore
-	size      int64
-	// overdueCount counts the queued stores whose tail fills two blocks.
-	overdueCount int
+	// overdueQueue holds the stores whose tail fills two blocks. They stay in workQueue too.
+	overdueQueue []*activeStore
+	size         int64
 	// now is the time of the latest DB.Maintain.
 	now time.Time
 }
@@ -106,7 +106,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	}
 	if store.head.tailSize >= 2*uint64(options.BlockSize) && !store.isOverdue {
 		store.isOverdue = true
-		a.overdueCount++
+		a.overdueQueue = append(a.overdueQueue, store)
 	}
 }
 
@@ -151,21 +151,23 @@ func (a *activeStores) setTime(now time.Time) {
 func (a *activeStores) popQueued() *activeStore {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if len(a.overdueQueue) > 0 {
+		store := popFront(&a.overdueQueue)
+		store.isOverdue = false
+		return store
+	}
 	if len(a.workQueue) == 0 {
 		return nil
 	}
 	store := popFront(&a.workQueue)
-	if store.isOverdue {
-		a.overdueCount--
-	}
-	store.isQueued, store.isOverdue = false, false
+	store.isQueued = false
 	return store
 }
 
 func (a *activeStores) isOverdue(options *Options) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.overdueCount > 0 || a.size > options.MaxActiveSize ||
+	return len(a.overdueQueue) > 0 || a.size > options.MaxActiveSize ||
 		len(a.byAge) > 0 && a.now.Sub(a.byAge[0].activationTime) >= options.ActivePeriod+options.ActivePeriod/overdueDivisor
 }
 

@@ -147,6 +147,34 @@ func TestMaintainBoundsMemory(t *testing.T) {
 	require.NotEmpty(t, db.active.stores)
 }
 
+func TestOverdueStoreIsSealedFirst(t *testing.T) {
+	options := Options{BlockSize: 1 << 10, ActivePeriod: time.Minute}
+	db, now := openDB(t, kv.NewMemory(), options), time.Unix(1, 0)
+	maintainFully(t, db, now)
+	fillTail := func(storeID string, size int) {
+		for head := (Head{}); head.LogSize < uint64(size); head, _ = db.ReadHead(testGroup, storeID) {
+			appendEvents(t, db, storeID, 1)
+		}
+		require.NoError(t, db.Sync())
+	}
+	fillTail("slow", options.BlockSize)
+	require.False(t, db.IsMaintenanceOverdue())
+	fillTail("busy", 2*options.BlockSize)
+	require.True(t, db.IsMaintenanceOverdue())
+
+	hasMore, err := db.Maintain(now)
+	require.NoError(t, err)
+	require.True(t, hasMore)
+	require.Len(t, listSealedEnds(t, db, "busy"), 1)
+	require.Empty(t, listSealedEnds(t, db, "slow"))
+	require.False(t, db.IsMaintenanceOverdue())
+
+	db.active.setTime(now.Add(options.ActivePeriod))
+	require.False(t, db.IsMaintenanceOverdue())
+	db.active.setTime(now.Add(2 * options.ActivePeriod))
+	require.True(t, db.IsMaintenanceOverdue(), "the stores' memory was not released")
+}
+
 func TestReadsDuringWritesAndMaintenance(t *testing.T) {
 	db := openDB(t, openPebble(t, vfs.NewMem()), smallOptions)
 	defer db.Close()

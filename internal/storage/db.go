@@ -103,7 +103,7 @@ type DB struct {
 	checkpointMutex   sync.Mutex
 	checkpointIndexes map[uint64]uint64
 
-	// maintenanceMutex guards mergedSize, the size of the records that the current Maintain has rewritten.
+	// maintenanceMutex guards mergedSize, the size that the current Maintain has rewritten for expired stores.
 	maintenanceMutex sync.Mutex
 	mergedSize       int
 

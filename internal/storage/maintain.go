@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// One Maintain ends after maxMaintenanceStepCount steps or a block's size of compression, so it takes a few milliseconds.
-	maxMaintenanceStepCount = 16
+	// One Maintain seals one block, and then expires stores until it has reached maxExpiryCount
+	// or rewritten a block's size. So it takes a few milliseconds.
+	maxExpiryCount = 16
 	// A release is overdue after a further Options.ActivePeriod divided by overdueDivisor.
 	overdueDivisor = 4
 	// minCompressedSize is the size below which compression saves too little for an open tail.
@@ -38,20 +39,20 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return buffer.isDue(now, db.options.CheckpointInterval) }); err != nil {
 		return false, err
 	}
+	if queued := db.active.popQueued(); queued != nil {
+		if err := db.maintainStore(queued); err != nil {
+			return true, wrapMaintenanceError(queued, err)
+		}
+		hasMore = true
+	}
 	db.mergedSize = 0
-	for stepCount := 0; stepCount < maxMaintenanceStepCount && db.mergedSize < db.options.BlockSize; stepCount++ {
-		queued, expired := db.active.popQueued(), db.active.findExpired(&db.options)
-		if queued == nil && expired == nil {
-			return false, nil
+	for stepCount := 0; stepCount < maxExpiryCount && db.mergedSize < db.options.BlockSize; stepCount++ {
+		expired := db.active.findExpired(&db.options)
+		if expired == nil {
+			return hasMore, nil
 		}
-		if queued != nil {
-			err = wrapMaintenanceError(queued, db.maintainStore(queued))
-		}
-		if expired != nil {
-			err = errors.Join(err, wrapMaintenanceError(expired, db.expireStore(expired)))
-		}
-		if err != nil {
-			return true, err
+		if err := db.expireStore(expired); err != nil {
+			return true, wrapMaintenanceError(expired, err)
 		}
 	}
 	return true, nil
@@ -70,9 +71,6 @@ func (db *DB) IsReleaseBehind() bool {
 }
 
 func wrapMaintenanceError(store *activeStore, err error) error {
-	if err == nil {
-		return nil
-	}
 	return wrapGroupError(store.space.group, fmt.Errorf("maintain store %q: %w", store.id, err))
 }
 

@@ -53,6 +53,14 @@ func TestIdleEngineReclaimsDeadKeys(t *testing.T) {
 	require.Eventually(t, func() bool { return engine.db.Metrics().DiskSpaceUsage() < liveSize*21/20 }, 30*time.Second, 50*time.Millisecond)
 }
 
+func TestCompactionsArePacedOnlyWhileEngineIsBusy(t *testing.T) {
+	engine, err := OpenPebble(testDirectory, PebbleOptions{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer engine.Close()
+	require.Eventually(t, func() bool { return writeKey(engine, 0, false) == nil && engine.isPacing.Load() }, 30*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return !engine.isPacing.Load() }, 30*time.Second, time.Millisecond)
+}
+
 func TestOpenDoesNotWaitForPendingCompaction(t *testing.T) {
 	memory := vfs.NewMem()
 	options := buildPebbleOptions(PebbleOptions{FS: memory, MemTableSize: 256 << 10}, newFailureMonitor(slog.New(slog.DiscardHandler)), func() error { return nil })
