@@ -33,7 +33,7 @@ export class ZstdStream {
 
   decompressChunk(chunk: Uint8Array, plainSize: number): Uint8Array {
     return runDecoder(plainSize, () => {
-      if (this.#historySize + plainSize + PADDING_SIZE > this.#history.length) this.#reallocate(plainSize);
+      if (this.#historySize + plainSize + PADDING_SIZE > this.#history.length) this.#slideWindow(plainSize);
       const offset = this.#historySize;
       this.#historySize += plainSize;
       this.#decoder.decodeChunk(chunk, { bytes: this.#history, offset, endOffset: this.#historySize });
@@ -42,10 +42,11 @@ export class ZstdStream {
   }
 
   /** Keeps only the window, and leaves room for as much again, so that each byte is moved about once. */
-  #reallocate(plainSize: number): void {
+  #slideWindow(plainSize: number): void {
     const keptSize = Math.min(this.#historySize, this.#decoder.windowSize, MAX_PLAIN_SIZE);
     const kept = this.#history.subarray(this.#historySize - keptSize, this.#historySize);
-    this.#history = new Uint8Array(2 * keptSize + plainSize + PADDING_SIZE);
+    const minLength = 2 * keptSize + plainSize + PADDING_SIZE;
+    if (this.#history.length < minLength) this.#history = new Uint8Array(minLength + keptSize);
     this.#history.set(kept);
     this.#historySize = keptSize;
   }
