@@ -16,15 +16,12 @@ const (
 	defaultGCPercent      = 100
 	// minBaseSize keeps a tiny heap that grows quickly from being multiplied by a large percentage.
 	minBaseSize = 32 << 20
-	// Huge pages need minHugePageRate allocated bytes per second in consecutive intervals, which a start lacks.
-	minHugePageRate          = 96 << 20
-	minHugePageIntervalCount = 2
 )
 
 // TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
-	go runHugePageTrigger(ctx, reserveHeap(memoryBudget/2))
+	go runHugePagePolicy(ctx, reserveHeap(memoryBudget/2))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The rest is for the program's code and for overshoot during a collection.
 		debug.SetMemoryLimit(memoryBudget / 8 * 7)
@@ -32,25 +29,6 @@ func TuneHeap(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOGC") == "" {
 		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor))
 	}
-}
-
-// runHugePageTrigger calls requestHugePages once the node is very busy, when the state of
-// thousands of stores and connections misses the TLB all the time. A lighter load would gain
-// little, and each first access to a huge page can stall a virtual machine for 10 ms.
-func runHugePageTrigger(ctx context.Context, requestHugePages func()) {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	runtimemetrics.Read(samples)
-	for busyCount := 0; busyCount < minHugePageIntervalCount; {
-		previousSize := samples[0].Value.Uint64()
-		if time.Sleep(heapTuningInterval); ctx.Err() != nil {
-			return
-		}
-		runtimemetrics.Read(samples)
-		if busyCount++; float64(samples[0].Value.Uint64()-previousSize) < minHugePageRate*heapTuningInterval.Seconds() {
-			busyCount = 0
-		}
-	}
-	requestHugePages()
 }
 
 // runCollectorPacer spends memory on rarer collections only while the node is busy. By

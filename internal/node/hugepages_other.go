@@ -2,4 +2,4 @@
 
 package node
 
-func reserveHeap(int64) (requestHugePages func()) { return func() {} }
+func reserveHeap(int64) (setHugePages func(isEnabled bool)) { return func(bool) {} }
