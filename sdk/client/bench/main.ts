@@ -115,6 +115,5 @@ try {
   if (!run) throw new Error("the first argument must be catch-up, commit or live");
   console.log(JSON.stringify(await run()));
 } finally {
-  // The helper processes of Chromium write for a moment after its exit.
-  rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
+  rmSync(directory, { recursive: true, force: true });
 }

@@ -27,8 +27,10 @@ export async function runJob<Name extends Job["name"]>(
     },
   });
   const flags = [...FLAGS, `--user-data-dir=${profileDirectory}`, `${site.url}/#job`];
-  const browser = spawn(getChromiumPath(), flags, { stdio: "ignore" });
-  const exit = once(browser, "exit").then(([code]) => JSON.stringify({ error: `exit with code ${code}` }));
+  const browser = spawn(getChromiumPath(), flags, { stdio: ["ignore", "ignore", "pipe"] });
+  // The helper processes outlive the browser and write to its profile. The pipe closes after the last.
+  browser.stderr.resume();
+  const exit = once(browser, "close").then(([code]) => JSON.stringify({ error: `exit with code ${code}` }));
   try {
     const { result, error } = JSON.parse(await Promise.race([answer, exit]));
     if (error) throw new Error(`${job.name} in Chromium: ${error}`);
