@@ -3,6 +3,10 @@
 import { decodeText } from "./bytes.js";
 import type { LogRecord } from "./record.js";
 
+/** On Node.js a call of TextDecoder is cheap, and groups slow a catch-up of non-ASCII text by an eighth. */
+export const SHOULD_GROUP_PAYLOADS = !(globalThis as { process?: { versions?: { node?: string } } }).process?.versions
+  ?.node;
+
 const MAX_RECORD_SIZE = 4 << 10;
 /** Holds records with zeros in place of all but their payloads. Valid JSON has no zero byte. */
 const groupBytes = new Uint8Array(32 << 10);

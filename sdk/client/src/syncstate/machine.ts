@@ -11,7 +11,7 @@ import { LinealError, ReducerError, ServerError } from "../errors.js";
 import { advanceOverRecords, decodeBlock, type RecordBatch } from "../eventlog/batch.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
-import { decodePayloads } from "../eventlog/payloads.js";
+import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { View } from "../types.js";
@@ -213,7 +213,7 @@ export class Machine {
   /** Applies a verified batch that starts at the cursor. */
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
-    if (this.#config.reduce) decodePayloads(batch.records);
+    if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
     for (const record of batch.records) {
       try {
         reduceForeign(this.#config, this.#confirmed, record);
