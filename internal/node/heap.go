@@ -18,10 +18,9 @@ const (
 	minBaseSize = 32 << 20
 )
 
-// TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
+// TuneHeap adapts the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
-	go runHugePagePolicy(ctx, reserveHeap(memoryBudget/2))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The rest is for the program's code and for overshoot during a collection.
 		debug.SetMemoryLimit(memoryBudget / 8 * 7)
@@ -37,8 +36,7 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64) {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(heapTuningInterval)
 	defer ticker.Stop()
-	runtimemetrics.Read(samples)
-	previousAllocatedSize, garbageSize := float64(samples[0].Value.Uint64()), 0.0
+	var previousAllocatedSize, garbageSize float64
 	for percent := defaultGCPercent; ctx.Err() == nil; <-ticker.C {
 		runtimemetrics.Read(samples)
 		allocatedSize, baseSize := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())

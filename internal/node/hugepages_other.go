@@ -1,5 +1,0 @@
-//go:build !linux
-
-package node
-
-func reserveHeap(int64) (setHugePages func(isEnabled bool)) { return func(bool) {} }
