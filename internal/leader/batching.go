@@ -11,7 +11,7 @@ const (
 	maxBatchSize = 16 << 10
 	// With minSpacedBatchCount open batches, a batch's delay spans turnsPerBatch turns of the node.
 	minSpacedBatchCount = 32
-	turnsPerBatch       = 12
+	turnsPerBatch       = 15
 	// turnsPerRound is the mean wait of a round of Raft in turn intervals, with some slack.
 	turnsPerRound = 3
 )

@@ -10,7 +10,7 @@ const (
 	// A commit may wait for congestionFactor times the queueing delay beyond toleratedDelay.
 	congestionFactor = 8
 	toleratedDelay   = 2 * time.Millisecond
-	maxBatchDelay    = 40 * time.Millisecond
+	maxBatchDelay    = 30 * time.Millisecond
 
 	// congestionPeriod is the time constant of the queueing delay's average.
 	congestionPeriod = 500 * time.Millisecond
