@@ -1,6 +1,5 @@
 // Package interop holds the fault run in which devices of the TypeScript SDK and of
 // the Go SDK share a store. One checker judges the history of both.
-// Other tests compare the zstd decoders of the two.
 //
 // The TypeScript devices are Node.js processes on SQLite that are killed and
 // restarted throughout. For a longer run:
