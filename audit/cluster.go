@@ -8,7 +8,6 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,10 +17,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/wistera/lineal/internal/harness/ports"
 )
 
 // recoveryTimeout bounds every wait that the promises say must end.
 const recoveryTimeout = 2 * time.Minute
+
+// devPortCount is the number of ports that lineal dev may use.
+const devPortCount = 100
 
 // node is an entry of cluster.json.
 type node struct {
@@ -41,7 +45,7 @@ type cluster struct {
 }
 
 func startCluster(ctx context.Context, binary, directory string, nodeCount int) (*cluster, error) {
-	port, err := findFreePorts()
+	port, err := ports.Reserve(devPortCount)
 	if err != nil {
 		return nil, err
 	}
@@ -66,23 +70,6 @@ func startCluster(ctx context.Context, binary, directory string, nodeCount int) 
 		node.isStopping = &atomic.Bool{}
 	}
 	return c, nil
-}
-
-// findFreePorts returns the first of 100 free ports below the ephemeral range.
-func findFreePorts() (firstPort int, err error) {
-	for range 20 {
-		firstPort, err = 10000+100*rand.IntN(200), nil
-		for port := firstPort; port < firstPort+100 && err == nil; port++ {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-				err = listener.Close()
-			}
-		}
-		if err == nil {
-			break
-		}
-	}
-	return firstPort, err
 }
 
 func startProcess(logPath string, command ...string) (*exec.Cmd, error) {

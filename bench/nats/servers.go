@@ -12,6 +12,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/wistera/lineal/internal/harness/cluster"
+	"github.com/wistera/lineal/internal/harness/ports"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
@@ -28,7 +29,7 @@ cluster { name: bench, listen: %q, routes: ["nats://%s"] }
 
 func (r *run) startServers(c *config, directory string) error {
 	serverCount := r.workload.ServerCount
-	addresses, err := cluster.FindFreeAddresses(2 * serverCount)
+	addresses, err := ports.ReserveAddresses(2 * serverCount)
 	if err != nil {
 		return err
 	}

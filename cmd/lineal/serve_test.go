@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/certificates/certificatetest"
+	"github.com/wistera/lineal/internal/harness/ports"
 	"github.com/wistera/lineal/internal/node"
 	"github.com/wistera/lineal/internal/testcluster"
 )
@@ -104,20 +104,11 @@ func TestServeWithTLSAndTokensFromVariables(t *testing.T) {
 	require.NoError(t, server.Wait())
 }
 
-// findDevPort returns a free --port for three nodes and a fourth peer address, below the range of ephemeral ports.
-func findDevPort() int {
-search:
-	for {
-		port := 10_000 + rand.IntN(20_000)
-		for _, offset := range []int{0, 1, 2, maxDevNodeCount, maxDevNodeCount + 1, maxDevNodeCount + 2, maxDevNodeCount + 3} {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+offset))
-			if err != nil {
-				continue search
-			}
-			listener.Close()
-		}
-		return port
-	}
+// reserveDevPort returns a --port for three nodes and a fourth peer address.
+func reserveDevPort(t *testing.T) int {
+	port, err := ports.Reserve(maxDevNodeCount + 4)
+	require.NoError(t, err)
+	return port
 }
 
 // testDescriptorLimit applies to each process of startDev.
@@ -149,7 +140,7 @@ func startDev(f *clientFixture, port int) (nodes []devNode, stop func()) {
 }
 
 func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
-	f, port := startClientFixture(t, nil), findDevPort()
+	f, port := startClientFixture(t, nil), reserveDevPort(t)
 	nodes, stop := startDev(f, port)
 	require.Len(t, nodes, 3)
 	f.requireFailure("in use by another lineal dev", "", "dev", "--data-dir", "dev", "--port", strconv.Itoa(port))
@@ -170,14 +161,14 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 	}
 
 	f.requireFailure("holds a cluster of 3", "", "dev", "--nodes", "2", "--data-dir", "dev", "--port", strconv.Itoa(port))
-	nodes, stop = startDev(f, findDevPort())
+	nodes, stop = startDev(f, reserveDevPort(t))
 	require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
 	stop()
 }
 
 func TestNodeAtItsDescriptorLimitKeepsItsPeersAndItsDisk(t *testing.T) {
 	f := startClientFixture(t, nil)
-	nodes, stop := startDev(f, findDevPort())
+	nodes, stop := startDev(f, reserveDevPort(t))
 	var last net.Conn
 	for range 2 * testDescriptorLimit {
 		var err error
@@ -209,7 +200,7 @@ func readFirstCopyHead(t require.TestingT, f *clientFixture, url string) uint64 
 }
 
 func TestNodeJoinsAndIsRetiredThroughTheCommands(t *testing.T) {
-	f, port := startClientFixture(t, nil), findDevPort()
+	f, port := startClientFixture(t, nil), reserveDevPort(t)
 	nodes, _ := startDev(f, port)
 	runAdmin := func(arguments ...string) (string, error) {
 		return f.run("", append([]string{"admin", "--url", nodes[0].URL, "--retry-timeout", "1m"}, arguments...)...)
@@ -235,7 +226,7 @@ func TestNodeJoinsAndIsRetiredThroughTheCommands(t *testing.T) {
 }
 
 func TestNodeWithDamagedTablesRestartsItselfAndIsRebuilt(t *testing.T) {
-	f, port := startClientFixture(t, nil), findDevPort()
+	f, port := startClientFixture(t, nil), reserveDevPort(t)
 	// The second start moves the write-ahead log into a table.
 	for range 2 {
 		nodes, stop := startDev(f, port)

@@ -9,19 +9,12 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-)
 
-const (
-	// Ports are taken from below the ephemeral range, where an outgoing connection
-	// cannot occupy the port of a node that is down.
-	minPort, maxPort    = 10_000, 16_000
-	maxPortAttemptCount = 1000
+	"github.com/wistera/lineal/internal/harness/ports"
 )
 
 // Config configures a Cluster.
@@ -58,7 +51,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 			c.Close()
 		}
 	}()
-	addresses, err := FindFreeAddresses(2 * config.NodeCount)
+	addresses, err := ports.ReserveAddresses(2 * config.NodeCount)
 	if err != nil {
 		return nil, err
 	}
@@ -120,21 +113,6 @@ func formatPeers(addresses []string) string {
 		}
 	}
 	return strings.Join(entries, ",")
-}
-
-// FindFreeAddresses returns distinct loopback addresses that nothing listens on.
-func FindFreeAddresses(addressCount int) ([]string, error) {
-	var addresses []string
-	for failureCount := 0; len(addresses) < addressCount; {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort)))
-		if err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
-		} else if failureCount++; failureCount > maxPortAttemptCount+addressCount {
-			return nil, fmt.Errorf("find %d free ports from %d to %d: %w", addressCount, minPort, maxPort, err)
-		}
-	}
-	return addresses, nil
 }
 
 // Nodes returns the nodes by index. The caller must not modify the slice.

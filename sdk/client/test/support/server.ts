@@ -1,6 +1,6 @@
 // Real nodes from bin/lineal, which `make build` writes, and a TCP proxy for link faults.
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
-import { randomInt, randomUUID } from "node:crypto";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { reservePorts } from "./ports.js";
 
 export const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
 export const LINEAL_PATH = join(REPOSITORY_DIRECTORY, "bin/lineal");
@@ -26,24 +27,8 @@ export async function listenOnLoopback(server: Server): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-const usedPorts = new Set<number>();
-
-/** Chooses a port below the ephemeral range, so that the kernel gives it to nobody before it is bound. */
 export async function findUnusedUrl(): Promise<string> {
-  for (;;) {
-    const port = randomInt(20_000, 32_000);
-    if (usedPorts.has(port)) continue;
-    usedPorts.add(port);
-    const server = createServer();
-    try {
-      await once(server.listen(port, "127.0.0.1"), "listening");
-    } catch (error) {
-      if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") continue;
-      throw error;
-    }
-    await once(server.close(), "close");
-    return `http://127.0.0.1:${port}`;
-  }
+  return `http://127.0.0.1:${await reservePorts(1)}`;
 }
 
 export class TestNode {

@@ -2,33 +2,16 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { reservePorts } from "../../../client/test/support/ports.js";
 import { createTemporaryDirectory } from "../../../client/test/support/server.js";
 
-const START_ATTEMPT_COUNT = 5;
+/** The peer ports of three nodes end at --port plus 52. */
+const PORT_COUNT = 53;
 // Relative to the package directory, in which npm runs scripts.
 const LINEAL_PATH = "../../bin/lineal";
-
-/** The ports of three nodes, relative to --port. */
-const PORT_OFFSETS = [0, 1, 2, 50, 51, 52];
-
-function isPortFree(port: number): Promise<boolean> {
-  return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
-}
-
-/** Returns a value for --port below the ephemeral range. */
-async function findPortRange(): Promise<number> {
-  for (;;) {
-    const port = 10_000 + Math.floor(Math.random() * 9900);
-    if ((await Promise.all(PORT_OFFSETS.map((offset) => isPortFree(port + offset)))).every(Boolean)) return port;
-  }
-}
 
 export class DevCluster {
   private constructor(
@@ -39,23 +22,20 @@ export class DevCluster {
 
   /** Runs the command after commandPrefix, such as taskset with its arguments. */
   static async start(commandPrefix: readonly string[] = []): Promise<DevCluster> {
-    // Another program may bind a port between the check and the start.
-    for (let attemptCount = 0; attemptCount < START_ATTEMPT_COUNT; attemptCount++) {
-      const directory = createTemporaryDirectory();
-      const port = await findPortRange();
-      const command = [...commandPrefix, LINEAL_PATH, "dev", "--nodes=3", `--data-dir=${directory}`, `--port=${port}`];
-      const child = spawn(command[0] as string, command.slice(1), { stdio: ["ignore", "ignore", "inherit"] });
-      await once(child, "spawn");
-      const descriptionPath = join(directory, "cluster.json");
-      while (child.exitCode === null && child.signalCode === null) {
-        if (existsSync(descriptionPath)) {
-          return new DevCluster(child, directory, JSON.parse(readFileSync(descriptionPath, "utf8")).nodes);
-        }
-        await sleep(50);
+    const directory = createTemporaryDirectory();
+    const port = await reservePorts(PORT_COUNT);
+    const command = [...commandPrefix, LINEAL_PATH, "dev", "--nodes=3", `--data-dir=${directory}`, `--port=${port}`];
+    const child = spawn(command[0] as string, command.slice(1), { stdio: ["ignore", "ignore", "inherit"] });
+    await once(child, "spawn");
+    const descriptionPath = join(directory, "cluster.json");
+    while (child.exitCode === null && child.signalCode === null) {
+      if (existsSync(descriptionPath)) {
+        return new DevCluster(child, directory, JSON.parse(readFileSync(descriptionPath, "utf8")).nodes);
       }
-      rmSync(directory, { recursive: true, force: true });
+      await sleep(50);
     }
-    throw new Error(`lineal dev failed to start ${START_ATTEMPT_COUNT} times`);
+    rmSync(directory, { recursive: true, force: true });
+    throw new Error(`lineal dev exited with ${child.exitCode ?? child.signalCode} before it was ready`);
   }
 
   get urls(): string[] {
