@@ -1,6 +1,6 @@
 # Catch-up and admission
 
-All figures are from one 32-vCPU AMD EPYC guest that ran other work at the same time (load average 20 to 60, at
+Unless a section says otherwise, figures are from one 32-vCPU AMD EPYC guest that ran other work at the same time (load average 20 to 60, at
 times over 200). Trust the comparisons more than the values.
 
 ## Problem and roofline
@@ -122,3 +122,60 @@ finish late; serving a limited number of devices at full speed would halve the m
 
 These runs also showed that a device on a quiet store stayed "live" for 40 s after a silent outage. A store with an
 event in the last two minutes now has a heartbeat every 5 s instead of 20.
+
+## The storm on one quiet machine
+`scripts/bench-storm.sh` on a 32-vCPU guest with no other work: three nodes of 4 cores, 4 cores for the depot's
+generator and 16 for the storm's. Scale 0.1 is 5,000 returning devices, with 7% more for each node than at full size.
+
+With only the timer's lateness as its signal, the lane filled the processors, and the depot's worst window had an
+excess p99 of 180 to 410 ms. Keeping half of the processors idle at high rates (2d5a3a4) made that 67 ms, and the
+median catch-up 40 s instead of 12. T8 allows 90 s, so the depot got the benefit.
+
+### Each mechanism by itself
+Commit 9508128, key scope, one run each, all through the checker:
+
+```sh
+SCALE=0.1 WORKLOAD_FILTER='.duration_s = 45 | .groups[1].offline[0].until_s.uniform = [10, 11] | .groups[1].preload_events = 110000' \
+  scripts/bench-storm.sh short --gateway-disable-lane
+```
+
+| Variant | Depot's worst window: excess p99, ms | Catch-up p50, p99, s | Nodes' CPU s | Largest node, MiB |
+|---|---|---|---|---|
+| **Admission on** (two runs, the first on a noisy host) | 104, 75 | 34, 57 and 30, 52 | 230, 223 | 1,086, 992 |
+| **Admission off** (all seven below) | 33,536 | 17, 48 | 368 | 1,344 |
+| No lane (the generators were saturated too) | 13,760 | 10, 42 | 278 | 1,466 |
+| Uploads outside the lane | 74 | 32, 54 | 229 | |
+| No flush budget | 47 | 37, 59 | 228 | |
+| No shedding | 58 | 31, 54 | 224 | |
+| No window | 67 | 35, 53 | 227 | |
+| No block cache | 47 | 42, 63 | 238 | 791 |
+| No moves | 55 | 31, 52 | 225 | 1,143 |
+
+The lane is the whole gain here, and the cache shortens the median catch-up by about a quarter. I had expected each of
+the others to show, but their rows lie within the noise of the first. Each answers a limit that three equal nodes on
+loopback do not have:
+
+| Mechanism | Where it shows |
+|---|---|
+| Moves | Nodes of 1, 3 and 3 cores at scale 0.04: 99% caught up in 56 s instead of 79 |
+| Window | Slow links, and the 500 readers above: live p99 23 to 31 ms instead of 45 to 60 |
+| Flush budget, metered uploads | Costly socket writes: [separate machines](storm-on-separate-machines.md) |
+| Shedding | No run shows a gain. It starts at 500 attempts per second and core, and 5,000 devices on 12 cores hardly reach that |
+
+### Late windows that were not the storm
+Full-length runs had one or two bad windows near 220 s, long after the storm. The depot alone, with no storm, had them
+too. Two of its LTE devices lose their link silently at 218.1 and 219.2 s, for under a second. They needed 4 to 6 s to
+notice, and made up 1.66% of the samples meanwhile, which is enough for a p99.
+
+| Option | Verdict |
+|---|---|
+| A second, standby connection | It doubles the connections, and is much code in two SDKs. Not built |
+| A ping from the device | A new message, and a write for each device instead of one shared frame. Not built |
+| A short timeout for a push's answer | It would fire on every election. Not built |
+| **A heartbeat of 0.5 s in busy stores instead of 1 s, and a margin of 4 handshakes (at least 0.5 s) instead of 16 (at least 2 s)** | Chosen (c50c0e7). A busy store's frames already serve as heartbeats, so it costs nothing there |
+
+| Key scope: the worst window's excess p99, ms | Before | After |
+|---|---|---|
+| The depot of `storm.json` alone, 300 s | 1,352 | 82, 86 |
+| A depot whose leader is paused, with its devices on that node (alternating runs) | 7,328, 7,392, 8,512 | 2,512, 2,640, 2,416 |
+| The storm at scale 0.1, cut to 130 s, which has no such outage (alternating runs) | 98, 69, 77 | 91, 81, 81 |

@@ -93,4 +93,17 @@ The saver now also merges the checkpoints, and one envelope is read and decompre
 | Merging on the saver: the sync goroutine's share | 0.75 | 0 |
 | Read-ahead: the same | 1.05 | 0.33 |
 
-What remains beside the reducer is the view's map, 2 s of cache misses and rehashing. A hand-written table that stores its hashes and probes in batches might save 1.5 s of it; it was not built. `interfaces.md` has the alternating runs.
+What remains beside the reducer is the view's map, 2 s of cache misses and rehashing. `interfaces.md` has the alternating runs.
+
+## The view's table
+
+`internal/keyvalue` replaces that map with a table that stores its hashes and probes for a batch of changes together, so that their cache misses overlap. I had guessed a gain of 1.5 s for a million events; it was 1.0 to 1.5. The same step made SQLite checkpoint its WAL after 100 pages, because a sync takes twice as long while that file grows, and removed two copies from loading the view. Three alternating runs on 4 cores of a shared machine:
+
+| | Go's map | The table |
+|---|---|---|
+| The depot's reducer, thousands of events/s | 796, 779, 810 | 821, 779, 836 |
+| JSON, a key for each job and type | 152, 151, 152 | 180, 177, 176 |
+| JSON, a key for each event | 141, 146, 139 | 178, 195, 169 |
+| `orders` of `bench/interfaces` (no gain) | 195, 206, 176 | 192, 183, 169 |
+| The next start with `orders`, ms | 109, 97, 94 | 81, 75, 97 |
+| One commit, ms (no gain above the noise) | 1.00, 0.98, 0.94 | 0.75, 1.08, 1.01 |

@@ -106,3 +106,5 @@ One run each. Most times grew by a factor of 10 or less, and the commands stayed
 | Restart after killing all nodes | 0.3 | | | 6.7 |
 
 The many stores are the exception. Their restart, directly after the load, misses the target of 5 s. Their restore took a node to 1,660 and 1,780 MiB, against 450 at scale 1; a third of the live heap was the index's entry for each device and store. Its CPU time was flat: 20% compaction, 16% garbage collection, 11% looking up heads that do not exist, 10% decompression.
+
+Applying does not wait for the release of stores, so that restore had grown the active stores to four times their share of the memory budget. A node now delays restore requests while the release is behind. One run on 4 cores then peaked at 1,254 MiB.

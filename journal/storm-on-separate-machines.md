@@ -95,3 +95,19 @@ A node's cost at equal load was 0.98 cores with 16 nodes and 0.94 with 128, at d
 
 So 32 four-core machines are too few here, and 128 three-core ones carry the load only with poor latency. On links
 without a tunnel the nodes' 120 cores would be the measure, but I could not test that. The fleet in store scope was not run.
+
+## Why seven depots did not drain
+I had suspected the saturated generators or the poor links. The reports of the seven had one more thing in common: a stream
+reader on a device with a poor link. Such a reader fell out of the 1 MiB that the device retained, and then downloaded
+each event a second time. Twice 1.8 Mbit/s exceeds the link's 3, so it never recovered. [Streams](streams.md#where-confirmed-events-come-from) has the fix.
+
+On one machine, with single depots of `fleet.json` (`--groups depot --generator-count 50 --generator-index N`):
+
+| Run | Before (942918a) | After (51d17b7) |
+|---|---|---|
+| Depot 41 for 100 s, with the reader on device 6 starting 10,000 events behind | **Failed**: 17,237 events behind after 60 s | Drained in 7.6 s |
+| Depot 41 unchanged, 600 s | Passed | Passed; drained in 32.6 s |
+| Depots 1 and 15 unchanged, 600 s | Not run | Passed; drained in 6.9 and 17.9 s |
+
+The old build fails only after something has delayed the reader. On the separate machines that was presumably the
+generators' lag. The full fleet was not run again, so the fix is confirmed only by this reproduction.

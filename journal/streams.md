@@ -69,6 +69,11 @@ position, so that rule cannot cover it: `dropped` waits for the checkpoint inste
 The device keeps the last 1 MiB, in memory and in its storage, so a consumer that is slightly behind resumes
 offline. Older events come from the server, in its stored blocks. Sync never waits for a consumer.
 
+That limit failed [the full fleet](storm-on-separate-machines.md#why-seven-depots-did-not-drain). A live stream that
+once fell 1 MiB behind read from the server, so its device downloaded every event twice. On a link that carries the log
+once but not twice, it never came back, and the device's own writes starved. The device now keeps up to 32 MiB of
+unread events for a live stream, in memory only, so a device without streams pays nothing.
+
 ## Evidence
 
 - With two devices committing 1,000 events/s over loopback, an offset pager skipped 211 and repeated 211 of 2,000

@@ -131,3 +131,24 @@ ms for 500,000 of them, before these changes: decoding text 2,150, zstd 1,700, I
 
 With random or 1 MiB payloads, fzstd is the largest cost, at 70 to 90 MB/s. A WebAssembly decoder does not fit the
 40 KB limit, and a worker would need a second file or a `blob:` source in the app's content security policy.
+
+## A zstd decoder of our own
+
+Commit da25d56 replaced fzstd with 490 lines that decode into one buffer. The runs below also include grouped text
+decoding: one `TextDecoder` call for 32 KiB of payloads, which removes the external string of each event in Chromium.
+Thousands of events/s, alternating runs on 4 cores of a shared machine:
+
+| Catch-up | fzstd, one call for each payload | Own decoder, grouped text |
+|---|---|---|
+| Chromium, the depot's reducer | 109, 111, 116 | 172, 137, 138 |
+| Chromium, `orders` | 72, 78, 65 | 104, 86, 80 |
+| Chromium, `random` | 27, 40, 36 | 62, 37, 52 |
+| Node.js, `random` | 36, 36, 35 | 62, 54, 61 |
+| Node.js, `orders` | 84, 89, 76 | 76, 68, 61 |
+
+The last row showed that groups slow Node.js down, so only browsers use them. **The decoder was removed again.** The
+target holds without it for all but incompressible payloads, and a standard format's decoder is not this project's to
+maintain. An app with such payloads can take it from that commit.
+
+Earlier figures for Chromium were too low: Playwright's network inspector copied every WebSocket message as base64 on
+the page's main thread. The benchmark now starts Chromium without a debugger.
