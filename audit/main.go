@@ -2,9 +2,9 @@
 // with `lineal dev`, fails its nodes and devices under load, records what every
 // client sends and receives, and compares that record with the final log.
 //
-// It shares no code with the server or the harness: it uses only the command
-// line, the HTTP API and the public Go SDK. The seed fixes each actor's random
-// choices, but not the timing of the processes.
+// It shares only the reservation of ports with the harness, and no code with the
+// server: it uses the command line, the HTTP API and the public Go SDK. The seed
+// fixes each actor's random choices, but not the timing of the processes.
 //
 //	go run ./audit -seed 1 -duration 2m
 package main

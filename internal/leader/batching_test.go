@@ -101,6 +101,29 @@ func TestBatchIsReleasedWhenFull(t *testing.T) {
 	require.Equal(t, []int{targetBatchCount, 2}, f.commitSizes)
 }
 
+func TestStoresOfAPartitionShareABatch(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receive(&peerwire.RelayMessage{Id: 1, Body: &peerwire.RelayMessage_Subscribe{Subscribe: &peerwire.Subscribe{StoreId: "neighbor"}}})
+	for range targetBatchCount - 1 {
+		f.pushEvent(0, 1)
+	}
+	require.Empty(t, f.commitSizes)
+	f.pushEvent(1, 1)
+	require.ElementsMatch(t, []int{targetBatchCount - 1, 1}, f.commitSizes)
+}
+
+// A replay without an offer ends the chain of an earlier push, and is ignored before that push.
+func TestReplayDoesNotOvertakeHeldPush(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushEvent(0, 1)
+	require.Empty(t, f.commitSizes)
+	f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
+		ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Chain: 1}}},
+	}}})
+	f.Flush(f.now.Add(maxBatchDelay))
+	require.Empty(t, f.commitSizes)
+}
+
 func TestBatchIsReleasedWhenDue(t *testing.T) {
 	f := newFixture(t, minSpacedBatchCount)
 	for id := range uint64(minSpacedBatchCount) {
