@@ -130,3 +130,70 @@ On eight cores that were shared with other tests. The harness ran `power_loss` a
 | `37adda5` | Audit, seed 102, 5 nodes, 90 s | 39,275 events, 448 device processes | No violation |
 | `37adda5` | `chaos.json`, store and key scope | 13.7 million checks each | No violation |
 | `f25949e` | `chaos.json --secure --private-decoders --seed 77` | 13.7 million checks | No violation |
+| `cd43fa7` | Audit, seed 201, 3 nodes | | No violation |
+| `cd43fa7` | `chaos.json`, store scope | | No violation |
+
+## After generated codecs, held pushes and stream backlogs
+
+A second reader, who wrote none of the changes from `942918a` to `2fa4399`, read them and every changed test, and repeated the runs. No lost event and no wrong answer was found.
+
+### What could have broken
+
+| Change | Promise at risk | Why it holds |
+|---|---|---|
+| Reused buffers between nodes | P1, P2 | The outer envelope's decoder copies. Raft's decoder shares only that copy, until its entries are evicted. |
+| Decoders that accept invalid UTF-8 | Bad input is refused | The gateway validates each name and conflict key itself. |
+| Records shared by a commit and its update | P2, P6 | The shared slice is clipped, and a feed merges updates into new memory. |
+| Held pushes | P3, P6, P7 | Any other device input to the partition releases them first, in order. They are discarded with their subscription or term, and the devices push again. |
+| `pendingLimit` in the index | P3 | A counter has at most 19 digits, so the limit cannot overflow. |
+| The flush queue, the limiter, paced maintenance | P5, bounded memory | A flush never waits for a socket. The limiter has two bounded generations. Pacing ends when its work is behind. |
+| The view's hash table | The view matches the cursor | Loading copies each entry out of SQLite's row. Old and new builds compute equal views. |
+| Stream backlogs | P4 | A backlog is consecutive, and each read still verifies the consumer's cursor. |
+| Grouped payload decoding | Payloads arrive byte for byte | The separator is a zero byte, which the server refuses in a payload. |
+
+### Findings
+
+1. **No unit test of the leader failed if a replay overtook a held push.** The code was right. `TestReplayDoesNotOvertakeHeldPush` fails without the release.
+2. **The rewritten batching test no longer had two stores in one batch.** `TestStoresOfAPartitionShareABatch` restores that.
+3. Left as it is: the 32 MiB of a stream's backlog count encoded records. In TypeScript, that many decoded records took 137 MiB on Node.js at 296 B each, and 207 MiB at 107 B. Only a stalled consumer reaches it, and its streams share the records.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestCongestedLeaderCollectsPushesUntilBatchIsFullOrDue`, replaced by four tests | **Weaker** in one case (finding 2), otherwise stricter: they check proposed commits. `TestHeldPushDoesNotOutliveItsSender` fails without the release at a disconnect, and without the check of the subscription. |
+| `TestSlowMessageIsNotSilence` | As strict. The longer heartbeat interval keeps the timeout at 2.1 s, against a message of 4 s. |
+| `TestAnsweredPushKeepsIdleConnection`, `TestHeartbeatsKeepAnnouncedInterval` | As strict. They follow the new reply timeout and heartbeat interval. |
+| `TestViewLogMatchesModelAndStaysBounded` | As strict, together with `TestUnsavedViewChangesStayBounded`, which now covers the merge of unsaved changes. |
+| The transport's tests, `FuzzReadFrame`, `FuzzDecodeViewRow`, the view's scan, the scenarios, the simulator's disk | As strict. Only types and signatures changed. |
+| The tests of `dev`, the demo's test, the clusters of the audit and the SDKs | As strict. They reserve their ports. The demo checks 101 ports instead of 7, and LiveStore's cluster no longer retries its start. |
+| The history's shared log entries | As strict. A replica shares an entry only if the event's hash is equal. |
+
+### Runs
+
+At `2fa4399`, on 16 cores, with the first three audits beside the first two harness runs. `power_loss` ran as a kill.
+
+| Run | Size | Result |
+|---|---|---|
+| Audit, seed 301, 3 nodes, 90 s | 51,001 events, 506 device processes | No violation |
+| Audit, seed 302, 5 nodes, 90 s | 50,822 events, 432 device processes | No violation |
+| Audit, seed 303, 4 nodes, 4 stores, 90 s | 71,766 events, 634 device processes | No violation |
+| `chaos.json`, store and key scope | 13.7 and 13.8 million checks | No violation |
+| `chaos.json --secure --private-decoders --seed 78` | 13.1 million checks | No violation |
+| `small_stores.json --rate 30 --duration 60s`, all nodes on three cores, in both scopes: kill, pause, both kinds of partition, power loss | 18.0 million checks each | No violation. The overload was deliberate, and the p99 was 52 s and 28 s. |
+| Nodes with the race detector: audit seed 304 for 60 s, and 300 small stores with three faults | 31,936 events; 1.3 million checks | No violation, no race |
+| The simulator, 20,000 seeds from 9,000,000 | 1.6 million events | No violation |
+
+Only a congested leader holds pushes, hence the overloaded runs. A temporary counter showed that they held over 1.3 million pushes, and discarded over 14,000 of them with their subscription or term.
+
+### Data of `942918a`
+
+| Data | Result in the new build |
+|---|---|
+| Three node directories after SIGKILL: 202 stores, 1,230,875 events | Equal exports, and equal copies of the 200 small stores on each node. Retried pushes added nothing. |
+| Go and TypeScript SQLite files after SIGKILL, each with 42,000 keys and 300 pending events | Equal views. The pending events committed once. |
+| A backup | Restored with equal exports. |
+
+One old node also ran beside two new ones. The old build then read the directories, client files and backup that the new one had written.
+
+Not checked: IndexedDB data of the old build, discarded unsynced writes outside the tests on an in-memory file system, and needless reconnects from the shorter timeouts on real links.
