@@ -112,7 +112,7 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 	case isStale && held != nil:
 		s.rejectAppend(from, held.token)
 	case (isStale || isDependent) && request.WaitForTurn:
-		s.requestTurn(from, link)
+		s.requestTurn(from, link, records[0].ID)
 	case isStale || isDependent:
 		s.rejectAppend(from, "")
 	case isBlocked:

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/eventlog"
@@ -21,18 +22,28 @@ const (
 type turn struct {
 	origin   Origin
 	link     *link
+	eventID  string // the first of the push
 	position *item  // nil until it is queued
 	token    string // empty until it is granted
 	deadline time.Time
 }
 
-func (s *Sequencer) requestTurn(from Origin, link *link) {
+// requestTurn lets a retry replace its earlier request. A turn that was granted to an
+// abandoned request would be missed, and the penalty would outlast the retry too.
+func (s *Sequencer) requestTurn(from Origin, link *link, eventID string) {
+	for _, earlier := range s.turns {
+		if earlier.link == link && earlier.eventID == eventID && earlier.token == "" {
+			s.rejectAppend(earlier.origin, "")
+			earlier.origin = from
+			return
+		}
+	}
 	if len(s.turns) >= maxTurnCount {
 		s.config.Counters.RefusalCount++
 		s.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", len(s.turns))})
 		return
 	}
-	s.turns = append(s.turns, &turn{origin: from, link: link})
+	s.turns = append(s.turns, &turn{origin: from, link: link, eventID: strings.Clone(eventID)})
 }
 
 // getQueuedTurn returns the turn that holds a position, or nil.
