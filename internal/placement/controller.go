@@ -85,6 +85,12 @@ func (c *controller) isLive(now time.Duration, health *nodeHealth) bool {
 	return health.hasReported && now-health.reportTime < c.getSilenceLimit()
 }
 
+// isLost reports whether the replicas of node must be rebuilt without it.
+func (c *controller) isLost(now time.Duration, node Node) bool {
+	health := c.getNodeHealth(now, node.ID)
+	return node.State == NodeRemoved || (!c.isLive(now, health) && now-health.reportTime >= c.config.RebuildDelay)
+}
+
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
 	if _, isMember := c.current.FindNode(from); !isMember {
 		return
@@ -226,9 +232,17 @@ func (c *controller) settleMoves(now time.Duration, next *Map) {
 			node, _ := next.FindNode(nodeID)
 			return !slices.Contains(group.Replicas, nodeID) && (node.State != NodeActive || now-c.getNodeHealth(now, nodeID).reportTime > timeout)
 		})
+		// After a cancelled move, a lost node may no longer be a voter, and it can never become one again.
+		var isLostNodeKept, isLostNodeReplaced bool
+		for _, nodeID := range group.Replicas {
+			if node, _ := next.FindNode(nodeID); c.isLost(now, node) {
+				isKept := slices.Contains(group.Target, nodeID)
+				isLostNodeKept, isLostNodeReplaced = isLostNodeKept || isKept, isLostNodeReplaced || !isKept
+			}
+		}
 		if health := c.groups[index]; health.arrivedVersion >= group.Version {
 			next.updateGroup(index, group.Target, nil)
-		} else if isDestinationUnusable || now-health.reportTime > timeout {
+		} else if isDestinationUnusable || (isLostNodeKept && !isLostNodeReplaced) || now-health.reportTime > timeout {
 			c.config.Logger.Warn("cancelling a move", "group", next.getGroupID(index), "replicas", group.Replicas, "target", group.Target)
 			next.updateGroup(index, group.Replicas, nil)
 		}

@@ -213,3 +213,30 @@ func TestLostDomainIsNotRebuiltInAnother(t *testing.T) {
 	require.True(t, f.current.IsInitial())
 	require.Equal(t, 17, f.controller.describeCluster(f.now, f.current).MisplacedGroupCount)
 }
+
+func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
+	for _, state := range []NodeState{NodeRemoved, NodeActive} {
+		var nodes []Node
+		for id := range uint64(5) {
+			nodes = append(nodes, Node{ID: id + 1, PeerAddress: fmt.Sprint("node", id+1)})
+		}
+		initial, err := NewInitialMap(nodes, 1, 3)
+		require.NoError(t, err)
+		f := newFleet(t, 1, initial)
+		next := initial.clone(initial.Version + 1)
+		next.updateGroup(0, []uint64{1, 2, 3}, []uint64{1, 3, 4})
+		nodes[2].State = state
+		next.updateNode(nodes[2])
+		f.controller.getNodeHealth(0, 3)
+		now := f.controller.config.RebuildDelay
+		for _, nodeID := range []uint64{1, 2, 4, 5} {
+			f.controller.receiveReport(now-3*time.Second, nodeID, &report{IsAvailable: true})
+			f.controller.receiveReport(now, nodeID, &report{IsAvailable: true})
+		}
+		f.controller.receiveReport(now, 1, &report{IsAvailable: true, LedGroups: []groupReport{{Group: 0, IsDegraded: true}}})
+
+		f.controller.planPlacement(now, next)
+		require.Subset(t, next.groups[0].Target, []uint64{1, 2}, state)
+		require.NotContains(t, next.groups[0].Target, uint64(3), state)
+	}
+}

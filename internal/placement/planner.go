@@ -35,6 +35,7 @@ type plannedNode struct {
 	isAvailable bool
 	// isLeaving: it is draining, removed, or silent for longer than the rebuild delay.
 	isLeaving bool
+	isLost    bool
 	isLive    bool
 	roles     [roleCount]share
 
@@ -69,11 +70,11 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 	p := &planner{now: now, next: next}
 	for _, node := range next.nodes {
 		health := c.getNodeHealth(now, node.ID)
-		isLive := c.isLive(now, health)
+		isLive, isLost := c.isLive(now, health), c.isLost(now, node)
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, isLive: isLive,
+			Node: node, isLive: isLive, isLost: isLost,
 			isAvailable: isLive && node.State == NodeActive && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
-			isLeaving:   node.State != NodeActive || (!isLive && now-health.reportTime >= c.config.RebuildDelay),
+			isLeaving:   node.State != NodeActive || isLost,
 		})
 	}
 	groups := make([]plannedGroup, len(next.groups))
@@ -124,7 +125,7 @@ func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
 func (p *planner) findMisplacedReplica(group *plannedGroup) (*plannedNode, bool) {
 	var misplaced *plannedNode
 	for _, replica := range group.replicas {
-		if replica.isLeaving && (misplaced == nil || !replica.isLive) {
+		if replica.isLeaving && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) {
 			misplaced = replica
 		}
 	}
