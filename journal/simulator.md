@@ -43,6 +43,8 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 10 | Availability | 1 of 100,000 | A node without replicas came back with an old map, all of whose other nodes had been removed. Nobody addressed it again. | The controller contacts silent members. |
 | 11 | P7 | Seed 1201093 | A device's outdated version was ahead of another device's event, and its next event was behind it. The reducer failed on both, and a replay covers the whole chain, so each device waited for the other until an eviction. Two such waits of 8 s and the 32 s penalty for the second eviction followed 12 s without a leader. | The device restarts its chain. |
 | 12 | Availability | Seed 1127469 | A voter's own acknowledgement committed its demotion, so only one of the two remaining voters had the entry. That disk rolled back, and neither could be elected. | [Joint consensus](membership-changes.md). The first fix ignored that acknowledgement, which missed a demoted voter that becomes the leader. |
+| 13 | P7 | Seed 8030131 | An HTTP writer abandoned a request without the node noticing, so it missed that turn. The penalty outlasted its next request too, and from then on every turn went to an abandoned request. | A retry replaces its waiting request. |
+| 14 | Repair | Seed 8011425 | A cancelled move had already taken a node out of a group. The node was removed, and the next move kept it in its target, so the leader waited for ever for that learner. The partition worked but never moved again. | A move that keeps a lost node is cancelled, and that node is replaced first. |
 
 Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
 events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads). After its fix, 57,777 new
@@ -58,6 +60,8 @@ needs a new protocol field. After the fix, seeds 1 to 3,000 and 1,190,000 to 1,2
 Bugs 11 and 12 were the failures of a third run, of 102,000 seeds. After their fixes, the 100,000 seeds from 2,020,000
 passed. Bug 12 has directed tests, because a seed reproduces a bug only while the schedule stays the same.
 
+Bugs 13 and 14, and the last false alarm below (two seeds), were the failures of the 100,000 seeds from 8,000,000.
+
 ## False alarms
 These failures were the simulator's mistakes.
 
@@ -70,6 +74,9 @@ These failures were the simulator's mistakes.
 - **Unknown addresses.** A wiped node could not answer peers that had joined later. The real handshake carries
   the address, and now the simulated one does.
 - **A slow HTTP writer.** It read one tiny block in each round trip and missed every turn.
+- **An operator who ignored the status.** One node was destroyed, and a learner restarted during its promotion. It waited
+  for the destroyed node, as documented, and `lineal status` names the assertion that ends the wait. The simulated operator
+  made it only on nodes that the map assigns, and the move had been cancelled. It now also trusts the replicas' membership.
 
 ## Planted bugs
 The simulator catches all ten. The first seed that does so was below 25 for nine of them, and 181 for the vote

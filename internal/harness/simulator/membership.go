@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/engine"
 	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/replication"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
@@ -116,7 +117,7 @@ func (w *world) assertDisks() {
 		}
 		for _, group := range current.state.Host.Status().Groups {
 			// A replica of a group that has moved away can only come from an old disk.
-			if group.CanAssert && slices.Contains(current.listExpectedGroups(), group.Group) &&
+			if group.CanAssert && (slices.Contains(current.listExpectedGroups(), group.Group) || current.isNamedVoter(group.Group)) &&
 				slices.ContainsFunc(group.AwaitedNodes, func(id uint64) bool { return !w.nodes[id-1].isMember }) {
 				w.cover("operator: disk asserted to be current")
 				current.state.Host.AssertDiskIsCurrent()
@@ -125,6 +126,17 @@ func (w *world) assertDisks() {
 			}
 		}
 	}
+}
+
+// isNamedVoter reports whether a replica that the map assigns to groupID counts n as a voter.
+// The map itself omits n if a move was cancelled between its promotion and the loss of the leader.
+func (n *node) isNamedVoter(groupID uint64) bool {
+	return slices.ContainsFunc(n.world.newestMap.Replicas(groupID), func(peerID uint64) bool {
+		peer := n.world.nodes[peerID-1]
+		return !peer.isStopped && slices.ContainsFunc(peer.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
+			return group.Group == groupID && slices.Contains(group.Voters, n.id)
+		})
+	})
 }
 
 // adoptMap stores a new map, and stops the node if the map has removed it.
