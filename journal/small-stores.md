@@ -37,7 +37,7 @@ The profile is flat below that level, and most samples are first touches of a st
 
 The spacing of turns lengthens a round of Raft, which is the signal of congestion. With the signal's gain of 8 the node would never leave that state, so the meter subtracts three intervals.
 
-## Result
+## Result of the first round
 `lineal-harness run workloads/small_stores.json --conflict-scope keys --rate R --server-cores` on six cores, for 14 s. Every run passed the checker. "Stolen" is the time that the host took from the whole machine, in cores.
 
 | Build | Events/s | p50 ms | p99 ms | Server cores | Stolen |
@@ -55,8 +55,31 @@ The spacing of turns lengthens a round of Raft, which is the signal of congestio
 
 The CPU time for an event fell from 520 µs at 10,000 events/s to 270 at 20,000 and 180 at 30,000. **No run of the final build had a p99 under 100 ms, so the target is missed and the highest passing rate is not known.** The only such run above 8,000 was with the new log and no batching: 79 ms at 12,000. The best with batching were 119 to 143 ms at 25,000, with huge pages. The search needs an idle machine. It should also compare batching on and off near 12,000 events/s, where a store rarely gets a second push within the hold, so that the hold and the spacing may cost latency and save little.
 
+## Second round
+On a quieter machine, the first round's build carried 40,000 events/s on 5.6 to 5.8 cores, but with a p99 of 250 to 750 ms. I began with the CPU time of an event, as the roofline suggested. Each row is the commit with all those above it: 30,000 events/s for 25 s on 6 cores, three alternating rounds, while fault tests used other cores and the same disk.
+
+| Commit | Change | p50 ms | p99 ms | Server cores |
+|---|---|---|---|---|
+| 942918a | The first round | 80, 67, 63 | 466, 354, 462 | 5.2, 5.2, 5.3 |
+| 521c466 | Generated codecs between nodes | 72, 57, 75 | 410, 209, 418 | 5.1, 5.2, 5.3 |
+| f816ec1 | The push limiter is keyed by hashes | 75, 74, 72 | 580, 450, 516 | 5.1, 5.3, 5.2 |
+| adc7922 | Flushes share a few goroutines | 65, 76, 66 | 426, 478, 410 | 5.1, 5.3, 5.2 |
+| d68c299 | A commit's records are copied once | 65, 72, 75 | 382, 668, 394 | 5.2, 5.3, 5.2 |
+| 4cb834c | Pushes are held before the sequencer | 66, 71, 71 | 354, 410, 1,192 | 5.2, 5.3, 5.2 |
+| 71fc15e | Faster compressors | 67, 78, 73 | 251, 326, 470 | 5.2, 5.2, 5.3 |
+| 112c0c8 | **Maintenance pauses between steps** | 50, 70, 70 | 120, 237, 199 | 5.1, 5.1, 5.2 |
+| e199274 | **Compactions are paced** | 62, 69, 72 | 127, 157, 161 | 5.0, 5.1, 5.1 |
+| 1939261 | Generated codecs for devices; fewer flush workers; overdue stores are sealed first | 58, 56, 62 | 124, 110, 131 | 5.0, 5.1, 5.0 |
+| 7297a8f | A hold of 30 ms instead of 40 | 50, 54, 57 | 251, 135, 185 | 5.1, 5.2, 5.2 |
+
+That start was the wrong guess. None of the first six changes shows in these figures, although each removed work from the profile. The hold adapts, so I assume that saved time becomes smaller batches and not idle cores. The tail came from two bursts of background work. Stores that started together filled their first block together, and sealing then took a processor on each node for seconds. A compaction took more than one for 1.5 s in every 7.
+
+The last row trades the tail for the median at this rate. It was chosen at 25,000 events/s, where holds of 28 ms had a p99 of 74 to 76 ms against 92 in the runs that the host did not disturb. What remains of the tail follows the garbage collector: at 35,000 events/s, 1.0 to 1.7% of the commits took over 45 ms while it ran, and mostly under 0.5% just after.
+
 ## Tried and not kept
-- **Huge pages for the heap** (`madvise` on 1 GiB) lowered the p50 in five of six pairs, such as 70 to 53 ms at 25,000 events/s. It relies on the allocator reusing that range, and a fault may then wait for the kernel to compact memory. Setting transparent huge pages to `always` should give the same.
+- **More room for garbage, or `GOGC=400`,** left the p99 at 141 to 187 ms at 35,000 events/s, against 116 to 147, for 800 to 1,500 MiB more.
+- **Profile-guided optimization** gave 4.8 and 5.1 cores against 5.0 and 4.9.
+- **Huge pages for the heap** (`madvise` on 1 GiB) lowered the p50 in five of six pairs, such as 70 to 53 ms at 25,000 events/s. It relies on the allocator reusing that range, and a fault may then wait for the kernel to compact memory. Setting transparent huge pages to `always` should give the same. The second round built it (dcaf204) and removed it again: on a machine that ran nothing else, it changed neither the CPU time nor the p99.
 - **`GOMAXPROCS=2` for each of three nodes on six cores** saved 6 to 10% of the CPU time in spinning and wake-ups. It belongs to this set-up and not to the product.
 - **Checkpoints that bypass the log** would halve its bytes, but a restart would apply up to 15 s of entries again, and every truncation would have to wait for a flush.
 - **Compressing tails at the checkpoint** would spend 5 µs of zstd on each replica to save about 3.
