@@ -197,3 +197,32 @@ Only a congested leader holds pushes, hence the overloaded runs. A temporary cou
 One old node also ran beside two new ones. The old build then read the directories, client files and backup that the new one had written.
 
 Not checked: IndexedDB data of the old build, discarded unsynced writes outside the tests on an in-memory file system, and needless reconnects from the shorter timeouts on real links.
+
+## After retried turns and cancelled moves
+
+A review of `1e5a6c7`, `4d85835` and `e34085c`, by a model that did not write them. It found no wrong answer and no lost event, and three faults of progress. The findings describe `e34085c`.
+
+### Findings
+
+1. **A long wait invalidated a turn (P7; older than these commits).** `sweepIdleState` dropped the link of a request that had waited for 30 to 60 s, and turns compare links by pointer. With curl and 68 requests ahead, the token that arrived after 67 s was ignored, and a retry at 62 s did not replace its request. The sweep must keep the links of waiting turns.
+2. **`4d85835` added a cancel loop.** A node that only the controller cannot reach is lost, but its groups are not degraded. If its failure domain has no other node, the balancer starts moves that keep it, and the next plan cancels them. The controller with modelled reports started 788 moves and finished none in 200 s; `96625a7` finished all 32. The balancer must skip a group with a lost replica, which ended the loop in the model.
+3. **With two lost replicas in one group, a move keeps one of them and is never cancelled.** The model shows that. By reading, the move cannot finish if an earlier cancelled move had already taken the kept node out of the group. The partition then works, but stays with two voters.
+
+Within 30 s, a retry behaved as documented on three nodes. It kept its position from another node and during a penalty, and the old request got no token. Another client or event ID replaced nothing, a retry that disconnected freed the position, and two concurrent callers with the same event both finished with one commit.
+
+### The changed test
+
+The simulator is **as strict** as before. Its checks, timeouts and seeds are the same, and the operator still asserts only for a replica that waits for a destroyed node. The new condition applied in 1 of 15,000 seeds.
+
+Seeds 8011231 and 8055254 showed documented behavior. Each ends with four voters: one destroyed, and one restarted that waits for it with `CanAssert`. By reading, `lineal status` names the assertion for every such replica, assigned or not. Both seeds pass on the old code with the new operator, and fail on the new code with the old one. Seeds 8011425 and 8030131 do the opposite, so the new operator hides neither bug.
+
+### Runs
+
+At `e34085c`, on 12 cores, with the first four runs side by side. `power_loss` ran as a kill.
+
+| Run | Size | Result |
+|---|---|---|
+| Audit, seed 401, 3 nodes, 60 s | 19,563 events, 324 device processes | No violation |
+| Audit, seed 402, 5 nodes, 60 s | 23,548 events, 324 device processes | No violation |
+| `chaos.json`, store and key scope | 13.6 and 13.7 million checks | No violation |
+| The simulator, 15,000 seeds from 8,400,000 | 1.2 million events | No violation |
