@@ -181,6 +181,9 @@ func (s *Sequencer) sweepIdleState(now time.Time) {
 		for _, c := range s.chains {
 			c.link.activeTime = now
 		}
+		for _, waiting := range s.turns {
+			waiting.link.activeTime = now
+		}
 		s.links.removeIdleLinks(cutoff)
 	}
 	if len(s.links) > 0 {
