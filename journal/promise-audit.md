@@ -208,6 +208,8 @@ A review of `1e5a6c7`, `4d85835` and `e34085c`, by a model that did not write th
 2. **`4d85835` added a cancel loop.** A node that only the controller cannot reach is lost, but its groups are not degraded. If its failure domain has no other node, the balancer starts moves that keep it, and the next plan cancels them. The controller with modelled reports started 788 moves and finished none in 200 s; `96625a7` finished all 32. The balancer must skip a group with a lost replica, which ended the loop in the model.
 3. **With two lost replicas in one group, a move keeps one of them and is never cancelled.** The model shows that. By reading, the move cannot finish if an earlier cancelled move had already taken the kept node out of the group. The partition then works, but stays with two voters.
 
+The first two are fixed as proposed, with the tests `TestTurnIsValidAfterALongWait` and `TestBalancerStartsNoMoveThatWouldBeCancelled`. The third is open.
+
 Within 30 s, a retry behaved as documented on three nodes. It kept its position from another node and during a penalty, and the old request got no token. Another client or event ID replaced nothing, a retry that disconnected freed the position, and two concurrent callers with the same event both finished with one commit.
 
 ### The changed test

@@ -36,7 +36,9 @@ func (p *planner) balanceReplicas() {
 	p.balance(balancer{
 		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, countTolerance: 0.05,
 		canMove: func(group *plannedGroup, _ *plannedNode) bool {
-			return group.canStartMove() && !group.health.isDegraded
+			// The leader may still reach a lost node, but settleMoves would cancel the move.
+			return group.canStartMove() && !group.health.isDegraded &&
+				!slices.ContainsFunc(group.replicas, func(replica *plannedNode) bool { return replica.isLost })
 		},
 		canAccept: func(group *plannedGroup, source, destination *plannedNode) bool {
 			// Half of the slots stay free for repairs.

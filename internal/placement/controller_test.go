@@ -240,3 +240,33 @@ func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
 		require.NotContains(t, next.groups[0].Target, uint64(3), state)
 	}
 }
+
+// The leaders still reach node 3, so they report no degraded group, and its domain has no successor.
+func TestBalancerStartsNoMoveThatWouldBeCancelled(t *testing.T) {
+	var nodes []Node
+	for id := range uint64(3) {
+		nodes = append(nodes, Node{ID: id + 1, PeerAddress: fmt.Sprint("node", id+1), FailureDomain: fmt.Sprint("zone", id+1)})
+	}
+	initial, err := NewInitialMap(nodes, 64, 3)
+	require.NoError(t, err)
+	f := newFleet(t, 1, initial)
+	next := initial.clone(initial.Version + 1)
+	next.updateNode(Node{ID: 4, PeerAddress: "node4", FailureDomain: "zone1", State: NodeActive})
+	f.controller.current = next
+	f.controller.getNodeHealth(0, 3)
+	var ledGroups []groupReport
+	for index := range next.groups {
+		ledGroups = append(ledGroups, groupReport{Group: next.getGroupID(index)})
+	}
+	now := f.controller.config.RebuildDelay
+	for _, reportTime := range []time.Duration{now - 3*time.Second, now} {
+		for _, nodeID := range []uint64{4, 2, 1} {
+			f.controller.receiveReport(reportTime, nodeID, &report{IsAvailable: true, LedGroups: ledGroups})
+		}
+	}
+
+	f.controller.planPlacement(now, next)
+	for _, group := range next.groups {
+		require.Nil(t, group.Target)
+	}
+}
