@@ -27,9 +27,9 @@ const (
 	maxRedialDelay = 500 * time.Millisecond
 )
 
-// pingTimeouts bound how long a connection that lost its packets stays in use.
+// defaultPingTimeouts bound how long a connection that lost its packets stays in use.
 // Without them, TCP's retransmission backoff would prolong every partition.
-var pingTimeouts = [...]time.Duration{LaneLive: 3 * time.Second, LaneBulk: 10 * time.Second}
+var defaultPingTimeouts = [...]time.Duration{LaneLive: 3 * time.Second, LaneBulk: 10 * time.Second}
 
 // sender owns the connection of one lane to one peer. Its goroutine runs from the
 // first message until the lane is idle.
@@ -214,7 +214,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
-			deadline := now.Add(pingTimeouts[s.lane])
+			deadline := now.Add(s.transport.pingTimeouts[s.lane])
 			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
 				cancel(err)
 			}
@@ -232,7 +232,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 
 // readPongs returns when the peer closes connection or misses a ping's deadline.
 func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[time.Time]) error {
-	minRoundTrip := pingTimeouts[s.lane]
+	minRoundTrip := s.transport.pingTimeouts[s.lane]
 	var pong [1]byte
 	for {
 		if _, err := connection.Read(pong[:]); err != nil {

@@ -94,6 +94,8 @@ type Transport struct {
 	startTime  time.Time
 	delayMeter delayMeter
 	budget     queueBudget
+	// pingTimeouts is indexed by lane.
+	pingTimeouts [len(defaultPingTimeouts)]time.Duration
 
 	mutex               sync.RWMutex
 	senders             map[senderKey]*sender
@@ -105,7 +107,7 @@ func NewTransport(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config: config, ctx: ctx, cancel: cancel, startTime: time.Now(), budget: queueBudget{maxSize: cmp.Or(config.MaxQueuedSize, defaultMaxQueuedSize)},
-		senders: map[senderKey]*sender{}, advertisedAddresses: map[uint64]string{},
+		senders: map[senderKey]*sender{}, advertisedAddresses: map[uint64]string{}, pingTimeouts: defaultPingTimeouts,
 	}
 }
 

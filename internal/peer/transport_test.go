@@ -48,6 +48,14 @@ func startPair(t *testing.T) (sender, receiver *endpoint) {
 	return sender, receiver
 }
 
+// startPairWithoutTimeouts is for tests that block the receiver while they send. On a
+// busy machine that can outlast a ping's timeout, which rightly discards the messages.
+func startPairWithoutTimeouts(t *testing.T) (sender, receiver *endpoint) {
+	sender, receiver = startPair(t)
+	sender.pingTimeouts[LaneLive], sender.pingTimeouts[LaneBulk] = time.Hour, time.Hour
+	return sender, receiver
+}
+
 func (e *endpoint) OnMessage(_ uint64, lane Lane, data []byte) error {
 	select {
 	case e.received[lane] <- bytes.Clone(data):
@@ -83,7 +91,7 @@ func receive[T any](t *testing.T, values <-chan T) (value T) {
 
 func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	t.Parallel()
-	sender, receiver := startPair(t)
+	sender, receiver := startPairWithoutTimeouts(t)
 	require.Zero(t, sender.Counters.OpenConnections.Load())
 	sizes := []int{1, readBufferSize - 8, readBufferSize, readBufferSize + 1, 5 << 20, 2}
 	for index, size := range sizes {
@@ -100,7 +108,7 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
 	t.Parallel()
 	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize
-	sender, receiver := startPair(t)
+	sender, receiver := startPairWithoutTimeouts(t)
 	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxDirectSize-1000-index) }
 	sender.Send(2, LaneLive, rawMessage("opens the connection"))
 	receive(t, receiver.received[LaneLive])
