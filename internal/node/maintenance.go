@@ -26,7 +26,7 @@ const (
 	firstScrubDelay  = time.Minute
 	scrubInterval    = 24 * time.Hour
 	scrubPauseFactor = 50
-	minScrubPause    = 50 * time.Millisecond
+	scrubSlice       = time.Millisecond
 )
 
 // sleep reports whether the node is still running after duration.
@@ -106,7 +106,14 @@ func (n *Node) monitorDisk() {
 // runScrubber finds damage in data that nobody reads, while its other replicas are intact.
 func (n *Node) runScrubber() {
 	for delay := firstScrubDelay; n.sleep(delay); delay = scrubInterval {
-		err := n.verifyReplicas(n.ctx, func(duration time.Duration) { n.sleep(max(duration*scrubPauseFactor, minScrubPause)) })
+		sliceStart := time.Now()
+		// It pauses within a partition too, since a large store takes a processor for minutes.
+		err := n.verifyReplicas(n.ctx, func() {
+			if duration := time.Since(sliceStart); duration >= scrubSlice {
+				n.sleep(duration * scrubPauseFactor)
+				sliceStart = time.Now()
+			}
+		})
 		if err != nil && n.ctx.Err() == nil {
 			n.logger.Error("verification of the stored data failed", "error", err)
 		}
@@ -116,20 +123,18 @@ func (n *Node) runScrubber() {
 // VerifyReplicas reads everything that this node stores. It starts the repair of each
 // damaged replica and returns the first error.
 func (n *Node) VerifyReplicas(ctx context.Context) error {
-	return n.verifyReplicas(ctx, func(time.Duration) {})
+	return n.verifyReplicas(ctx, func() {})
 }
 
-func (n *Node) verifyReplicas(ctx context.Context, pauseAfter func(duration time.Duration)) error {
+func (n *Node) verifyReplicas(ctx context.Context, pause func()) error {
 	groups, firstErr := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.ListGroups() })
 	for _, group := range groups {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		start := time.Now()
-		err := n.db.Verify(ctx, group)
+		err := n.db.VerifyPaced(ctx, group, pause)
 		n.reportDamage(group, err)
 		firstErr = cmp.Or(firstErr, err)
-		pauseAfter(time.Since(start))
 	}
 	return firstErr
 }

@@ -63,15 +63,20 @@ func (s *Snapshot) ComputeDigest() (Digest, error) {
 // with writes. It checks every checksum, each log's hash chain against its head, and
 // the index entry of every event. Damage gives an error that wraps eventlog.ErrCorrupt.
 func (db *DB) Verify(ctx context.Context, group uint64) error {
+	return db.VerifyPaced(ctx, group, func() {})
+}
+
+// VerifyPaced is Verify that calls pause after each page of keys and each block, with no scan open.
+func (db *DB) VerifyPaced(ctx context.Context, group uint64, pause func()) error {
 	snapshot, err := db.OpenSnapshot(group)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	err = cmp.Or(
-		verifyChecksums(ctx, db.engine, groupPrefix(spaceGroup, group)),
-		verifyChecksums(ctx, db.engine, groupPrefix(spaceRaftLog, group)),
-		verifyChecksums(ctx, snapshot.view, snapshot.reader.space.buildPrefix(0)),
+		verifyChecksums(ctx, db.engine, groupPrefix(spaceGroup, group), pause),
+		verifyChecksums(ctx, db.engine, groupPrefix(spaceRaftLog, group), pause),
+		verifyChecksums(ctx, snapshot.view, snapshot.reader.space.buildPrefix(0), pause),
 	)
 	if err != nil {
 		return snapshot.wrapError(err)
@@ -82,7 +87,7 @@ func (db *DB) Verify(ctx context.Context, group uint64) error {
 			return err
 		}
 		for _, store := range stores {
-			if err := snapshot.verifyStore(ctx, store.ID); err != nil {
+			if err := snapshot.verifyStore(ctx, store.ID, pause); err != nil {
 				return snapshot.wrapError(fmt.Errorf("verify store %q: %w", store.ID, err))
 			}
 			afterStoreID = store.ID
@@ -91,7 +96,7 @@ func (db *DB) Verify(ctx context.Context, group uint64) error {
 }
 
 // verifyChecksums scans in pages, because an open scan retains the engine's memtables.
-func verifyChecksums(ctx context.Context, reader kv.Reader, prefix []byte) error {
+func verifyChecksums(ctx context.Context, reader kv.Reader, prefix []byte, pause func()) error {
 	for start, keyCount := prefix, verifyPageSize; keyCount == verifyPageSize; {
 		keyCount = 0
 		err := scanValues(reader, start, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
@@ -103,11 +108,12 @@ func verifyChecksums(ctx context.Context, reader kv.Reader, prefix []byte) error
 		if err != nil {
 			return err
 		}
+		pause()
 	}
 	return nil
 }
 
-func (s *Snapshot) verifyStore(ctx context.Context, storeID string) error {
+func (s *Snapshot) verifyStore(ctx context.Context, storeID string, pause func()) error {
 	head, err := s.reader.readHead(storeID)
 	if err != nil {
 		return err
@@ -131,6 +137,7 @@ func (s *Snapshot) verifyStore(ctx context.Context, storeID string) error {
 			}
 			actual.Cursor, actual.LogSize = block.End, actual.LogSize+uint64(block.PlainSize)
 		}
+		pause()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
