@@ -162,6 +162,23 @@ loopback do not have:
 | Flush budget, metered uploads | Costly socket writes: [separate machines](storm-on-separate-machines.md) |
 | Shedding | No run shows a gain. It starts at 500 attempts per second and core, and 5,000 devices on 12 cores hardly reach that |
 
+### The whole workload
+`SCALE=0.1 scripts/bench-storm.sh storm` for its full 300 s at 2fa4399, the scopes alternating. All six runs passed the checker.
+
+| | Key scope | Store scope |
+|---|---|---|
+| Catch-up p50, s | 41, 34, 38 | 35, 30, 31 |
+| Catch-up p99, s | 69, 62, 66 | 65, 60, 61 |
+| Depot p50, p99, ms | 68 to 70, 173 to 177 | 266 to 270, 1,224 to 1,384 |
+| Depot's worst window, excess p99 in ms | 109, 76, 143 | 1,688, 1,608, 1,960 |
+| Time that the vCPUs waited for their host, s | 23, 11, 270 | 113, 3, 4 |
+
+In key scope, 178 of the 180 windows are within 100 ms. The other two lie at 70 to 80 s, when about half of the devices
+have just caught up, and I did not find their cause. The scrubber, which [then read a depot at full speed](fan-out.md#the-scrubber) from a minute after the start, is a candidate. The depot without a storm has windows of up to 86 ms.
+
+In single earlier runs, killing the depot's leader in mid-storm lost nothing and cost one window of 748 ms, and a storm ten
+times as large took a node from 554 to 577 MiB.
+
 ### Late windows that were not the storm
 Full-length runs had one or two bad windows near 220 s, long after the storm. The depot alone, with no storm, had them
 too. Two of its LTE devices lose their link silently at 218.1 and 219.2 s, for under a second. They needed 4 to 6 s to

@@ -190,6 +190,18 @@ as fast as the median. That run's p99 was 37 ms: a disk that stalls for 0.3% of 
 The roofline at 10 ms is 30,000 writes a second at 16 µs, or 0.48 cores, plus 2,000 wake-ups and reads at about 35 µs, or 0.07,
 plus 300 syncs at about 0.35 ms of processor time, or 0.1. That is 0.65 cores at the busy host's prices.
 
+## The scrubber
+The table above used a short log, and I had blamed the machine for the 1.9 cores of the whole workload. That was wrong.
+With all 5 million events, the load again took 1.9 to 2.2 cores, and its windows got worse after 30 s. A profile had 59% of the
+samples in the scrubber, which starts a minute after a node does, so only a long preload reached it. It paused between
+partitions, and a depot is one partition. It now pauses after each block, and so holds its snapshot 50 times as long.
+
+| `depot.json`, key scope, a shared machine, not alternating | Excess p99, ms | Cores |
+|---|---|---|
+| Pauses between partitions | 57, 47, 45, 48 | 2.17, 2.03, 2.03, 1.88 |
+| The same with 300,000 preloaded events | 30 | 1.41 |
+| **Pauses between blocks** | 38, 35, 32 | 1.46, 1.55, 1.52 |
+
 ## TLS
 A `tls.Conn` cannot write a part of a record, so each frame used a goroutine for each connection. Worse, the flush then
 seemed free to the policy and the budget, which measure its duration. Now the flush encrypts into a buffer below the TLS

@@ -27,6 +27,20 @@ The systems do different work:
 - The harness also reads every replica's log. The NATS driver does not.
 - NATS runs without compression, over TCP. Lineal uses zstd over WebSocket.
 
+## Results on a quiet machine
+
+Commit e34085c on a 32-vCPU machine that ran nothing else, 6 server cores and 24 for the generator, 20 s, three alternating runs. All passed their checks. [Small stores](small-stores.md#result) has its own table.
+
+| `lan.json`, events/s | Lineal: p99 ms | Cores | NATS: p99 ms | Cores |
+|---|---|---|---|---|
+| 2,000 | 9.8, 8.2, 7.8 | 1.9 | 18, 16, 18 | 4.7 |
+| 3,000 | | | 22, 20, 25 | 4.8 to 4.9 |
+| 5,000 | | | 50, 37, 45 | 5.3 to 5.5 |
+| 30,000 | 26, 19, 23 | 3.8 to 3.9 | | |
+| 50,000 | 47, 41, 43 | 4.4 to 4.6 | | |
+
+Neither search reached a failing rate. The busy machine below had understated both systems, and NATS's latency by more than half.
+
 ## Results after the second round
 
 Commit e5b4ec8 on a 32-vCPU AMD EPYC virtual machine, with `scripts/compare-nats.sh`: 6 server cores, and the generator cores and durations below. The warm-up was 2 s (4 s for `catch-up`). The cores were exclusive, but builds and other benchmarks shared the machine and its disk (load average about 30), so the tails are noisy for both systems. Every run is listed. All that finished passed their checks; one NATS run of `catch-up` failed in its preload with "no response from stream".

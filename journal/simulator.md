@@ -63,6 +63,11 @@ passed. Bug 12 has directed tests, because a seed reproduces a bug only while th
 Bugs 13 and 14, and the last false alarm below (two seeds), were the failures of the 100,000 seeds from 8,000,000.
 After their fixes, the 100,000 from 9,000,000 passed (8.2 million events, 312 hours of simulated time).
 
+After two more fixes from a review, 1 of the 100,000 seeds from 10,000,000 failed, and it still does. In seed 10078594,
+one replica is damaged and a second loses its disk 0.2 s later, which is more than the promises allow. The third lags, so
+the partition rightly elects nobody. The simulator's guard against two losses missed the damage. I assume that an unsynced
+write had covered it until a power loss.
+
 ## False alarms
 These failures were the simulator's mistakes.
 

@@ -76,6 +76,20 @@ That start was the wrong guess. None of the first six changes shows in these fig
 
 The last row trades the tail for the median at this rate. It was chosen at 25,000 events/s, where holds of 28 ms had a p99 of 74 to 76 ms against 92 in the runs that the host did not disturb. What remains of the tail follows the garbage collector: at 35,000 events/s, 1.0 to 1.7% of the commits took over 45 ms while it ran, and mostly under 0.5% just after.
 
+### Result
+A machine that ran nothing else, `scripts/compare-nats.sh small-stores 0-5 8-31` with each rate by itself, three alternating rounds. The p99 in ms:
+
+| Events/s | First round (942918a) | Second round (e34085c) | NATS |
+|---|---|---|---|
+| 12,000 | | | 72, 63, 73 |
+| 16,000 | | | 105, 60, 84 |
+| 20,000 | 161, 79, 89 | 51, 44, 52 | |
+| 25,000 | | 64, 93, 53 | |
+| 30,000 | 121, 137, 143 | 57, 55, 58 | |
+| 40,000 | | 109, 87, 88 | |
+
+40,000 events/s took 5.3 to 5.4 cores, or 134 µs for each event, and passed twice in three runs. NATS was not run above 16,000, where it also passed twice.
+
 ## Tried and not kept
 - **More room for garbage, or `GOGC=400`,** left the p99 at 141 to 187 ms at 35,000 events/s, against 116 to 147, for 800 to 1,500 MiB more.
 - **Profile-guided optimization** gave 4.8 and 5.1 cores against 5.0 and 4.9.
