@@ -110,4 +110,5 @@ On one machine, with single depots of `fleet.json` (`--groups depot --generator-
 | Depots 1 and 15 unchanged, 600 s | Not run | Passed; drained in 6.9 and 17.9 s |
 
 The old build fails only after something has delayed the reader. On the separate machines that was presumably the
-generators' lag. The full fleet was not run again, so the fix is confirmed only by this reproduction.
+generators' lag. The full fleet was not run again, so the fix is confirmed only by this reproduction. At scale 0.02 on one machine,
+the whole workload then passed in both scopes, and store scope took 4.6 cores against 4.0.
