@@ -174,7 +174,12 @@ loopback do not have:
 | Time that the vCPUs waited for their host, s | 23, 11, 270 | 113, 3, 4 |
 
 In key scope, 178 of the 180 windows are within 100 ms. The other two lie at 70 to 80 s, when about half of the devices
-have just caught up, and I did not find their cause. The scrubber, which [then read a depot at full speed](fan-out.md#the-scrubber) from a minute after the start, is a candidate. The depot without a storm has windows of up to 86 ms.
+have just caught up, and I did not find their cause. The depot without a storm has windows of up to 86 ms.
+
+I suspected [the scrubber](fan-out.md#the-scrubber), wrongly. After its fix (7d27f0a), three runs of 115 s had worst windows of
+173, 97 and 143 ms, each again at 70 to 80 s; the first also had 173 and 161 ms at the storm's start. The vCPUs waited 64, 7 and
+65 s for their host, so its noise may add to it. Not tried: a profile of those seconds, and staggering the completions by
+serving fewer devices at a time.
 
 In single earlier runs, killing the depot's leader in mid-storm lost nothing and cost one window of 748 ms, and a storm ten
 times as large took a node from 554 to 577 MiB.

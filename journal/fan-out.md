@@ -202,6 +202,9 @@ partitions, and a depot is one partition. It now pauses after each block, and so
 | The same with 300,000 preloaded events | 30 | 1.41 |
 | **Pauses between blocks** | 38, 35, 32 | 1.46, 1.55, 1.52 |
 
+Alternating on a machine that ran nothing else, the excess p99 fell from 38, 49 and 37 ms to 29, 27 and 27, and the cores from
+1.51, 1.72 and 1.50 to 1.04, 1.07 and 1.07.
+
 ## TLS
 A `tls.Conn` cannot write a part of a record, so each frame used a goroutine for each connection. Worse, the flush then
 seemed free to the policy and the budget, which measure its duration. Now the flush encrypts into a buffer below the TLS
