@@ -82,7 +82,7 @@ func (p *planner) balance(b balancer) {
 	totalCount, nodeCount := 0, 0
 	for _, node := range p.nodes {
 		// A node that is briefly down keeps its replicas, so its absence must not shift their mean.
-		if node.isAvailable || (b.role == replicaRole && !node.isLeaving) {
+		if node.isAvailable || (b.role == replicaRole && !node.isLeaving()) {
 			totalCount, nodeCount = totalCount+len(node.roles[b.role].groups), nodeCount+1
 		}
 	}

@@ -232,21 +232,27 @@ func (c *controller) settleMoves(now time.Duration, next *Map) {
 			node, _ := next.FindNode(nodeID)
 			return !slices.Contains(group.Replicas, nodeID) && (node.State != NodeActive || now-c.getNodeHealth(now, nodeID).reportTime > timeout)
 		})
-		// After a cancelled move, a lost node may no longer be a voter, and it can never become one again.
-		var isLostNodeKept, isLostNodeReplaced bool
-		for _, nodeID := range group.Replicas {
-			if node, _ := next.FindNode(nodeID); c.isLost(now, node) {
-				isKept := slices.Contains(group.Target, nodeID)
-				isLostNodeKept, isLostNodeReplaced = isLostNodeKept || isKept, isLostNodeReplaced || !isKept
-			}
-		}
 		if health := c.groups[index]; health.arrivedVersion >= group.Version {
 			next.updateGroup(index, group.Target, nil)
-		} else if isDestinationUnusable || (isLostNodeKept && !isLostNodeReplaced) || now-health.reportTime > timeout {
+		} else if isDestinationUnusable || c.delaysRebuild(now, next, group) || now-health.reportTime > timeout {
 			c.config.Logger.Warn("cancelling a move", "group", next.getGroupID(index), "replicas", group.Replicas, "target", group.Target)
 			next.updateGroup(index, group.Replicas, nil)
 		}
 	}
+}
+
+// delaysRebuild reports whether group has a lost replica and its move replaces none. After a
+// cancelled move, that node may no longer be a voter, and it can never become one again.
+func (c *controller) delaysRebuild(now time.Duration, next *Map, group assignment) (hasLostReplica bool) {
+	for _, nodeID := range group.Replicas {
+		if node, _ := next.FindNode(nodeID); c.isLost(now, node) {
+			if !slices.Contains(group.Target, nodeID) {
+				return false
+			}
+			hasLostReplica = true
+		}
+	}
+	return hasLostReplica
 }
 
 // updateNode and updateGroup change a map that is not published yet.

@@ -216,17 +216,13 @@ func TestLostDomainIsNotRebuiltInAnother(t *testing.T) {
 
 func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
 	for _, state := range []NodeState{NodeRemoved, NodeActive} {
-		var nodes []Node
-		for id := range uint64(5) {
-			nodes = append(nodes, Node{ID: id + 1, PeerAddress: fmt.Sprint("node", id+1)})
-		}
-		initial, err := NewInitialMap(nodes, 1, 3)
-		require.NoError(t, err)
+		initial := buildMap(t, 5, 5, 1)
 		f := newFleet(t, 1, initial)
 		next := initial.clone(initial.Version + 1)
 		next.updateGroup(0, []uint64{1, 2, 3}, []uint64{1, 3, 4})
-		nodes[2].State = state
-		next.updateNode(nodes[2])
+		lost, _ := next.FindNode(3)
+		lost.State = state
+		next.updateNode(lost)
 		f.controller.getNodeHealth(0, 3)
 		now := f.controller.config.RebuildDelay
 		for _, nodeID := range []uint64{1, 2, 4, 5} {
@@ -243,15 +239,12 @@ func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
 
 // The leaders still reach node 3, so they report no degraded group, and its domain has no successor.
 func TestBalancerStartsNoMoveThatWouldBeCancelled(t *testing.T) {
-	var nodes []Node
-	for id := range uint64(3) {
-		nodes = append(nodes, Node{ID: id + 1, PeerAddress: fmt.Sprint("node", id+1), FailureDomain: fmt.Sprint("zone", id+1)})
-	}
-	initial, err := NewInitialMap(nodes, 64, 3)
-	require.NoError(t, err)
+	initial := buildMap(t, 3, 3, 64)
 	f := newFleet(t, 1, initial)
 	next := initial.clone(initial.Version + 1)
-	next.updateNode(Node{ID: 4, PeerAddress: "node4", FailureDomain: "zone1", State: NodeActive})
+	added := buildNode(4, 3)
+	added.State = NodeActive
+	next.updateNode(added)
 	f.controller.current = next
 	f.controller.getNodeHealth(0, 3)
 	var ledGroups []groupReport

@@ -33,15 +33,16 @@ type plannedNode struct {
 	Node
 	// isAvailable: it is active, and has been reporting that it can take work for a while.
 	isAvailable bool
-	// isLeaving: it is draining, removed, or silent for longer than the rebuild delay.
-	isLeaving bool
-	isLost    bool
-	isLive    bool
-	roles     [roleCount]share
+	isLost      bool
+	isLive      bool
+	roles       [roleCount]share
 
 	incomingCount, outgoingCount int
 	transfers                    []transfer
 }
+
+// isLeaving reports whether n is draining, removed, or silent for longer than the rebuild delay.
+func (n *plannedNode) isLeaving() bool { return n.State != NodeActive || n.isLost }
 
 // share is a node's part of a role.
 type share struct {
@@ -70,11 +71,10 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 	p := &planner{now: now, next: next}
 	for _, node := range next.nodes {
 		health := c.getNodeHealth(now, node.ID)
-		isLive, isLost := c.isLive(now, health), c.isLost(now, node)
+		isLive := c.isLive(now, health)
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, isLive: isLive, isLost: isLost,
+			Node: node, isLive: isLive, isLost: c.isLost(now, node),
 			isAvailable: isLive && node.State == NodeActive && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
-			isLeaving:   node.State != NodeActive || isLost,
 		})
 	}
 	groups := make([]plannedGroup, len(next.groups))
@@ -125,7 +125,7 @@ func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
 func (p *planner) findMisplacedReplica(group *plannedGroup) (*plannedNode, bool) {
 	var misplaced *plannedNode
 	for _, replica := range group.replicas {
-		if replica.isLeaving && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) {
+		if replica.isLeaving() && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) {
 			misplaced = replica
 		}
 	}
@@ -165,7 +165,7 @@ func (p *planner) repairGroups() {
 // If all such nodes are busy, it returns nil and true.
 func (p *planner) findDestination(group *plannedGroup, source *plannedNode) (best *plannedNode, isPossible bool) {
 	// Where the replica already shares a domain and cannot stay, its successor may too.
-	mayShare := source != nil && source.isLeaving && group.sharesDomain(source, source)
+	mayShare := source != nil && source.isLeaving() && group.sharesDomain(source, source)
 	compareNodes := func(a, b *plannedNode) int {
 		order := cmp.Compare(len(a.roles[replicaRole].groups), len(b.roles[replicaRole].groups))
 		if group.health.load >= hotGroupLoad {
