@@ -208,7 +208,13 @@ A review of `1e5a6c7`, `4d85835` and `e34085c`, by a model that did not write th
 2. **`4d85835` added a cancel loop.** A node that only the controller cannot reach is lost, but its groups are not degraded. If its failure domain has no other node, the balancer starts moves that keep it, and the next plan cancels them. The controller with modelled reports started 788 moves and finished none in 200 s; `96625a7` finished all 32. The balancer must skip a group with a lost replica, which ended the loop in the model.
 3. **With two lost replicas in one group, a move keeps one of them and is never cancelled.** The model shows that. By reading, the move cannot finish if an earlier cancelled move had already taken the kept node out of the group. The partition then works, but stays with two voters.
 
-The first two are fixed as proposed, with the tests `TestTurnIsValidAfterALongWait` and `TestBalancerStartsNoMoveThatWouldBeCancelled`. The third is open.
+The first two are fixed as proposed, with the tests `TestTurnIsValidAfterALongWait` and `TestBalancerStartsNoMoveThatWouldBeCancelled`.
+
+The third reproduced with real Raft groups in `TestTwoLostNodesAreReplacedAfterACancelledMove`. Of the six ordered pairs of lost nodes, the three in which the move kept the former voter stalled, with or without the removal of the nodes. The leader had three live voters by then, but also a dead learner for ever, for which a restarted replica would wait. The cause was the rule of one replacement for each move, which assumed that every kept node is a voter. The same rule left a lost replica alone if the other one, which the planner picked, had no successor.
+
+Now a rebuild replaces every lost node that has a successor, and changes the target of a running move to do so. The leader already reaches any target one voter at a time, so no message or format changed. A target does not shrink to one node meanwhile, because the leader would demote its other live voter. A move that keeps a lost former voter without a successor stays open until a successor joins or that node is removed.
+
+Two options were rejected by reading. Planning from the reported voters needs a new report field, and rules for stale reports and joint configurations. Accepting a partial arrival would let the map drop a node that still votes.
 
 Within 30 s, a retry behaved as documented on three nodes. It kept its position from another node and during a penalty, and the old request got no token. Another client or event ID replaced nothing, a retry that disconnected freed the position, and two concurrent callers with the same event both finished with one commit.
 

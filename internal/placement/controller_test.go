@@ -237,6 +237,57 @@ func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
 	}
 }
 
+// Nodes 1 to 5 hold group 0, each in its own domain, and nodes 4 and 5 fail. Node 9 can replace only node 4, and node 10 only node 5.
+func TestEachLostReplicaIsReplacedOnceItHasASuccessor(t *testing.T) {
+	for name, test := range map[string]struct{ target, successorIDs, expected []uint64 }{
+		"both have a successor":           {successorIDs: []uint64{9, 10}, expected: []uint64{1, 2, 3, 9, 10}},
+		"only node 4 has a successor":     {successorIDs: []uint64{9}, expected: []uint64{1, 2, 3, 5, 9}},
+		"only node 5 has a successor":     {successorIDs: []uint64{10}, expected: []uint64{1, 2, 3, 4, 10}},
+		"successor joins during a move":   {target: []uint64{1, 2, 3, 5, 9}, successorIDs: []uint64{9, 10}, expected: []uint64{1, 2, 3, 9, 10}},
+		"move without a second successor": {target: []uint64{1, 2, 3, 5, 9}, successorIDs: []uint64{9}, expected: []uint64{1, 2, 3, 5, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			next := buildMap(t, 5, 5, 1).clone(2)
+			next.ReplicaCount = 5
+			next.updateGroup(0, []uint64{1, 2, 3, 4, 5}, test.target)
+			for _, nodeID := range test.successorIDs {
+				successor := buildNode(nodeID, 5)
+				successor.State = NodeActive
+				next.updateNode(successor)
+			}
+			planWithLiveNodes(t, next, append([]uint64{1, 2, 3}, test.successorIDs...))
+			require.Equal(t, test.expected, next.groups[0].Target)
+		})
+	}
+}
+
+// Node 1 leads, so it has a second voter that the map does not assign. A target of one node would demote that voter.
+func TestRemovedNodesWithoutSuccessorLeaveATargetOfTwoNodes(t *testing.T) {
+	next := buildMap(t, 3, 3, 1).clone(2)
+	for _, nodeID := range []uint64{2, 3} {
+		removed, _ := next.FindNode(nodeID)
+		removed.State = NodeRemoved
+		next.updateNode(removed)
+	}
+	planWithLiveNodes(t, next, []uint64{1})
+	require.Len(t, next.groups[0].Target, 2)
+}
+
+// planWithLiveNodes plans next once all nodes but liveIDs are lost. The first of liveIDs leads group 0.
+func planWithLiveNodes(t *testing.T, next *Map, liveIDs []uint64) {
+	c := newFleet(t, 1, next).controller
+	for _, node := range next.nodes {
+		c.getNodeHealth(0, node.ID)
+	}
+	now := c.config.RebuildDelay
+	for _, nodeID := range liveIDs {
+		c.receiveReport(now-3*time.Second, nodeID, &report{IsAvailable: true})
+		c.receiveReport(now, nodeID, &report{IsAvailable: true})
+	}
+	c.receiveReport(now, liveIDs[0], &report{IsAvailable: true, LedGroups: []groupReport{{Group: 0, IsDegraded: true}}})
+	c.planPlacement(now, next)
+}
+
 // The leaders still reach node 3, so they report no degraded group, and its domain has no successor.
 func TestBalancerStartsNoMoveThatWouldBeCancelled(t *testing.T) {
 	initial := buildMap(t, 3, 3, 64)

@@ -145,19 +145,40 @@ func (p *planner) repairGroups() {
 	for _, isUrgent := range []bool{true, false} {
 		// The metadata group is last in p.groups, and the first to repair.
 		for _, group := range slices.Backward(p.groups) {
+			if isUrgent {
+				p.replaceLostReplicas(group)
+			}
 			if !group.canStartMove() {
 				continue
 			}
-			source, isMisplaced := p.findMisplacedReplica(group)
-			if !isMisplaced || isUrgent != (source == nil || !source.isLive) {
-				continue
-			}
-			destination, isPossible := p.findDestination(group, source)
-			// A removed node never answers a restarted replica, so it leaves even without a successor.
-			if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved) {
-				p.startMove(group, source, destination)
+			if source, isMisplaced := p.findMisplacedReplica(group); isMisplaced && isUrgent == (source == nil || !source.isLive) {
+				p.replaceReplica(group, source)
 			}
 		}
+	}
+}
+
+// replaceLostReplicas takes every lost node out of the target of group, even during a move. After a
+// cancelled move, a lost node may not be a voter, and then a move that keeps it cannot finish.
+func (p *planner) replaceLostReplicas(group *plannedGroup) {
+	if !group.canStartMove() && (!group.isMoving || group.leader == nil) {
+		return
+	}
+	for _, replica := range slices.Clone(group.replicas) {
+		if replica.isLost {
+			p.replaceReplica(group, replica)
+		}
+	}
+}
+
+// replaceReplica moves the replica on source, or adds one if source is nil, provided that a node can take it.
+func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
+	destination, isPossible := p.findDestination(group, source)
+	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
+	canShrink := !group.isMoving || len(group.replicas) > 2
+	// A removed node never answers a restarted replica, so it leaves even without a successor.
+	if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved && canShrink) {
+		p.startMove(group, source, destination)
 	}
 }
 
@@ -185,7 +206,7 @@ func (p *planner) findDestination(group *plannedGroup, source *plannedNode) (bes
 	return best, isPossible
 }
 
-// startMove replaces source by destination. Either may be nil.
+// startMove replaces source by destination. Either may be nil. If group is moving, it changes the target of that move.
 func (p *planner) startMove(group *plannedGroup, source, destination *plannedNode) {
 	if source != nil {
 		group.replicas = slices.DeleteFunc(group.replicas, func(node *plannedNode) bool { return node == source })
@@ -196,8 +217,10 @@ func (p *planner) startMove(group *plannedGroup, source, destination *plannedNod
 		destination.roles[replicaRole].addGroup(group)
 		destination.incomingCount++
 	}
-	group.isMoving = true
-	group.leader.outgoingCount++
+	if !group.isMoving {
+		group.isMoving = true
+		group.leader.outgoingCount++
+	}
 	var target []uint64
 	for _, node := range group.replicas {
 		target = append(target, node.ID)
