@@ -63,10 +63,8 @@ passed. Bug 12 has directed tests, because a seed reproduces a bug only while th
 Bugs 13 and 14, and the last false alarm below (two seeds), were the failures of the 100,000 seeds from 8,000,000.
 After their fixes, the 100,000 from 9,000,000 passed (8.2 million events, 312 hours of simulated time).
 
-After two more fixes from a review, 1 of the 100,000 seeds from 10,000,000 failed, and it still does. In seed 10078594,
-one replica is damaged and a second loses its disk 0.2 s later, which is more than the promises allow. The third lags, so
-the partition rightly elects nobody. The simulator's guard against two losses missed the damage. I assume that an unsynced
-write had covered it until a power loss.
+After two more fixes from a review, 1 of the 100,000 seeds from 10,000,000 failed. It was the false alarm about damage under an
+unsynced write.
 
 ## False alarms
 These failures were the simulator's mistakes.
@@ -83,6 +81,16 @@ These failures were the simulator's mistakes.
 - **An operator who ignored the status.** One node was destroyed, and a learner restarted during its promotion. It waited
   for the destroyed node, as documented, and `lineal status` names the assertion that ends the wait. The simulated operator
   made it only on nodes that the map assigns, and the move had been cancelled. It now also trusts the replicas' membership.
+- **Damage under an unsynced write.** In seed 10078594, a store's head was damaged on node 3. The guard against two losses
+  scrubbed that node 0.2 s later. The scrub's own checkpoint overwrote the head from memory, without a sync, so the scrub passed
+  and node 2 lost its disk. A power loss then dropped the checkpoint. A step-by-step comparison showed that the synced value was
+  damaged throughout, so two replicas had lost synced data at once. The third lagged, and the partition rightly elected nobody.
+
+  The guard now also verifies the synced state, for the groups that both nodes hold, and damage that is there at a start counts
+  as a loss again. In the 500 seeds from 10,079,000, it refused 2 of 883 faults that the old guard allowed (0.2%). In the 2,000
+  seeds before them, a first version refused 4 of 3,248. It kept the whole node marked, and one of its refusals came after the
+  overwrite was synced, which the fault model allows. The final version refuses only the other three. Each of the five would
+  have hit a group with damaged synced data on another node.
 
 ## Planted bugs
 The simulator catches all ten. The first seed that does so was below 25 for nine of them, and 181 for the vote

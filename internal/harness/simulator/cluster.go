@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -146,6 +147,19 @@ func (n *node) isRecoveringFromLoss() bool {
 func (n *node) canRestart() bool {
 	_, err := storage.Open(n.engine.Clone(), n.world.scenario.storage)
 	return err == nil
+}
+
+// hasDurableDamage reports whether a power loss would leave n with a damaged replica of one of the
+// groups of holder. A scrub misses damage under an unsynced write, such as its own checkpoint.
+func (n *node) hasDurableDamage(holder *node) bool {
+	if !n.wasDamaged {
+		return false
+	}
+	db, err := storage.Open(n.engine.Crash(0), n.world.scenario.storage)
+	heldIDs := holder.listExpectedGroups()
+	return slices.ContainsFunc(n.listExpectedGroups(), func(groupID uint64) bool {
+		return slices.Contains(heldIDs, groupID) && (err != nil || n.isDamage(db.Verify(context.Background(), groupID)))
+	})
 }
 
 // findUnsettledReplica describes a replica that is not current, if any.

@@ -147,7 +147,9 @@ func (w *world) cutAllPower() bool {
 // mayLoseData keeps to the fault model: synced data is lost on one node at a time,
 // and on the next only once that node has recovered.
 func (w *world) mayLoseData(target *node) bool {
-	return w.scenario.replicaCount >= 3 && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != target && other.isRecoveringFromLoss() })
+	return w.scenario.replicaCount >= 3 && !slices.ContainsFunc(w.nodes, func(other *node) bool {
+		return other != target && (other.isRecoveringFromLoss() || other.hasDurableDamage(target))
+	})
 }
 
 // damageDisk flips one bit in each of a few adjacent values, whether or not the node is running.

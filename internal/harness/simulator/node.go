@@ -75,6 +75,8 @@ func (n *node) start() {
 		return
 	}
 	w.log("%s starts", n.name)
+	// A power loss may have dropped the write that replaced a damaged value.
+	n.hasLostData = n.hasLostData || n.hasDurableDamage(n)
 	p := &nodeProcess{
 		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name,
 		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){},

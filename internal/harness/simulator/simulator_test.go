@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/peerwire"
+	"github.com/wistera/lineal/internal/replication"
 	"github.com/wistera/lineal/internal/sequencer"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -67,6 +68,40 @@ func TestLeaderWithDamagedIndexIsRepaired(t *testing.T) {
 	w.damageValue(leader, keys[index], values[index])
 	require.Equal(t, sequencer.AppendUnavailable, push())
 	require.Equal(t, sequencer.AppendDuplicate, push())
+}
+
+// A scrub takes a checkpoint, which overwrites a damaged head from memory without a sync.
+func TestDamageUnderAnUnsyncedWriteCountsAsALoss(t *testing.T) {
+	w := newWorld(1, nil)
+	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
+	w.scenario.storage, w.scenario.replication = storage.Options{CheckpointInterval: time.Hour}, replication.Tuning{}
+	w.setUp()
+	store, damaged, other := w.stores[0], w.nodes[0], w.nodes[1]
+	push := func(eventID string, baseSeq uint64) {
+		event := eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: eventID, Type: typeNote, Data: []byte("1")})
+		damaged.submit(peerwire.NewAppendRequest(store.id, sequencer.AppendRequest{Records: event.Bytes, BaseSeq: baseSeq}), func(response *peerwire.Response, err error) {
+			require.NoError(t, err)
+			require.Equal(t, sequencer.AppendCommitted, response.GetAppendResult().Decode().Status)
+		})
+		w.runFor(2 * time.Second)
+	}
+	push("p.1", 0)
+	require.NoError(t, damaged.db.Sync())
+	push("p.2", 1)
+	keys, values := w.listValues(damaged)
+	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, []byte("h"+store.id+"\x00")) })
+	w.damageValue(damaged, keys[index], values[index])
+
+	require.Empty(t, damaged.findUnsettledGroup())
+	require.False(t, w.mayLoseData(other))
+
+	damaged.stop()
+	damaged.engine = damaged.engine.Crash(0)
+	require.False(t, w.mayLoseData(other))
+	damaged.start()
+	require.True(t, damaged.hasLostData, "the damage is visible again after a power loss")
+	w.runFor(5 * time.Second)
+	require.True(t, w.mayLoseData(other))
 }
 
 func BenchmarkSeed(b *testing.B) {
