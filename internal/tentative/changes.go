@@ -11,6 +11,21 @@ import (
 type ChangeList struct {
 	changes []*wire.Change
 	nextRef uint64 // the ref that continues the last change
+	// reserved is memory for the records of the next changes; see Reserve.
+	reserved []byte
+}
+
+// Reserve allocates size bytes for the records of AddEnqueue and AddStage. Growing
+// step by step, the snapshot of a long queue would allocate five times its size.
+func (c *ChangeList) Reserve(size int) { c.reserved = make([]byte, size) }
+
+// addRecord adds record as ref to a change of kind.
+func (c *ChangeList) addRecord(kind wire.ChangeKind, ref uint64, record []byte) {
+	change := c.extend(kind, ref, ref+1)
+	if change.Records == nil {
+		change.Records = c.reserved[:0]
+	}
+	change.Records, c.reserved = append(change.Records, record...), c.reserved[min(len(record), len(c.reserved)):]
 }
 
 // extend returns the last change if ref continues it, and else a new one.
@@ -39,8 +54,7 @@ func (c *ChangeList) AddConfirmQueued(ref uint64) {
 
 // AddEnqueue appends one record to the queue as version ref.
 func (c *ChangeList) AddEnqueue(ref uint64, record []byte) {
-	change := c.extend(wire.ChangeKind_CHANGE_KIND_ENQUEUE, ref, ref+1)
-	change.Records = append(change.Records, record...)
+	c.addRecord(wire.ChangeKind_CHANGE_KIND_ENQUEUE, ref, record)
 }
 
 // AddReplace puts record, as version ref, at the position of replacedRef.
@@ -55,8 +69,7 @@ func (c *ChangeList) AddRemove(ref uint64) {
 
 // AddStage stages one record as stagedRef.
 func (c *ChangeList) AddStage(stagedRef uint64, record []byte) {
-	change := c.extend(wire.ChangeKind_CHANGE_KIND_STAGE, stagedRef, stagedRef+1)
-	change.Records = append(change.Records, record...)
+	c.addRecord(wire.ChangeKind_CHANGE_KIND_STAGE, stagedRef, record)
 }
 
 // AddEnqueueStaged appends the record stagedRef to the queue as version ref.

@@ -159,6 +159,7 @@ func (q *Queue) removeEntries(start, end int) {
 // Snapshot returns the reset that gives a new subscriber this state.
 func (q *Queue) Snapshot() *wire.Update {
 	var changes ChangeList
+	changes.Reserve(sumRecordSizes(q.Entries) + sumRecordSizes(q.staged.entries))
 	for _, entry := range q.Entries {
 		changes.AddEnqueue(entry.Ref, entry.Bytes)
 	}
@@ -166,4 +167,11 @@ func (q *Queue) Snapshot() *wire.Update {
 		changes.AddStage(entry.Ref, entry.Bytes)
 	}
 	return &wire.Update{ResetTerm: q.Term, Changes: changes.Take(), HeadSeq: q.Head.Seq, HeadHash: q.Head.Hash, Revision: q.Revision}
+}
+
+func sumRecordSizes(entries []Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.Bytes)
+	}
+	return size
 }

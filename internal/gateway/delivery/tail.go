@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -14,53 +13,53 @@ const (
 	maxTailAge  = 2 * time.Second
 )
 
+// segment describes the events of one update.
 type segment struct {
-	eventlog.Block
-	addedAt time.Time
+	start, end eventlog.Cursor
+	// The offsets count all bytes that were ever added to the tail.
+	startOffset, endOffset int
+	addedAt                time.Time
 }
 
 // tail holds the latest confirmed events. It is empty or ends at the feed's head.
 // It is apart from the block cache, so scans cannot evict it.
 type tail struct {
 	segments []segment
-	size     int
+	// data holds the records of the segments. Its bytes are never overwritten, so
+	// readers share them: a copy for each was half of all garbage at the end of a storm.
+	data []byte
+	// dataOffset is the offset of data[0].
+	dataOffset int
 }
 
 func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog.Record) {
-	size := 0
+	startOffset := t.dataOffset + len(t.data)
 	for index := range records {
-		size += len(records[index].Bytes)
+		t.data = append(t.data, records[index].Bytes...)
 	}
-	data := make([]byte, 0, size)
-	for index := range records {
-		data = append(data, records[index].Bytes...)
-	}
-	t.segments = append(t.segments, segment{eventlog.Block{Start: start, End: end, Data: data, PlainSize: size}, now})
-	t.size += size
+	t.segments = append(t.segments, segment{start, end, startOffset, t.dataOffset + len(t.data), now})
 }
 
 func (t *tail) trim(now time.Time) {
-	for len(t.segments) > 0 && (t.size > maxTailSize || now.Sub(t.segments[0].addedAt) > maxTailAge) {
-		t.size -= t.segments[0].PlainSize
-		t.segments[0] = segment{}
-		t.segments = t.segments[1:]
+	for len(t.segments) > 0 && (len(t.data) > maxTailSize || now.Sub(t.segments[0].addedAt) > maxTailAge) {
+		endOffset := t.segments[0].endOffset
+		t.segments, t.data, t.dataOffset = t.segments[1:], t.data[endOffset-t.dataOffset:], endOffset
+	}
+	if len(t.segments) == 0 {
+		*t = tail{} // an empty slice would retain its array
 	}
 }
 
 // readAfter returns a block that holds event seq+1, if the tail has that event.
 func (t *tail) readAfter(seq uint64) (block eventlog.Block, isFound bool) {
-	index := sort.Search(len(t.segments), func(index int) bool { return t.segments[index].End.Seq > seq })
-	if index == len(t.segments) || t.segments[index].Start.Seq > seq {
+	segments := t.segments[sort.Search(len(t.segments), func(index int) bool { return t.segments[index].end.Seq > seq }):]
+	if len(segments) == 0 || segments[0].start.Seq > seq {
 		return eventlog.Block{}, false
 	}
-	block = t.segments[index].Block
-	block.Data = slices.Clip(block.Data)
-	for _, next := range t.segments[index+1:] {
-		if block.PlainSize >= eventlog.TargetBlockSize {
-			break
-		}
-		block.End, block.Data = next.End, append(block.Data, next.Data...)
-		block.PlainSize = len(block.Data)
-	}
-	return block, true
+	first := segments[0]
+	last := segments[sort.Search(len(segments)-1, func(index int) bool {
+		return segments[index].endOffset-first.startOffset >= eventlog.TargetBlockSize
+	})]
+	startIndex, endIndex := first.startOffset-t.dataOffset, last.endOffset-t.dataOffset
+	return eventlog.Block{Start: first.start, End: last.end, Data: t.data[startIndex:endIndex:endIndex], PlainSize: endIndex - startIndex}, true
 }
