@@ -92,6 +92,8 @@ const (
 	outboundDivisor    = 16
 	streamDivisor      = 16
 	connectionsDivisor = 2
+	// borrowedCacheDivisor is the block cache's share of the memory that connections do not use.
+	borrowedCacheDivisor = 8
 
 	// The memory of an idle connection and of a delivery.Stream, in bytes.
 	connectionSize = 16 << 10
@@ -108,4 +110,15 @@ func (c Config) applyDefaults() Config {
 	limit := maxSocketCount - min(maxSocketCount/8, 1024)
 	c.MaxConnectionCount = min(cmp.Or(c.MaxConnectionCount, int(c.MemoryBudget/connectionsDivisor/connectionSize)), limit)
 	return c
+}
+
+// getBlockCacheSize returns the size of the block cache, in bytes, beside connectionCount
+// connections. A block that misses it is allocated twice, and the garbage collections
+// of a storm are what delays live work most: journal/catch-up.md.
+func (c Config) getBlockCacheSize(connectionCount int) int {
+	if c.Tuning.DisableBlockCache {
+		return 0
+	}
+	unusedSize := max(c.MemoryBudget/connectionsDivisor-int64(connectionCount)*connectionSize, 0)
+	return int(c.MemoryBudget/blockCacheDivisor + unusedSize/borrowedCacheDivisor)
 }

@@ -95,11 +95,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	if !config.Tuning.DisableLane {
 		lane = g.lane
 	}
-	cacheSize := int(config.MemoryBudget / blockCacheDivisor)
-	if config.Tuning.DisableBlockCache {
-		cacheSize = 0
-	}
-	g.log = logread.New(cluster, lane, cacheSize)
+	g.log = logread.New(cluster, lane, config.getBlockCacheSize(0))
 	if !config.Tuning.DisableStreams {
 		g.streams = &streamPool{slots: semaphore.NewWeighted(config.MemoryBudget / streamDivisor / streamSize)}
 	}
@@ -181,6 +177,7 @@ func (g *Gateway) addConnection(added *connection) (code, reason string) {
 		return wire.CodeOverloaded, "the node is at its limit of " + strconv.Itoa(g.config.MaxConnectionCount) + " connections"
 	}
 	g.connections[added] = struct{}{}
+	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
 	g.readers.Add(1)
 	return "", ""
 }
@@ -189,6 +186,7 @@ func (g *Gateway) removeConnection(removed *connection) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.connections, removed)
+	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
 	g.readers.Done()
 }
 

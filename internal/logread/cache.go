@@ -27,10 +27,8 @@ type cacheEntry struct {
 // cache holds sealed blocks, finds them by any of their events, and evicts the
 // least recently used. It is safe for concurrent use.
 type cache struct {
-	maxSize int
-
 	mutex           sync.Mutex
-	size            int
+	size, maxSize   int
 	stores          map[string][]*cacheEntry // ordered by End.Seq
 	recency         list.List                // of *cacheEntry, most recent first
 	pausedReadCount int
@@ -76,6 +74,17 @@ func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
 	entry.element = c.recency.PushFront(entry)
 	c.stores[storeID] = slices.Insert(entries, index, entry)
 	c.size += cap(block.Data) + entryOverhead
+	c.evictExcess()
+}
+
+func (c *cache) resize(maxSize int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maxSize = maxSize
+	c.evictExcess()
+}
+
+func (c *cache) evictExcess() {
 	for c.size > c.maxSize {
 		c.remove(c.recency.Back().Value.(*cacheEntry))
 	}

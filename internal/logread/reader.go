@@ -54,11 +54,18 @@ type Reader struct {
 
 // New returns a Reader that caches up to cacheSize bytes. lane may be nil.
 func New(source Source, lane Lane, cacheSize int) *Reader {
-	return &Reader{
-		source: source, lane: lane, cache: cache{maxSize: cacheSize, stores: map[string][]*cacheEntry{}},
-		recent:      cache{maxSize: cacheSize / recentCacheDivisor, stores: map[string][]*cacheEntry{}},
+	r := &Reader{
+		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
+	r.ResizeCache(cacheSize)
+	return r
+}
+
+// ResizeCache replaces the cacheSize of New, and evicts the blocks beyond it.
+func (r *Reader) ResizeCache(cacheSize int) {
+	r.cache.resize(cacheSize)
+	r.recent.resize(cacheSize / recentCacheDivisor)
 }
 
 // ReadAfter returns the block that holds event afterSeq+1, which must be known to

@@ -114,6 +114,25 @@ func TestCacheStaysWithinSize(t *testing.T) {
 	}
 }
 
+func TestResizeCacheEvictsLeastRecentlyUsedBlocks(t *testing.T) {
+	source := newTestSource()
+	reader := New(source, nil, 1<<20)
+	isCached := func(seq uint64) bool {
+		readCount := source.readCount.Load()
+		_, err := reader.ReadBefore(t.Context(), storeID, seq)
+		require.NoError(t, err)
+		return source.readCount.Load() == readCount
+	}
+	for seq := uint64(1); seq <= 100; seq += blockEventCount {
+		require.False(t, isCached(seq))
+	}
+	halfSize := reader.cache.size / 2
+	reader.ResizeCache(halfSize)
+	require.LessOrEqual(t, reader.cache.size, halfSize)
+	require.True(t, isCached(100))
+	require.False(t, isCached(1))
+}
+
 func TestReadAheadPausesWhenWasted(t *testing.T) {
 	source := newTestSource()
 	reader := New(source, nil, 0)
