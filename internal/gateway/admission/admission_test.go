@@ -71,14 +71,31 @@ func TestControllerFindsSpareCapacity(t *testing.T) {
 	}
 }
 
-func TestControllerLeavesProcessorsIdleAtHighRates(t *testing.T) {
-	// Each case is the busy share of live work, and the expected rate as a multiple of the high rate.
-	for liveShare, expectedFactor := range map[float64]float64{0: 5, 0.3: 2, 0.8: 1} {
+func TestControllerLeavesProcessorsIdleAboveAssuredRate(t *testing.T) {
+	// Each case is the busy share of live work, and the expected rate as a multiple of the assured rate.
+	for liveShare, expectedFactor := range map[float64]float64{0: 6, 0.3: 3, 0.8: 1} {
 		controller := newRateController()
 		for range 5000 {
-			controller.update(0, 0, liveShare+0.1*controller.bytesPerS/controller.highBytesPerS, true)
+			controller.update(0, 0, liveShare+0.1*controller.bytesPerS/controller.assuredBytesPerS, true)
 		}
-		require.InEpsilon(t, expectedFactor*controller.highBytesPerS, controller.bytesPerS, 0.05, "live share %v", liveShare)
+		require.InEpsilon(t, expectedFactor*controller.assuredBytesPerS, controller.bytesPerS, 0.05, "live share %v", liveShare)
+	}
+}
+
+func TestLateTickPausesLaneWithoutStarvingIt(t *testing.T) {
+	controller := newRateController()
+	const lateDuration = 2 * tickInterval
+	for index, tick := range []struct{ duration, expectedDuration time.Duration }{
+		{tickInterval, tickInterval},
+		{lateDuration, 0},
+		{tickInterval, tickInterval},
+		// Ticks that are always late keep the rate.
+		{lateDuration, 0},
+		{lateDuration, 2 * lateDuration},
+		{time.Second, 0},
+		{time.Second, maxRefillDuration},
+	} {
+		require.InDelta(t, controller.bytesPerS*tick.expectedDuration.Seconds(), controller.takeRefill(tick.duration), 1, "tick %d", index)
 	}
 }
 

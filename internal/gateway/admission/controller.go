@@ -22,11 +22,10 @@ const (
 	rateGain        = 0.2
 	initialRateGain = 0.8
 
-	// Beyond highRatePerCore, the process may use only maxBusyShare of the processors. At
-	// such rates, blocks that miss the cache cause several garbage collections a second.
-	// Without idle processors each one stalls live work, yet the mean delay stays low.
-	highRatePerCore = 64 << 20
-	maxBusyShare    = 0.5
+	// Beyond the assured rate, the process may use only maxBusyShare of the processors.
+	// Without idle ones, each garbage collection stalls live work while the mean delay
+	// stays low. The limit also spreads the work that follows each finished download.
+	maxBusyShare = 0.6
 	// busyGain is the number of doublings by which a period changes the rate, for each unit of the busy share.
 	busyGain = 1.0
 
@@ -40,6 +39,11 @@ const (
 	networkRateIncrease      = 1.05
 	networkMemoryPeriodCount = 100
 
+	// lateTickDuration is the time between two ticks that shows a queue for the processors.
+	lateTickDuration = tickInterval + 2*time.Millisecond
+	// maxRefillDuration bounds the burst after a pause of the process.
+	maxRefillDuration = 4 * tickInterval
+
 	// periodTickCount is the number of ticks whose mean decides one change of the rate.
 	periodTickCount = 25
 )
@@ -47,8 +51,9 @@ const (
 // rateController searches for the highest rate that does not delay live work.
 type rateController struct {
 	bytesPerS, minBytesPerS, assuredBytesPerS float64
-	highBytesPerS                             float64
 	gain                                      float64
+	// skippedDuration is that of the previous tick if it added no credit, and else 0.
+	skippedDuration time.Duration
 
 	// Sums over the ticks of the current period.
 	tickCount, exhaustedCount int
@@ -66,7 +71,7 @@ func newRateController() rateController {
 	coreCount := float64(runtime.GOMAXPROCS(0))
 	return rateController{
 		bytesPerS: 2 * minRatePerCore * coreCount, minBytesPerS: minRatePerCore * coreCount,
-		assuredBytesPerS: assuredRatePerCore * coreCount, highBytesPerS: highRatePerCore * coreCount, gain: initialRateGain,
+		assuredBytesPerS: assuredRatePerCore * coreCount, gain: initialRateGain,
 	}
 }
 
@@ -88,7 +93,7 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, bus
 		c.gain = rateGain
 	}
 	factor := math.Exp2(c.gain * (1 - load))
-	factor = min(factor, max(math.Exp2(busyGain*(maxBusyShare-c.busyShare/periodTickCount)), c.highBytesPerS/c.bytesPerS))
+	factor = min(factor, max(math.Exp2(busyGain*(maxBusyShare-c.busyShare/periodTickCount)), c.assuredBytesPerS/c.bytesPerS))
 	// The rate approaches the assured one from below, and does not fall under it.
 	factor = max(factor, min(c.assuredBytesPerS/c.bytesPerS, networkRateIncrease))
 	switch {
@@ -103,4 +108,21 @@ func (c *rateController) update(schedulingDelay, networkDelay time.Duration, bus
 	c.bytesPerS = max(c.bytesPerS*factor, c.minBytesPerS)
 	c.previousNetworkDelay, c.slowPeriodCount = networkDelay, max(c.slowPeriodCount-1, 0)
 	c.tickCount, c.exhaustedCount, c.schedulingDelay, c.busyShare = 0, 0, 0, 0
+}
+
+// takeRefill returns the credit, in bytes, for a tick that lasted duration.
+//
+// A late tick adds none. The rate reacts too slowly for a garbage collection, and the Go
+// scheduler polls sockets and resumes preempted goroutines promptly only when its queues
+// empty. If the next tick is late too, the lane was not the cause, and gets both refills.
+func (c *rateController) takeRefill(duration time.Duration) float64 {
+	switch {
+	case duration < lateTickDuration:
+		c.skippedDuration = 0
+	case c.skippedDuration == 0:
+		c.skippedDuration, duration = duration, 0
+	default:
+		c.skippedDuration, duration = 0, duration+c.skippedDuration
+	}
+	return c.bytesPerS * min(duration, maxRefillDuration).Seconds()
 }

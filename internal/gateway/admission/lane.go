@@ -169,8 +169,7 @@ func (l *Lane) runTicks() {
 
 		l.mutex.Lock()
 		l.controller.update(elapsed-tickInterval, networkDelay, busyShare, l.credit <= 0)
-		refill := l.controller.bytesPerS * min(elapsed, 4*tickInterval).Seconds()
-		l.credit = max(l.credit, min(l.credit, 0)+refill)
+		l.credit = max(l.credit, min(l.credit, 0)+l.controller.takeRefill(elapsed))
 		l.dispatch()
 		isTicking = l.waiterCount > 0 || now.Sub(l.usedAt) < laneIdleTimeout
 		l.isTicking = isTicking
