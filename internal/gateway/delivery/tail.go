@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -12,6 +13,9 @@ const (
 	maxTailSize = 1 << 20
 	maxTailAge  = 2 * time.Second
 )
+
+// maxCapacityFactor is the ratio of capacity to size at which a tail releases the memory of a burst.
+const maxCapacityFactor = 8
 
 // segment describes the events of one update.
 type segment struct {
@@ -35,6 +39,10 @@ type tail struct {
 func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog.Record) {
 	startOffset := t.dataOffset + len(t.data)
 	for index := range records {
+		// append alone grows a large slice by a quarter, and would copy each record five times.
+		if size := len(t.data) + len(records[index].Bytes); size > cap(t.data) {
+			t.data = slices.Grow(t.data, size)
+		}
 		t.data = append(t.data, records[index].Bytes...)
 	}
 	t.segments = append(t.segments, segment{start, end, startOffset, t.dataOffset + len(t.data), now})
@@ -45,8 +53,8 @@ func (t *tail) trim(now time.Time) {
 		endOffset := t.segments[0].endOffset
 		t.segments, t.data, t.dataOffset = t.segments[1:], t.data[endOffset-t.dataOffset:], endOffset
 	}
-	if len(t.segments) == 0 {
-		*t = tail{} // an empty slice would retain its array
+	if cap(t.data) >= maxCapacityFactor*len(t.data) {
+		t.data = slices.Clone(t.data)
 	}
 }
 

@@ -27,6 +27,7 @@ func TestTailBlocksStayValidWhileItChanges(t *testing.T) {
 		}
 		recent.trim(now)
 		require.LessOrEqual(t, len(recent.data), maxTailSize)
+		require.LessOrEqual(t, cap(recent.data), maxCapacityFactor*len(recent.data))
 
 		seq := leader.random.Uint64N(leader.getHead().Seq + 1)
 		block, isFound := recent.readAfter(seq)
