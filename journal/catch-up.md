@@ -183,11 +183,7 @@ I suspected [the scrubber](fan-out.md#the-scrubber), wrongly. After its fix (7d2
 A seventh run, of 100 s, passed with 83 ms, and its metrics show what happens then. Equal shares end most catch-ups together,
 about 200 a second. Envelopes rise from 85,000 to 190,000 a second, and the nodes from 6.0 to 8.2 of their 12 cores, while
 the lane still serves 750 to 940 MB/s. It keeps half of the processors idle only above 64 MiB/s for each core, which is 805 MB/s
-here. Not tried: a lower threshold, since the catch-up has 20 s to spare, and staggering the completions by serving fewer
-devices at a time.
-
-In single earlier runs, killing the depot's leader in mid-storm lost nothing and cost one window of 748 ms, and a storm ten
-times as large took a node from 554 to 577 MiB.
+here. [Garbage collections in a storm](storm-garbage.md) has the cause and the fix.
 
 ### Late windows that were not the storm
 Full-length runs had one or two bad windows near 220 s, long after the storm. The depot alone, with no storm, had them

@@ -114,7 +114,7 @@ func (c Config) applyDefaults() Config {
 
 // getBlockCacheSize returns the size of the block cache, in bytes, beside connectionCount
 // connections. A block that misses it is allocated twice, and the garbage collections
-// of a storm are what delays live work most: journal/catch-up.md.
+// of a storm delay live work: journal/storm-garbage.md.
 func (c Config) getBlockCacheSize(connectionCount int) int {
 	if c.Tuning.DisableBlockCache {
 		return 0
