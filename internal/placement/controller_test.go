@@ -273,6 +273,23 @@ func TestRemovedNodesWithoutSuccessorLeaveATargetOfTwoNodes(t *testing.T) {
 	require.Len(t, next.groups[0].Target, 2)
 }
 
+// The report was sent before the leader learned of the new target.
+func TestArrivalAtAnEarlierTargetDoesNotEndAMove(t *testing.T) {
+	earlier := buildMap(t, 6, 6, 1).clone(2)
+	earlier.updateGroup(0, []uint64{1, 2, 3}, []uint64{1, 2, 4})
+	current := earlier.clone(3)
+	planWithLiveNodes(t, current, []uint64{1, 4, 5, 6})
+	moving := current.groups[0]
+	require.NotContains(t, moving.Target, uint64(2))
+
+	for mapVersion, expected := range map[uint64][]uint64{earlier.Version: moving.Replicas, current.Version: moving.Target} {
+		c, next := newFleet(t, 1, current).controller, current.clone(4)
+		c.receiveReport(0, 1, &report{MapVersion: mapVersion, LedGroups: []groupReport{{Group: 0, HasArrived: true}}})
+		c.settleMoves(0, next)
+		require.Equal(t, expected, next.groups[0].Replicas, "report with map version %d", mapVersion)
+	}
+}
+
 // planWithLiveNodes plans next once all nodes but liveIDs are lost. The first of liveIDs leads group 0.
 func planWithLiveNodes(t *testing.T, next *Map, liveIDs []uint64) {
 	c := newFleet(t, 1, next).controller
