@@ -234,3 +234,38 @@ At `e34085c`, on 12 cores, with the first four runs side by side. `power_loss` r
 | Audit, seed 402, 5 nodes, 60 s | 23,548 events, 324 device processes | No violation |
 | `chaos.json`, store and key scope | 13.6 and 13.7 million checks | No violation |
 | The simulator, 15,000 seeds from 8,400,000 | 1.2 million events | No violation |
+
+## After shared feed tails, the paced scrubber and rebuilds during moves
+
+A review of the code from `72bed94` to `c8b9312`, by a model that did not write it. It found no wrong answer, no lost event and no data race. The findings describe `c8b9312`.
+
+### Findings
+
+1. **The paced scrubber delays the release of disk space (`7d27f0a`).** It holds one snapshot of the node's database for a whole partition. On one node with one partition, a store of 5 million events was deleted 10 s into the scrub. Its 567 MiB were still there after 13 minutes. Before that commit, or without a scrub, they were gone within 30 s. With a pause factor of 2, the scrub took 56 s and the space was free 15 s later, so the default takes about 16 minutes. Reopening the snapshot every few seconds, and resuming at the verified cursor, would bound the delay.
+2. By reading, that snapshot has two more effects. A stall of the process during a slice keeps it open for 50 times the stall. Damage that it finds after the replica was rebuilt starts a needless second rebuild.
+3. Left as it is: the changes that share the buffer of `ChangeList.Reserve` are not clipped, so an append to one would overwrite the next. The only consumer encodes them at once.
+4. Left as it is: if late and punctual ticks alternate, the lane loses the late ones' credit and stays below its assured rate. One of any two ticks adds credit, so it cannot starve.
+
+The tail never overwrites a byte, its blocks are clipped, and the recent cache holds only compressed copies. Resizing the block cache takes no lock under the cache's own.
+
+A report from before a change of target cannot end the move; `TestArrivalAtAnEarlierTargetDoesNotEndAMove` now guards that. A temporary test ran 900 random schedules of drains, cut links and lost nodes on real Raft groups, with rebuild delays of 1, 5 and 30 s. All settled with the assigned voters. They changed the target of a running move 721 times, 681 of them for a lost destination.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| The two tests of message order between peers | As strict. The test of direct writes fails if the rest of a partial write is dropped. Both tests of silent peers fail without the default ping timeout. |
+| The simulator's guard against two losses | As strict. The checks are unchanged, and it refuses only a second loss of synced data in one group. Its test fails without the new condition, and seed 10078594 passes. |
+| `TestControllerLeavesProcessorsIdleAboveAssuredRate` | As strict. It keeps its three cases and its tolerance. It fails without the limit, with a limit of 0.55, and with the old threshold. |
+
+### Runs
+
+At `c8b9312`, on 24 cores of a shared machine. `power_loss` ran as a kill.
+
+| Run | Size | Result |
+|---|---|---|
+| Audit, seeds 601, 602 and 603, on 3, 5 and 4 nodes | 115,860 events, 1,206 device processes | No violation |
+| `chaos.json`, store scope with seed 601 and key scope with seed 602 | 13.5 and 13.6 million checks | No violation |
+| `KILL_TIME_S=25 SCALE=0.03 scripts/bench-storm.sh short`, in both scopes | 3,150 devices, about 160 of them catching up at the kill; 192 million checks each | No violation, no starved depot writer |
+| Nodes with the race detector: `chaos.json --rate 300 --seed 604`, and audit seed 605 | 7.3 million checks; 34,051 events | No violation, no race |
+| The simulator, 15,000 seeds from 11,000,000 | 1.2 million events | No violation |
