@@ -61,7 +61,7 @@ time, so live traffic and uploads alone used half of a node. One run each, with 
 | 256 | 0.55 | 32 | Pauses | 75 | 86 |
 | **256** | **0.6** | **32** | **Pauses** | 78 | 59 |
 
-The host's load differed between these runs, so they show only that 0.5 and 0.55 can leave the lane at its floor.
+The host's load differed between these runs, so they show only that a lower limit can make the catch-up miss its 90 s. With 0.5, the lane stayed at its floor.
 
 To measure change 4 by itself despite that noise, two runs with the small cache switched it on in every other window. The windows
 from 35 to 95 s had a mean excess p99 of 86 ms with it and 101 without in one run, and 85 and 105 in the other.
