@@ -194,7 +194,12 @@ plus 300 syncs at about 0.35 ms of processor time, or 0.1. That is 0.65 cores at
 The table above used a short log, and I had blamed the machine for the 1.9 cores of the whole workload. That was wrong.
 With all 5 million events, the load again took 1.9 to 2.2 cores, and its windows got worse after 30 s. A profile had 59% of the
 samples in the scrubber, which starts a minute after a node does, so only a long preload reached it. It paused between
-partitions, and a depot is one partition. It now pauses after each block, and so holds its snapshot 50 times as long.
+partitions, and a depot is one partition. It now pauses after each block.
+
+That held its snapshot 50 times as long, which I had noticed and underrated: a snapshot keeps the deleted data of the whole node,
+and an audit saw 567 MiB stay for over 13 minutes. The scrubber now takes a new snapshot every 5 s and resumes at its cursor. It
+stops at the head that it first read, or a busy store would outgrow it. A store may be deleted or replaced between two snapshots, so
+a mismatch counts as damage only if a second pass in one snapshot repeats it.
 
 | `depot.json`, key scope, a shared machine, not alternating | Excess p99, ms | Cores |
 |---|---|---|

@@ -27,6 +27,10 @@ const (
 	scrubInterval    = 24 * time.Hour
 	scrubPauseFactor = 50
 	scrubSlice       = time.Millisecond
+	// maxScrubPause keeps a stall of the process from being multiplied.
+	maxScrubPause = time.Second
+	// maxScrubSnapshotAge bounds how long the scrubber delays the release of deleted data.
+	maxScrubSnapshotAge = 5 * time.Second
 )
 
 // sleep reports whether the node is still running after duration.
@@ -106,13 +110,17 @@ func (n *Node) monitorDisk() {
 // runScrubber finds damage in data that nobody reads, while its other replicas are intact.
 func (n *Node) runScrubber() {
 	for delay := firstScrubDelay; n.sleep(delay); delay = scrubInterval {
-		sliceStart := time.Now()
+		sliceStart, reopenTime := time.Now(), time.Now()
 		// It pauses within a partition too, since a large store takes a processor for minutes.
-		err := n.verifyReplicas(n.ctx, func() {
+		err := n.verifyReplicas(n.ctx, func() (shouldReopen bool) {
 			if duration := time.Since(sliceStart); duration >= scrubSlice {
-				n.sleep(duration * scrubPauseFactor)
+				n.sleep(min(duration*scrubPauseFactor, maxScrubPause))
 				sliceStart = time.Now()
 			}
+			if shouldReopen = time.Since(reopenTime) >= maxScrubSnapshotAge; shouldReopen {
+				reopenTime = time.Now()
+			}
+			return shouldReopen
 		})
 		if err != nil && n.ctx.Err() == nil {
 			n.logger.Error("verification of the stored data failed", "error", err)
@@ -123,10 +131,10 @@ func (n *Node) runScrubber() {
 // VerifyReplicas reads everything that this node stores. It starts the repair of each
 // damaged replica and returns the first error.
 func (n *Node) VerifyReplicas(ctx context.Context) error {
-	return n.verifyReplicas(ctx, func() {})
+	return n.verifyReplicas(ctx, func() bool { return false })
 }
 
-func (n *Node) verifyReplicas(ctx context.Context, pause func()) error {
+func (n *Node) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
 	groups, firstErr := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.ListGroups() })
 	for _, group := range groups {
 		if ctx.Err() != nil {

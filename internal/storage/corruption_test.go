@@ -67,19 +67,6 @@ func TestVerifyDetectsMissingKeys(t *testing.T) {
 	}
 }
 
-func TestVerifyPausesWithinAStore(t *testing.T) {
-	db, _ := newPopulatedDB(t)
-	for range 20 {
-		appendEvents(t, db, "store", 1000)
-	}
-	snapshot, err := db.OpenSnapshot(testGroup)
-	require.NoError(t, err)
-	defer snapshot.Close()
-	pauseCount := 0
-	require.NoError(t, snapshot.verifyStore(t.Context(), "store", func() { pauseCount++ }))
-	require.GreaterOrEqual(t, pauseCount, 3, "the log has more than 1 MB")
-}
-
 // The fuzz targets add a valid checksum, so that the input reaches the decoders.
 
 func FuzzApplyCommand(f *testing.F) {

@@ -1,11 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
+	"slices"
 
 	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -14,114 +13,117 @@ import (
 // verifyPageSize is the number of stores or keys that Verify reads between checks of its context.
 const verifyPageSize = 256
 
-// Digest summarizes a state machine. Replicas with equal Applied have equal digests.
-type Digest struct {
-	Applied EntryID
-	// StoreCount excludes deleted stores.
-	StoreCount, EventCount uint64
-	// LogSize is the uncompressed size of all records in bytes.
-	LogSize uint64
-	// Hash covers the store heads, whose hashes cover the events, and the opaque values.
-	Hash uint64
-}
-
-// ComputeDigest reads the heads of all stores of group, but no events.
-func (db *DB) ComputeDigest(group uint64) (Digest, error) {
-	snapshot, err := db.OpenSnapshot(group)
-	if err != nil {
-		return Digest{}, err
-	}
-	defer snapshot.Close()
-	return snapshot.ComputeDigest()
-}
-
-// ComputeDigest is DB.ComputeDigest in the view.
-func (s *Snapshot) ComputeDigest() (Digest, error) {
-	digest, hasher := Digest{Applied: s.Applied}, xxh3.New()
-	var buffer []byte
-	err := s.reader.scanHeads("", func(storeID string, head headRecord) bool {
-		if !head.IsDeleted {
-			digest.StoreCount++
-		}
-		digest.EventCount, digest.LogSize = digest.EventCount+head.Seq, digest.LogSize+head.LogSize
-		buffer = head.appendEncoding(appendBytes(buffer[:0], storeID))
-		_, _ = hasher.Write(buffer) // A hash never fails.
-		return true
-	})
-	if err != nil {
-		return Digest{}, s.wrapError(err)
-	}
-	values, err := s.ReadValues()
-	for _, value := range values {
-		_, _ = hasher.Write(appendBytes(appendBytes(buffer[:0], value.Key), value.Data))
-	}
-	digest.Hash = hasher.Sum64()
-	return digest, err
-}
-
 // Verify reads everything that is stored for group, in bounded memory and concurrently
 // with writes. It checks every checksum, each log's hash chain against its head, and
 // the index entry of every event. Damage gives an error that wraps eventlog.ErrCorrupt.
 func (db *DB) Verify(ctx context.Context, group uint64) error {
-	return db.VerifyPaced(ctx, group, func() {})
+	return db.VerifyPaced(ctx, group, skipPause)
 }
 
-// VerifyPaced is Verify that calls pause after each page of keys and each block, with no scan open.
-func (db *DB) VerifyPaced(ctx context.Context, group uint64, pause func()) error {
+func skipPause() (shouldReopen bool) { return false }
+
+// VerifyPaced is Verify that calls pause after each page of keys and each block, with no
+// scan open. If pause returns true, it continues in a new snapshot, because an open one
+// keeps the deleted data of every group on the disk.
+func (db *DB) VerifyPaced(ctx context.Context, group uint64, pause func() (shouldReopen bool)) error {
 	snapshot, err := db.OpenSnapshot(group)
 	if err != nil {
 		return err
 	}
-	defer snapshot.Close()
-	err = cmp.Or(
-		verifyChecksums(ctx, db.engine, groupPrefix(spaceGroup, group), pause),
-		verifyChecksums(ctx, db.engine, groupPrefix(spaceRaftLog, group), pause),
-		verifyChecksums(ctx, snapshot.view, snapshot.reader.space.buildPrefix(0), pause),
-	)
-	if err != nil {
-		return snapshot.wrapError(err)
+	v := &verifier{db: db, snapshot: snapshot}
+	defer func() { v.snapshot.Close() }()
+	for _, prefix := range [][]byte{groupPrefix(spaceGroup, group), groupPrefix(spaceRaftLog, group), snapshot.reader.space.buildPrefix(0)} {
+		if err := v.verifyChecksums(ctx, prefix, pause); err != nil {
+			return v.snapshot.wrapError(err)
+		}
 	}
 	for afterStoreID := ""; ; {
-		stores, err := snapshot.ListStores(afterStoreID, verifyPageSize)
+		stores, err := v.snapshot.ListStores(afterStoreID, verifyPageSize)
 		if err != nil || len(stores) == 0 {
 			return err
 		}
 		for _, store := range stores {
-			if err := snapshot.verifyStore(ctx, store.ID, pause); err != nil {
-				return snapshot.wrapError(fmt.Errorf("verify store %q: %w", store.ID, err))
+			firstSnapshot := v.snapshot
+			err := v.verifyStore(ctx, store.ID, pause)
+			if v.snapshot != firstSnapshot && errors.Is(err, eventlog.ErrCorrupt) {
+				// The store may have been deleted, or its replica replaced. Only one snapshot proves damage.
+				err = v.verifyStore(ctx, store.ID, skipPause)
+			}
+			if err != nil {
+				return v.snapshot.wrapError(fmt.Errorf("verify store %q: %w", store.ID, err))
 			}
 			afterStoreID = store.ID
 		}
 	}
 }
 
+// verifier holds the current snapshot of one VerifyPaced.
+type verifier struct {
+	db       *DB
+	snapshot *Snapshot
+}
+
+// finishStep pauses, and replaces the snapshot if pause requests that.
+func (v *verifier) finishStep(ctx context.Context, pause func() (shouldReopen bool)) error {
+	if shouldReopen := pause(); !shouldReopen || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	next, err := v.db.OpenSnapshot(v.snapshot.reader.space.group)
+	if err != nil {
+		return err
+	}
+	previous := v.snapshot
+	v.snapshot = next
+	return previous.Close()
+}
+
 // verifyChecksums scans in pages, because an open scan retains the engine's memtables.
-func verifyChecksums(ctx context.Context, reader kv.Reader, prefix []byte, pause func()) error {
+func (v *verifier) verifyChecksums(ctx context.Context, prefix []byte, pause func() (shouldReopen bool)) error {
 	for start, keyCount := prefix, verifyPageSize; keyCount == verifyPageSize; {
 		keyCount = 0
-		err := scanValues(reader, start, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		err := scanValues(v.db.engine, start, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
 			if keyCount++; keyCount == verifyPageSize {
 				start = append(key[:len(key):len(key)], 0)
 			}
 			return keyCount < verifyPageSize, ctx.Err()
 		})
+		if err == nil {
+			err = v.finishStep(ctx, pause)
+		}
 		if err != nil {
 			return err
 		}
-		pause()
 	}
 	return nil
 }
 
-func (s *Snapshot) verifyStore(ctx context.Context, storeID string, pause func()) error {
-	head, err := s.reader.readHead(storeID)
+// verifyStore checks a store against its head in the current snapshot. In later
+// snapshots it ignores newer events, so it ends however fast the store grows.
+func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func() (shouldReopen bool)) error {
+	firstSnapshot := v.snapshot
+	head, err := firstSnapshot.reader.readHead(storeID)
 	if err != nil {
 		return err
 	}
 	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted}
-	index := memoryIndex{reader: stateReader{cachedReader{s.view, map[string][]byte{}}, s.reader.space}, storeID: storeID}
-	for {
-		blocks, err := s.reader.readBlocks(storeID, actual.Seq, eventlog.TargetBlockSize)
+	err = firstSnapshot.ScanTombstones(storeID, func(eventlog.EventKey) error {
+		actual.TombstoneCount++
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	var index memoryIndex
+	for indexSnapshot := (*Snapshot)(nil); v.snapshot == firstSnapshot || actual.Seq < head.Seq; {
+		reader := v.snapshot.reader
+		if indexSnapshot != v.snapshot {
+			indexSnapshot = v.snapshot
+			index = memoryIndex{reader: stateReader{cachedReader{reader.Reader, map[string][]byte{}}, reader.space}, storeID: storeID}
+		}
+		blocks, err := reader.readBlocks(storeID, actual.Seq, eventlog.TargetBlockSize)
+		if err == nil && v.snapshot != firstSnapshot {
+			blocks, err = sliceBlocks(blocks, actual.Seq, head.Seq)
+		}
 		if err != nil {
 			return err
 		}
@@ -137,22 +139,33 @@ func (s *Snapshot) verifyStore(ctx context.Context, storeID string, pause func()
 			}
 			actual.Cursor, actual.LogSize = block.End, actual.LogSize+uint64(block.PlainSize)
 		}
-		pause()
-		if err := ctx.Err(); err != nil {
+		if err := v.finishStep(ctx, pause); err != nil {
 			return err
 		}
 	}
 	if actual.Seq < head.Seq {
 		return newMissingEventsError(storeID, actual.Seq, head.Seq)
 	}
-	err = s.ScanTombstones(storeID, func(eventlog.EventKey) error {
-		actual.TombstoneCount++
-		return ctx.Err()
-	})
-	if err == nil && actual != head.Head {
+	if actual != head.Head {
 		return fmt.Errorf("data has head %#v, expected %#v: %w", actual, head.Head, eventlog.ErrCorrupt)
 	}
-	return err
+	return nil
+}
+
+// sliceBlocks limits consecutive blocks to the events from afterSeq+1 to endSeq.
+// Maintain moves the boundaries of the newest blocks.
+func sliceBlocks(blocks []eventlog.Block, afterSeq, endSeq uint64) (_ []eventlog.Block, err error) {
+	blocks = slices.DeleteFunc(blocks, func(block eventlog.Block) bool { return block.Start.Seq >= endSeq })
+	if len(blocks) == 0 {
+		return nil, nil
+	}
+	if blocks[0].Start.Seq < afterSeq {
+		if blocks[0], err = blocks[0].SliceAfter(afterSeq); err != nil {
+			return nil, err
+		}
+	}
+	blocks[len(blocks)-1], err = blocks[len(blocks)-1].SliceUntil(endSeq)
+	return blocks, err
 }
 
 // cachedReader saves reading an index page again for each of its events.
