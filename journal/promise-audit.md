@@ -246,6 +246,8 @@ A review of the code from `72bed94` to `c8b9312`, by a model that did not write 
 3. Left as it is: the changes that share the buffer of `ChangeList.Reserve` are not clipped, so an append to one would overwrite the next. The only consumer encodes them at once.
 4. Left as it is: if late and punctual ticks alternate, the lane loses the late ones' credit and stays below its assured rate. One of any two ticks adds credit, so it cannot starve.
 
+`b28b2ad` fixed the first finding and the stall in the second. By reading, a needless rebuild now requires that the first one ends within the snapshot's 6 s, or during the second pass over the damaged store. The next section has the checks.
+
 The tail never overwrites a byte, its blocks are clipped, and the recent cache holds only compressed copies. Resizing the block cache takes no lock under the cache's own.
 
 A report from before a change of target cannot end the move; `TestArrivalAtAnEarlierTargetDoesNotEndAMove` now guards that. A temporary test ran 900 random schedules of drains, cut links and lost nodes on real Raft groups, with rebuild delays of 1, 5 and 30 s. All settled with the assigned voters. They changed the target of a running move 721 times, 681 of them for a lost destination.
@@ -269,3 +271,34 @@ At `c8b9312`, on 24 cores of a shared machine. `power_loss` ran as a kill.
 | `KILL_TIME_S=25 SCALE=0.03 scripts/bench-storm.sh short`, in both scopes | 3,150 devices, about 160 of them catching up at the kill; 192 million checks each | No violation, no starved depot writer |
 | Nodes with the race detector: `chaos.json --rate 300 --seed 604`, and audit seed 605 | 7.3 million checks; 34,051 events | No violation, no race |
 | The simulator, 15,000 seeds from 11,000,000 | 1.2 million events | No violation |
+
+## After the resuming scrubber
+
+A review of `b28b2ad`, by a model that did not write it. It found no false report of damage, but two kinds of damage that the scrubber no longer finds. The findings describe `b28b2ad`.
+
+The deletion of the previous section now freed its 567 MiB within 30 s.
+
+### Findings
+
+A temporary test compared the old and the new code on 15,334 flipped, missing and stale values. They agreed on every flipped bit and missing key, and on all cases without a new snapshot. With steps of 700 bytes and a new snapshot after each, they differed on 33 stale values with valid checksums. Those need an engine that loses part of an atomic write.
+
+1. **A head behind its log passes once the scrubber reopens within that store (30 cases).** Later snapshots ignore events after the head, so a large store always passes. It also reproduces with the real step size and 10,000 events. One read after `head.Seq` in the first snapshot, which must return no block, found all 30.
+2. A stale segment that overlaps its successor passes if a step in a later snapshot ends between them (3 cases). The scrubber takes the overlap for a moved block boundary. It did not occur with the real step size, and a read across both segments still reports it.
+
+Another temporary test changed the database in the pauses of 3,000 verifications: appends, maintenance, 962 store deletions, 1,683 snapshot installations and 704 removals of the group. None reported damage or leaked a view, and none wrote after a removal. Appends and maintenance alone never caused a second pass.
+
+### The changed test
+
+`TestVerifyPausesWithinAStore` is **as strict**. Its data and its bound are the same, and it fails without the pause. The new tests fail without the second pass, without its result, without the slicing, and with a leaked snapshot.
+
+### Runs
+
+At `b28b2ad`, on 24 cores of a shared machine. `power_loss` ran as a kill. The continuous scrubber is a temporary build that starts after 2 s, repeats after 1 s, has a pause factor of 1 and reopens after 1 ms.
+
+| Run | Size | Result |
+|---|---|---|
+| Audit, seeds 611 and 612, on 3 and 5 nodes | 86,598 events, 864 device processes | No violation |
+| `chaos.json`, store scope with seed 611 and key scope with seed 612 | 13.5 and 13.6 million checks | No violation |
+| `depot.json --conflict-scope keys --duration 160s --seed 613` | 5 million preloaded events, 103 million checks | No violation. `lineal_damaged_reads_total` stayed 0. |
+| Continuous scrubber: `chaos.json` with seed 614, and a depot of 300,000 events with seed 615 | 472 scrubs of a node; 13.6 and 77 million checks | No violation, no reported damage, no second pass |
+| Continuous scrubber with the race detector: audit seed 616 on 5 nodes | 33,536 events | No violation, no race |
