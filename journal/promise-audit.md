@@ -282,8 +282,8 @@ The deletion of the previous section now freed its 567 MiB within 30 s.
 
 A temporary test compared the old and the new code on 15,334 flipped, missing and stale values. They agreed on every flipped bit and missing key, and on all cases without a new snapshot. With steps of 700 bytes and a new snapshot after each, they differed on 33 stale values with valid checksums. Those need an engine that loses part of an atomic write.
 
-1. **A head behind its log passes once the scrubber reopens within that store (30 cases).** Later snapshots ignore events after the head, so a large store always passes. It also reproduces with the real step size and 10,000 events. One read after `head.Seq` in the first snapshot, which must return no block, found all 30.
-2. A stale segment that overlaps its successor passes if a step in a later snapshot ends between them (3 cases). The scrubber takes the overlap for a moved block boundary. It did not occur with the real step size, and a read across both segments still reports it.
+1. **A head behind its log passes once the scrubber reopens within that store (30 cases).** Later snapshots ignore events after the head, so a large store always passes. It also reproduces with the real step size and 10,000 events. One read after `head.Seq` in the first snapshot, which must return no block, found all 30. That is now the fix, with `TestPacedVerifyFindsHeadBehindLog`.
+2. Left as it is: a stale segment that overlaps its successor passes if a step in a later snapshot ends between them (3 cases). The scrubber takes the overlap for a moved block boundary. It did not occur with the real step size, and a read across both segments still reports it.
 
 Another temporary test changed the database in the pauses of 3,000 verifications: appends, maintenance, 962 store deletions, 1,683 snapshot installations and 704 removals of the group. None reported damage or leaked a view, and none wrote after a removal. Appends and maintenance alone never caused a second pass.
 

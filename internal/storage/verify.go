@@ -105,6 +105,11 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 	if err != nil {
 		return err
 	}
+	if blocks, err := firstSnapshot.reader.readBlocks(storeID, head.Seq, 1); err != nil {
+		return err
+	} else if len(blocks) > 0 {
+		return fmt.Errorf("log continues after head %d: %w", head.Seq, eventlog.ErrCorrupt)
+	}
 	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted}
 	err = firstSnapshot.ScanTombstones(storeID, func(eventlog.EventKey) error {
 		actual.TombstoneCount++
@@ -114,7 +119,7 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 		return err
 	}
 	var index memoryIndex
-	for indexSnapshot := (*Snapshot)(nil); v.snapshot == firstSnapshot || actual.Seq < head.Seq; {
+	for indexSnapshot := (*Snapshot)(nil); actual.Seq < head.Seq; {
 		reader := v.snapshot.reader
 		if indexSnapshot != v.snapshot {
 			indexSnapshot = v.snapshot

@@ -119,6 +119,19 @@ func checkResumption(t *testing.T, db *DB) {
 	require.Greater(t, stepCount, 1)
 }
 
+func TestPacedVerifyFindsHeadBehindLog(t *testing.T) {
+	db, engine := openLongLog(t)
+	key := db.getSpace(testGroup).buildKey(tableHead, "a")
+	staleValue, _, err := engine.Get(key)
+	require.NoError(t, err)
+	appendEvents(t, db, "a", 100)
+	computeDigest(t, db) // takes a checkpoint
+	var batch kv.Batch
+	batch.Set(key, staleValue)
+	require.NoError(t, engine.Write(&batch, false))
+	require.ErrorIs(t, db.VerifyPaced(t.Context(), testGroup, func() bool { return true }), eventlog.ErrCorrupt)
+}
+
 func TestPacedVerifyReportsOnlyDamage(t *testing.T) {
 	cases := map[string]struct {
 		change      func(t *testing.T, db *DB, engine kv.Engine)
