@@ -66,6 +66,34 @@ The host's load differed between these runs, so they show only that a lower limi
 To measure change 4 by itself despite that noise, two runs with the small cache switched it on in every other window. The windows
 from 35 to 95 s had a mean excess p99 of 86 ms with it and 101 without in one run, and 85 and 105 in the other.
 
+## Result
+The whole workload of 300 s in key scope, alternating on a guest with no other work. Every run passed the checker.
+
+| | Before (13467cf) | After (c8b9312) |
+|---|---|---|
+| Catch-up p50, s | 35, 36, 35 | 23, 21, 19 |
+| Catch-up p99, s | 61, 63, 61 | 50, 48, 47 |
+| Depot's worst window from 30 to 100 s, ms | 169, 266, 104 | 77, 55, 46 |
+| Its worst window after that, ms | 52, 197, 49 | 233, 95, 51 |
+| Largest node, MiB | 1,752, 1,122, 1,095 | 1,411, 1,408, 1,422 |
+| Time that the vCPUs waited for their host, s | 52, 1,004, 3 | 984, 94, 5 |
+
+Late windows after the storm came only in the two runs with about 1,000 s of waiting. One more run on a shared machine had 161 ms at
+235 s. There the kernel wrote back 430 MB of another program's files in one second, and the syncs of all three nodes took over 128 ms.
+
+The crews' worst window is about 5 s in every full run, before and after. In the run that I examined, it began at 100 s, when the
+storm was over. I assume a silent outage of one link, which a quiet store notices only by its heartbeat of 5 s.
+
+Costs elsewhere, three alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| 200 readers beside a live store: CPU s per million events | 0.08, 0.11, 0.08 | 0.11, 0.08, 0.12 |
+| Its live p99, ms | 18, 11, 18 | 13, 11, 16 |
+| One reader of 2 million events from an idle four-core node (shared machine), s | 2.28, 2.26, 2.26 | 2.37, 2.24, 2.08 |
+| 50 such readers, s | 6.5, 6.4, 6.6 | 6.1, 6.1, 5.8 |
+| `lineal export` of those events, s | 1.10, 1.10, 1.03 | 1.10, 1.09, 1.08 |
+
 ## Not built
 
 | Option | Reason |
