@@ -279,6 +279,7 @@ few crew events arrive 14 s late. A busy store announces a 1 s interval, which r
 Heartbeats that share no frame are about a fifth of a crew's writes (1,700 of 8,700 a second for 17,500 devices). A node
 whose flushes exceed their budget therefore announces 15 s instead of 5, and its devices notice a silent outage after up
 to 36 s instead of 16. Pings in quiet stores went from every 20 s to every 40. Neither change was measured by itself.
+The longer interval now also needs 2,000 connections for each core, since it [cost much and saved nothing](storm-garbage.md#the-crews-late-window) with fewer.
 
 With 14,700 connections to 2,100 stores that had no events yet, in the first minute, a node took 0.087 cores against 0.020 when empty,
 and 14.6 KiB for each connection. `e10f3b3`, beside it, took 0.095 cores and 13.1 KiB. I did not find which change added the 1.5 KiB.

@@ -81,9 +81,6 @@ The whole workload of 300 s in key scope, alternating on a guest with no other w
 Late windows after the storm came only in the two runs with about 1,000 s of waiting. One more run on a shared machine had 161 ms at
 235 s. There the kernel wrote back 430 MB of another program's files in one second, and the syncs of all three nodes took over 128 ms.
 
-The crews' worst window is about 5 s in every full run, before and after. In the run that I examined, it began at 100 s, when the
-storm was over. I assume a silent outage of one link, which a quiet store notices only by its heartbeat of 5 s.
-
 Costs elsewhere, three alternating runs each:
 
 | | Before | After |
@@ -93,6 +90,18 @@ Costs elsewhere, three alternating runs each:
 | One reader of 2 million events from an idle four-core node (shared machine), s | 2.28, 2.26, 2.26 | 2.37, 2.24, 2.08 |
 | 50 such readers, s | 6.5, 6.4, 6.6 | 6.1, 6.1, 5.8 |
 | `lineal export` of those events, s | 1.10, 1.10, 1.03 | 1.10, 1.09, 1.08 |
+
+## The crews' late window
+In all those runs the crews' worst window was about 5 s. I first took it for a silent outage that no server could shorten, but without
+the regional stores the same window had 39 ms. Their live traffic exceeds the flush budget, so the nodes sent quiet stores a heartbeat
+every 15 s instead of 5. That saved at most 160 of a node's 55,000 writes a second. The longer interval now needs 2,000 connections for each core.
+
+| One full run each, on a shared machine | Before | After |
+|---|---|---|
+| Crews' worst window, excess p99 in ms | 5,088 | 92 |
+| Their largest excess from 80 to 110 s, s | 28.5 | 8.6 |
+| Time to drain, s | 28 | 9 |
+| Depot's worst window, ms | 161 (the write-back above) | 81 |
 
 ## Not built
 

@@ -177,7 +177,7 @@ func (g *Gateway) addConnection(added *connection) (code, reason string) {
 		return wire.CodeOverloaded, "the node is at its limit of " + strconv.Itoa(g.config.MaxConnectionCount) + " connections"
 	}
 	g.connections[added] = struct{}{}
-	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
+	g.applyConnectionCount()
 	g.readers.Add(1)
 	return "", ""
 }
@@ -186,8 +186,14 @@ func (g *Gateway) removeConnection(removed *connection) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.connections, removed)
-	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
+	g.applyConnectionCount()
 	g.readers.Done()
+}
+
+// applyConnectionCount requires g.mutex.
+func (g *Gateway) applyConnectionCount() {
+	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
+	g.budget.SetConnectionCount(len(g.connections))
 }
 
 func (g *Gateway) startDrain() []*connection {

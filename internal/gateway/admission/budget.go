@@ -20,15 +20,18 @@ const (
 	maxBatchStep = 1.5
 	// minExceededBatchSize is reached only after several periods above the budget.
 	minExceededBatchSize = 4
+	// From costlyConnectionsPerCore on, heartbeats of 25 µs every 5 s take a twentieth of flushShare.
+	costlyConnectionsPerCore = 2000
 )
 
 // FlushBudget limits the processor time of a node's live socket writes, which cost
 // the same whatever they carry. Beyond the budget, flushes wait for more events.
 // That delays busy stores least, since they collect a batch soonest.
 type FlushBudget struct {
-	lane       *Lane
-	coreCount  int
-	isExceeded atomic.Bool
+	lane            *Lane
+	coreCount       int
+	isExceeded      atomic.Bool
+	connectionCount atomic.Int64
 
 	mutex       sync.Mutex
 	periodStart time.Time
@@ -59,5 +62,11 @@ func (b *FlushBudget) Charge(now time.Time, duration time.Duration) (batchSize f
 	return b.batchSize
 }
 
-// IsExceeded reports whether the node should omit the writes that it can.
-func (b *FlushBudget) IsExceeded() bool { return b.isExceeded.Load() }
+// SetConnectionCount records the number of connections that get heartbeats.
+func (b *FlushBudget) SetConnectionCount(count int) { b.connectionCount.Store(int64(count)) }
+
+// ShouldReduceHeartbeats reports whether the budget is exceeded and fewer heartbeats would
+// help. They cost a device much time after a silent outage, so a small saving is not enough.
+func (b *FlushBudget) ShouldReduceHeartbeats() bool {
+	return b.isExceeded.Load() && b.connectionCount.Load() >= int64(costlyConnectionsPerCore*b.coreCount)
+}

@@ -56,7 +56,7 @@ type Input struct {
 	Messages []Message
 	// IsStale is true while the leader has no recent contact with a majority.
 	IsStale bool
-	// IsOverloaded is true while the node's flushes exceed their budget.
+	// IsOverloaded is true while the node's flushes exceed their budget, and heartbeats are a notable part of them.
 	IsOverloaded bool
 }
 
