@@ -302,3 +302,16 @@ At `b28b2ad`, on 24 cores of a shared machine. `power_loss` ran as a kill. The c
 | `depot.json --conflict-scope keys --duration 160s --seed 613` | 5 million preloaded events, 103 million checks | No violation. `lineal_damaged_reads_total` stayed 0. |
 | Continuous scrubber: `chaos.json` with seed 614, and a depot of 300,000 events with seed 615 | 472 scrubs of a node; 13.6 and 77 million checks | No violation, no reported damage, no second pass |
 | Continuous scrubber with the race detector: audit seed 616 on 5 nodes | 33,536 events | No violation, no race |
+
+## After the head check and the heartbeat threshold
+
+A review of `a195c7e` and `e1222fb`, by a model that did not write them. It found no defect. The scrubber reads the head and the blocks after it in one snapshot, so a concurrent append cannot look like damage. The threshold only selects between two existing heartbeat intervals, and each heartbeat announces its interval. Neither commit weakens a test, and each commit's test fails without its new condition.
+
+The runs are at `e1222fb`, on 32 cores, several at a time. `power_loss` ran as a kill. No node had 2,000 connections for each core, so only unit tests cover the interval of 15 s.
+
+| Run | Size | Result |
+|---|---|---|
+| Audit, seeds 621 and 622, on 3 and 5 nodes | 64,786 events, 646 device processes | No violation |
+| `chaos.json`, store scope with seed 621 and key scope with seed 622 | 13.4 and 13.5 million checks | No violation |
+| `KILL_TIME_S=25 SCALE=0.03 scripts/bench-storm.sh short`, in key and store scope | 3,150 devices, 176 and 195 of them catching up at the kill; 192 million checks each | No violation, no starved writer |
+| The previous section's continuous scrubber: `chaos.json`, key scope with seed 623 | 324 scrubs of a node; 13.5 million checks | No violation, no reported damage |
