@@ -78,8 +78,18 @@ The whole workload of 300 s in key scope, alternating on a guest with no other w
 | Largest node, MiB | 1,752, 1,122, 1,095 | 1,411, 1,408, 1,422 |
 | Time that the vCPUs waited for their host, s | 52, 1,004, 3 | 984, 94, 5 |
 
-Late windows after the storm came only in the two runs with about 1,000 s of waiting. One more run on a shared machine had 161 ms at
-235 s. There the kernel wrote back 430 MB of another program's files in one second, and the syncs of all three nodes took over 128 ms.
+From these runs I concluded that only a busy host causes late windows after the storm. Six more, at a195c7e, showed that to be wrong:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Catch-up p99, s | 49 | 48 | 49 | 50 | 47 | 48 |
+| Depot's worst window from 30 to 100 s, ms | 66 | 39 | 59 | 139 | 45 | 50 |
+| Its worst window outside that, ms | 53 | 124, at 150 s | 80 | 76 | 68 | 205, at 275 s |
+| Time that the vCPUs waited for their host, s | 6 | 3 | 9 | 978 | 15 | 6 |
+
+The late windows of runs 2 and 6 are unexplained, since those runs kept no metrics. A stall of the disk that the three nodes share is
+the first thing to check, with `lineal_disk_task_seconds`. It explained a window of 161 ms at 235 s on a shared machine: the kernel
+wrote back 430 MB of another program's files in one second, and the nodes' syncs took up to 128 to 256 ms.
 
 Costs elsewhere, three alternating runs each:
 
