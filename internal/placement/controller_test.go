@@ -216,22 +216,12 @@ func TestLostDomainIsNotRebuiltInAnother(t *testing.T) {
 
 func TestMoveThatKeepsALostNodeIsReplacedByItsRebuild(t *testing.T) {
 	for _, state := range []NodeState{NodeRemoved, NodeActive} {
-		initial := buildMap(t, 5, 5, 1)
-		f := newFleet(t, 1, initial)
-		next := initial.clone(initial.Version + 1)
+		next := buildMap(t, 5, 5, 1).clone(2)
 		next.updateGroup(0, []uint64{1, 2, 3}, []uint64{1, 3, 4})
 		lost, _ := next.FindNode(3)
 		lost.State = state
 		next.updateNode(lost)
-		f.controller.getNodeHealth(0, 3)
-		now := f.controller.config.RebuildDelay
-		for _, nodeID := range []uint64{1, 2, 4, 5} {
-			f.controller.receiveReport(now-3*time.Second, nodeID, &report{IsAvailable: true})
-			f.controller.receiveReport(now, nodeID, &report{IsAvailable: true})
-		}
-		f.controller.receiveReport(now, 1, &report{IsAvailable: true, LedGroups: []groupReport{{Group: 0, IsDegraded: true}}})
-
-		f.controller.planPlacement(now, next)
+		planWithLiveNodes(t, next, []uint64{1, 2, 4, 5})
 		require.Subset(t, next.groups[0].Target, []uint64{1, 2}, state)
 		require.NotContains(t, next.groups[0].Target, uint64(3), state)
 	}

@@ -133,7 +133,7 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 			return err
 		}
 		if len(blocks) == 0 {
-			break
+			return newMissingEventsError(storeID, actual.Seq, head.Seq)
 		}
 		for _, block := range blocks {
 			if block.Start != actual.Cursor {
@@ -147,9 +147,6 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 		if err := v.finishStep(ctx, pause); err != nil {
 			return err
 		}
-	}
-	if actual.Seq < head.Seq {
-		return newMissingEventsError(storeID, actual.Seq, head.Seq)
 	}
 	if actual != head.Head {
 		return fmt.Errorf("data has head %#v, expected %#v: %w", actual, head.Head, eventlog.ErrCorrupt)

@@ -20,7 +20,7 @@ const maxCapacityFactor = 8
 // segment describes the events of one update.
 type segment struct {
 	start, end eventlog.Cursor
-	// The offsets count all bytes that were ever added to the tail.
+	// The offsets count the bytes that were added since the tail was last empty.
 	startOffset, endOffset int
 	addedAt                time.Time
 }
@@ -32,12 +32,19 @@ type tail struct {
 	// data holds the records of the segments. Its bytes are never overwritten, so
 	// readers share them: a copy for each was half of all garbage at the end of a storm.
 	data []byte
-	// dataOffset is the offset of data[0].
-	dataOffset int
+}
+
+// getDataOffset returns the offset of data[0].
+func (t *tail) getDataOffset() int {
+	if len(t.segments) == 0 {
+		return 0
+	}
+	return t.segments[0].startOffset
 }
 
 func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog.Record) {
-	startOffset := t.dataOffset + len(t.data)
+	dataOffset := t.getDataOffset()
+	startOffset := dataOffset + len(t.data)
 	for index := range records {
 		// append alone grows a large slice by a quarter, and would copy each record five times.
 		if size := len(t.data) + len(records[index].Bytes); size > cap(t.data) {
@@ -45,13 +52,13 @@ func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog
 		}
 		t.data = append(t.data, records[index].Bytes...)
 	}
-	t.segments = append(t.segments, segment{start, end, startOffset, t.dataOffset + len(t.data), now})
+	t.segments = append(t.segments, segment{start, end, startOffset, dataOffset + len(t.data), now})
 }
 
 func (t *tail) trim(now time.Time) {
 	for len(t.segments) > 0 && (len(t.data) > maxTailSize || now.Sub(t.segments[0].addedAt) > maxTailAge) {
-		endOffset := t.segments[0].endOffset
-		t.segments, t.data, t.dataOffset = t.segments[1:], t.data[endOffset-t.dataOffset:], endOffset
+		oldest := t.segments[0]
+		t.segments, t.data = t.segments[1:], t.data[oldest.endOffset-oldest.startOffset:]
 	}
 	if cap(t.data) >= maxCapacityFactor*len(t.data) {
 		t.data = slices.Clone(t.data)
@@ -68,6 +75,6 @@ func (t *tail) readAfter(seq uint64) (block eventlog.Block, isFound bool) {
 	last := segments[sort.Search(len(segments)-1, func(index int) bool {
 		return segments[index].endOffset-first.startOffset >= eventlog.TargetBlockSize
 	})]
-	startIndex, endIndex := first.startOffset-t.dataOffset, last.endOffset-t.dataOffset
+	startIndex, endIndex := first.startOffset-t.getDataOffset(), last.endOffset-t.getDataOffset()
 	return eventlog.Block{Start: first.start, End: last.end, Data: t.data[startIndex:endIndex:endIndex], PlainSize: endIndex - startIndex}, true
 }
