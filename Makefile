@@ -71,7 +71,7 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
 	PATH="$(TOOLS):$$PATH" buf generate
 	@# The generated decoders have a variable named wire, which hides that package.
-	perl -pi -e 's/\bwire(?= "|\.[A-Z])/syncwire/' internal/peerwire/*_vtproto.pb.go
+	perl -pi -e 's/\bwire(?= "|\.[A-Z])/syncwire/' internal/core/peerwire/*_vtproto.pb.go
 	$(TOOLS)/buf generate --template sdk/client/buf.gen.yaml
 
 clean:

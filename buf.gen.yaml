@@ -10,15 +10,15 @@ plugins:
       - module=github.com/wistera/lineal
       - features=size+marshal+unmarshal
       # A device's messages, whose unknown fields must not be forwarded to the leader.
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.ClientMessage
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Push
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Replay
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Version
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Scope
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Hello
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Pong
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.Progress
-      - ignoreUnknownFields=github.com/wistera/lineal/internal/wire.RefreshToken
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.ClientMessage
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Push
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Replay
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Version
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Scope
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Hello
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Pong
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.Progress
+      - ignoreUnknownFields=github.com/wistera/lineal/internal/protocol/wire.RefreshToken
     types: [lineal.peer.v1, lineal.v1]
   - local: protoc-gen-go-vtproto
     out: .

@@ -14,9 +14,9 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const benchmarkEventCount = 1_000_000

@@ -15,9 +15,9 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/decoding"
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (

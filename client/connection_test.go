@@ -18,9 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/testcluster"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // newFakeNode passes each Hello to answer and then holds the connection open.

@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 
-	"github.com/wistera/lineal/internal/decoding"
+	"github.com/wistera/lineal/internal/device/decoding"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // socket is the node's end of a device's WebSocket. Its errors end the connection,

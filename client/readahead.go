@@ -1,9 +1,9 @@
 package client
 
 import (
-	"github.com/wistera/lineal/internal/decoding"
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 type receivedEnvelope struct {

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/wistera/lineal/internal/eventstream"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 var errPendingNeedsStore = fmt.Errorf("IncludePending needs a Store: %w", ErrInvalid)

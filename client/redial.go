@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (

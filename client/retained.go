@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // confirmedBatch holds the records between two cursors. It is immutable, and

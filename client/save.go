@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventstream"
-	"github.com/wistera/lineal/internal/keyvalue"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/auth"
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/testcluster"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 // These tests restate failures that were reported for other sync engines.

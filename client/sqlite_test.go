@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 )
 
 const childVariable = "LINEAL_TEST_CHILD"

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/eventstream"
-	"github.com/wistera/lineal/internal/keyvalue"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // Storage says where a Store keeps its state: SQLite or InMemory.

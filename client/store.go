@@ -6,7 +6,7 @@
 // device's pending events. Every commit gets one final outcome, in commit order.
 // All methods are safe for concurrent use.
 //
-// A Store wraps the pure state machine of internal/syncstate in one mutex. One
+// A Store wraps the pure state machine of internal/device/syncstate in one mutex. One
 // goroutine dials, reads and runs the callbacks. Socket writes and storage writes
 // run on goroutines that exist only while there is work, so neither delays it.
 package client
@@ -21,8 +21,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventstream"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
 // Store is a device's copy of one event log.

@@ -3,9 +3,9 @@ package client
 import (
 	"errors"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/eventstream"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 type (

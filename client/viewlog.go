@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/wistera/lineal/internal/keyvalue"
+	"github.com/wistera/lineal/internal/device/keyvalue"
 )
 
 const (

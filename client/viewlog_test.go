@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/keyvalue"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
 func collectEntries(table *keyvalue.Table) map[string][]byte {

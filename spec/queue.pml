@@ -1,5 +1,5 @@
 /*
- * The rebase queue of internal/sequencer: three devices with one event each, any
+ * The rebase queue of internal/core/sequencer: three devices with one event each, any
  * scope, replacements that change the scope, drops, evictions and a leader change.
  *
  * Asserted: an event or tombstone is proposed only on exactly the events in its

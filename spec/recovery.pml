@@ -1,5 +1,5 @@
 /*
- * The recovery rules of internal/replication: Raft, in which any node may restart
+ * The recovery rules of internal/core/replication: Raft, in which any node may restart
  * and node 0 may come back with any earlier copy of its disk, the empty one included.
  * With WITH_REMOVAL, the last node also leaves the group; with WITH_PROMOTION, it
  * starts as a learner and becomes a voter. Both pass through a joint configuration.

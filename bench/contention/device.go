@@ -8,13 +8,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/sequencer"
-	"github.com/wistera/lineal/internal/tentative"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (

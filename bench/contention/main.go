@@ -12,9 +12,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/sequencer"
 )
 
 type options struct {

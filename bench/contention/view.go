@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/tentative"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
 )
 
 type event struct {

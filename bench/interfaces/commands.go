@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 // listLoadBounds is for writing the input to every replica, which shares the disk with the others.

@@ -11,9 +11,9 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // latencySampleCount bounds the requests or commits whose median is reported.

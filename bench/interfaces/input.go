@@ -8,7 +8,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

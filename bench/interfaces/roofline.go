@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // bound is the least time that one resource needs for a job.

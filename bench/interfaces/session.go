@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/cluster"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const (

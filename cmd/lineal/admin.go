@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 const drainPollInterval = time.Second

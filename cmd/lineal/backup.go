@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/wistera/lineal/internal/backup"
+	"github.com/wistera/lineal/internal/server/backup"
 )
 
 const maxParallelism = 256

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/backend"
-	"github.com/wistera/lineal/internal/testcluster"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 func newClusterFixture(t *testing.T, directory string, options testcluster.Options) *clientFixture {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 // clientFlags is embedded by the subcommands that call a cluster.

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/wistera/lineal/internal/node"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 // clusterFlags holds the flags of serve that place a node in its cluster.

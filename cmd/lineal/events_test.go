@@ -17,13 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/auth"
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/jsonlines"
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/jsonlines"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 // clientFixture runs client commands as processes against a node in the test's process.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/jsonlines"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 type exportCommand struct {

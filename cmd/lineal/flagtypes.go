@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/core/placement"
 )
 
 // byteSize is a flag value such as 512MiB.

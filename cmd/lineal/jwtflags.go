@@ -5,7 +5,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/server/auth"
 )
 
 // jwtFlags is embedded by the subcommands that verify or sign tokens.

@@ -5,11 +5,11 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/jsonlines"
-	"github.com/wistera/lineal/internal/parallel"
+	"github.com/wistera/lineal/internal/base/parallel"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"os"
 	"strings"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/jsonlines"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/jsonlines"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 type pushCommand struct {

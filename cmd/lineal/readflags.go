@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // readFlags is embedded by the subcommands that select events of a store.

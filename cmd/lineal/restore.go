@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wistera/lineal/internal/backup"
-	"github.com/wistera/lineal/internal/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
 type restoreCommand struct {

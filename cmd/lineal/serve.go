@@ -14,11 +14,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wistera/lineal/internal/auth"
-	"github.com/wistera/lineal/internal/certificates"
-	"github.com/wistera/lineal/internal/gateway"
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/certificates"
+	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 type serveCommand struct {

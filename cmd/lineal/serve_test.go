@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/certificates/certificatetest"
 	"github.com/wistera/lineal/internal/harness/ports"
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 const testEventLine = `{"id":"a","type":"noted","data":{"marker":1}}` + "\n"

@@ -14,9 +14,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/node"
-	"github.com/wistera/lineal/internal/placement"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 type statusCommand struct {

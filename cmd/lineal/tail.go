@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/jsonlines"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 type tailCommand struct {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/auth"
+	"github.com/wistera/lineal/internal/server/auth"
 )
 
 type tokenCommand struct {

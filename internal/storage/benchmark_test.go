@@ -13,9 +13,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 

@@ -3,7 +3,7 @@ package storage
 import (
 	"fmt"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

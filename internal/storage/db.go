@@ -22,7 +22,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 

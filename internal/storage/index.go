@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

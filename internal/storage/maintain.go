@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/examples/jobs"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 )
 
 // StoreID is the store that OpenDevice opens.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 type mapView map[string][]byte

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // Device is the app on one device. Its methods are safe for concurrent use.

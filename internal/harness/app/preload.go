@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

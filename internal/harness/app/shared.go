@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // sharedState is a multi-version copy of a store's confirmed view after the preload.

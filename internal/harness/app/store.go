@@ -9,8 +9,8 @@ package app
 import (
 	"strconv"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // ConflictScope says which conflict keys the events name.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 type view map[string][]byte

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Config describes the connections. They are spread evenly over URLs and Stores.

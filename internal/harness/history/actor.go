@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // maxRunLength bounds a run of live events, so that a violation has a precise

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // Recorder collects the history of one process. The zero value is ready to use.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 func TestReplicasShareOnlyEqualEntries(t *testing.T) {

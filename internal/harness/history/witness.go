@@ -3,7 +3,7 @@ package history
 import (
 	"encoding/binary"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // The view keys of a Witness. An app's own keys must not start with "#".

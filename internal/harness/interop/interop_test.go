@@ -13,9 +13,9 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
-	"github.com/wistera/lineal/internal/testcluster"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 const (

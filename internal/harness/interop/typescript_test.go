@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const packageDirectory = "../../../sdk/client"

@@ -18,7 +18,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // minReplicaTimeout is the least time that replicas get to reach the head after the

@@ -9,13 +9,13 @@ import (
 	"strconv"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/decoding"
+	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/harness/link"
-	"github.com/wistera/lineal/internal/httpapi/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/server/auth"
 )
 
 const (

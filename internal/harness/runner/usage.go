@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/wistera/lineal/internal/auth"
 	"github.com/wistera/lineal/internal/harness/cluster"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/server/auth"
 )
 
 const (

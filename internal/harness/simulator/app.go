@@ -7,9 +7,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // The simulated app follows the workloads' conflict rule. The type of a

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/peerwire"
-	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (

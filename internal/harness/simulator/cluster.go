@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/placement"
-	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/backend"
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/gateway/delivery"
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/harness/checker"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/keyvalue"
-	"github.com/wistera/lineal/internal/syncstate"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // silenceTimeout stands for the SDK's heartbeat timeout. It is shorter than the

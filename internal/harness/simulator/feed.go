@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/gateway/delivery"
 	"github.com/wistera/lineal/internal/harness/checker"
-	"github.com/wistera/lineal/internal/wire"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 // stalenessTimeout is how long a node without peers may tell readers that they are current.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/engine"
-	"github.com/wistera/lineal/internal/placement"
-	"github.com/wistera/lineal/internal/replication"
+	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 

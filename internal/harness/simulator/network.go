@@ -3,7 +3,7 @@ package simulator
 import (
 	"time"
 
-	"github.com/wistera/lineal/internal/engine"
+	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/harness/checker"
 )
 

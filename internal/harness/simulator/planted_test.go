@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/harness/checker"
-	"github.com/wistera/lineal/internal/planted"
 )
 
 const maxPlantedSeedCount = 3000

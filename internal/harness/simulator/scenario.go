@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/replication"
-	"github.com/wistera/lineal/internal/sequencer"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/storage"
 )
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/eventlog"
-	"github.com/wistera/lineal/internal/eventstream"
+	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
-	"github.com/wistera/lineal/internal/httpapi/apiwire"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // stream reads a device's log in pages. Like a consumer in another process, it

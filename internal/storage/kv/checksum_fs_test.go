@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wistera/lineal/internal/eventlog"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/wal"
 )
 

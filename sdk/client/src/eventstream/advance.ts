@@ -1,5 +1,5 @@
 // Computes the messages that take a stream's consumer from what it holds to a
-// device's current log: a port of Go's internal/eventstream, tested by the same
+// device's current log: a port of Go's internal/device/eventstream, tested by the same
 // scenarios. The cursor of each message describes the consumer's state completely,
 // so nothing is stored for it. This directory does no I/O and reads no clock.
 import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";

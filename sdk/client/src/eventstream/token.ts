@@ -1,5 +1,5 @@
 // The cursor token of a stream with pending events: the confirmed cursor, a dot,
-// and JSON in unpadded base64url. Go's internal/eventstream has the same format.
+// and JSON in unpadded base64url. Go's internal/device/eventstream has the same format.
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { LinealError } from "../errors.js";
 import { decodeText, encodeText } from "../eventlog/bytes.js";

@@ -1,4 +1,4 @@
-// The sync state machine of a device, a port of Go's internal/syncstate. The
+// The sync state machine of a device, a port of Go's internal/device/syncstate. The
 // scenarios in spec/scenarios run against both.
 //
 // It holds a prefix of the confirmed log as a cursor and a view, and the pending

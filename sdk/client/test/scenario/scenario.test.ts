@@ -1,4 +1,4 @@
-// Runs the files that Go's internal/syncstate runs too.
+// Runs the files that Go's internal/device/syncstate runs too.
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "vitest";

@@ -1,0 +1,73 @@
+// Package backend defines how the client-facing servers reach a store, wherever
+// its leader and replicas are. Implementations are safe for concurrent use.
+package backend
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+var (
+	// ErrUnavailable means that the store has no reachable leader or replica. The
+	// outcome of an append is unknown.
+	ErrUnavailable = errors.New("store unavailable")
+	// ErrStoreDeleted means that an operator deleted the store.
+	ErrStoreDeleted = errors.New("store deleted")
+	// ErrNoReplica means that a read of this node's own replica found none.
+	ErrNoReplica = errors.New("node has no replica of the store")
+)
+
+// Listener receives the live state of one store. Calls are sequential and must not block.
+type Listener interface {
+	// OnUpdate delivers the leader's updates in order and without gaps. The first
+	// one, and the first after any interruption, has ResetTerm set: it confirms no
+	// events, its head is at or after the previous head, and every open chain has ended.
+	OnUpdate(update *wire.Update)
+	// OnMessage delivers a sequencer's message for one connection.
+	OnMessage(connectionID uint64, message *wire.ServerMessage)
+	// OnStatus reports nil while the leader has recent contact with a majority, and
+	// else ErrUnavailable or ErrStoreDeleted. It is called on changes.
+	OnStatus(err error)
+}
+
+// Connection describes a device connection to the sequencer.
+type Connection struct {
+	// ID comes from Backend.NewConnectionID.
+	ID       uint64
+	ClientID string
+	// RoundTrip is the latest measurement by heartbeat, or 0.
+	RoundTrip time.Duration
+	// FlushInterval is the time between two writes to the store's connections on this node, or 0.
+	FlushInterval time.Duration
+}
+
+// Backend is the cluster as one node sees it.
+type Backend interface {
+	// Subscribe follows a store until cancel is called. A node has at most one
+	// subscription for each store.
+	Subscribe(storeID string, listener Listener) (cancel func())
+	// NewConnectionID returns an ID that this node has not used before.
+	NewConnectionID() uint64
+	// Send forwards a Push or Replay that passed wire.ValidateMessage
+	// to the leader of a subscribed store. It does not wait for the network, but may
+	// call a Listener. Messages keep their order; a loss is followed by an update with ResetTerm.
+	Send(storeID string, connection Connection, message *wire.ClientMessage)
+	// Disconnect releases the leader's state for a connection that called Send.
+	Disconnect(storeID string, connectionID uint64)
+	// StartAppend submits request and returns a function that waits for its result.
+	// Requests reach the leader in the order of the calls. Ending ctx withdraws a
+	// request that waits for a turn.
+	StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error))
+	// ReadHead returns a head that includes every event acknowledged before the call.
+	ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
+	// ReadBlocks returns consecutive blocks, the first of which holds event
+	// afterSeq+1. That event must be known to be confirmed: a lagging replica waits
+	// or forwards. The result has at least one block and otherwise at most maxSize
+	// bytes. Sealed blocks are returned whole and compressed, as they are stored.
+	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+}

@@ -1,0 +1,238 @@
+// Package engine combines the state machines of one node: replication, the leader
+// and the relay. The node loop and the simulator drive it in the same way: they
+// pass inputs to the Engine or its Relay, call Flush after each batch of inputs and
+// at Deadline, send the resulting messages and run the resulting disk tasks.
+//
+// The package reads no clock, and does I/O only by reading applied state from
+// storage. An Engine is not safe for concurrent use.
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/core/leader"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/relay"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	contactCheckInterval    = 250 * time.Millisecond
+	defaultMaxUnappliedSize = 128 << 20
+)
+
+// Config holds the settings and collaborators of an Engine.
+type Config struct {
+	NodeID uint64
+	// Seed must be new on every start.
+	Seed uint64
+	// Placement is the initial map, or the one from joining. A newer one from StorePlacement takes precedence.
+	Placement *placement.Map
+	// Self and RebuildDelay are optional; see placement.Config.
+	Self         placement.Node
+	RebuildDelay time.Duration
+	DB           *storage.DB
+	Sequencer    sequencer.Config
+	Tuning       replication.Tuning
+	Logger       *slog.Logger
+	// MaxUnappliedSize and ObserveCommit are optional; see leader.Config.
+	MaxUnappliedSize int
+	ObserveCommit    func(latency time.Duration)
+}
+
+// Message is an envelope for another node. It may be lost, delayed, duplicated or reordered.
+type Message struct {
+	To       uint64
+	IsBulk   bool
+	Envelope *peerwire.Envelope
+}
+
+// Output is the result of Flush. Its slices are valid until the next call of any method.
+type Output struct {
+	Messages []Message
+	// Tasks go to replication.Disk.Run and then to Engine.Complete.
+	Tasks []*replication.Task
+	// Placement, if not nil, is a new map. It goes to StorePlacement, without urgency.
+	Placement *placement.Map
+	// Results answers Manager.Submit.
+	Results []placement.Result
+}
+
+// Engine is the state of one node.
+type Engine struct {
+	// Host accepts operators' commands and queries. Only the Engine may flush it.
+	Host *replication.Host
+	// Manager accepts requests to change the membership. Only the Engine may pass it the Host's output.
+	Manager *placement.Manager
+	// Leader is exported for its statistics.
+	Leader *leader.Leader
+	// Relay accepts this node's subscriptions and requests.
+	Relay *relay.Relay
+	// Disk runs the tasks. It is the only field that other goroutines may use.
+	Disk *replication.Disk
+
+	config           Config
+	outbox           outbox
+	output           Output
+	contactCheckTime time.Time
+}
+
+// New loads the node's groups from config.DB.
+func New(now time.Time, config Config) (*Engine, error) {
+	random := rand.New(rand.NewPCG(config.Seed, config.NodeID))
+	disk := replication.NewDisk(config.DB)
+	stored, err := disk.Load()
+	if err != nil {
+		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
+	}
+	current, err := LoadPlacement(config.DB)
+	if err != nil {
+		// The metadata group has the map.
+		cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Warn("ignoring the stored placement", "error", err)
+	}
+	if current == nil || current.Version < config.Placement.Version {
+		current = config.Placement
+	}
+	var initialGroups []replication.Group
+	if config.Placement.IsInitial() {
+		initialGroups = config.Placement.ListGroups(config.NodeID)
+	}
+	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now}
+	e.Host, err = replication.NewHost(now, replication.Config{
+		NodeID: config.NodeID, Seed: random.Uint64(), InitialGroups: initialGroups,
+		Logger: config.Logger, Tuning: config.Tuning,
+	}, stored)
+	if err != nil {
+		return nil, fmt.Errorf("start the replicas of node %d: %w", config.NodeID, err)
+	}
+	e.Manager = placement.NewManager(now, e.Host, placement.Config{Map: current, Self: config.Self, RebuildDelay: config.RebuildDelay, Logger: config.Logger})
+	e.Leader = leader.New(leader.Config{
+		Cluster: collaborator{e}, Stores: collaborator{e}, Sequencer: config.Sequencer, Random: random,
+		MaxUnappliedSize: cmp.Or(config.MaxUnappliedSize, defaultMaxUnappliedSize), ObserveCommit: config.ObserveCommit,
+	})
+	e.Relay = relay.New(collaborator{e}, random.Uint64())
+	return e, nil
+}
+
+// Placement returns the current, immutable map of the cluster.
+func (e *Engine) Placement() *placement.Map { return e.Manager.Map() }
+
+// Receive handles an envelope from another node. It does not modify envelope.
+func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope) error {
+	if batch := envelope.GetRelayBatch(); batch != nil {
+		e.Leader.Receive(now, from, batch)
+	}
+	if batch := envelope.GetLeaderBatch(); batch != nil {
+		e.Relay.Receive(now, from, batch)
+	}
+	for _, partition := range envelope.GetLocatedPartitions() {
+		if location := e.findLeader(partition); location.GetNodeId() != 0 {
+			e.outbox.addLocation(from, location)
+		}
+	}
+	for _, location := range envelope.GetLocations() {
+		e.Relay.UpdateLocation(now, location)
+	}
+	if data := envelope.GetReplication(); len(data) > 0 {
+		return e.Host.Receive(now, from, data)
+	}
+	return nil
+}
+
+// ReportUnreachable reports that the connection to a node failed or could not be opened.
+func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
+	e.Host.ReportPeerClosed(now, nodeID)
+	e.Relay.ReportUnreachable(now, nodeID)
+	e.Leader.ReportUnreachable(nodeID)
+}
+
+// Complete reports that a task has run. After an error the node must stop.
+func (e *Engine) Complete(now time.Time, task *replication.Task) error {
+	return e.Host.Complete(now, task)
+}
+
+// Flush runs the timers that are due and advances the state machines until none
+// has input left for another.
+func (e *Engine) Flush(now time.Time) Output {
+	clear(e.output.Tasks)
+	e.output = Output{Tasks: e.output.Tasks[:0]}
+	if deadline.IsDue(e.contactCheckTime, now) {
+		e.contactCheckTime = now.Add(contactCheckInterval)
+		for _, partition := range e.Leader.ListPartitions() {
+			e.Leader.SetServing(partition, e.Host.HasMajorityContact(partition))
+		}
+	}
+	for hasInput := true; hasInput; {
+		e.Relay.Flush(now)
+		e.deliverLocally(now)
+		e.Leader.Flush(now)
+		e.deliverLocally(now)
+		// The Host is last, so that its disk task includes the proposals of this pass.
+		hasInput = e.flushHost(now) || e.Relay.HasOutput()
+	}
+	e.output.Messages = e.outbox.takeMessages()
+	return e.output
+}
+
+// Deadline returns when Flush must be called without further input. It is never zero.
+func (e *Engine) Deadline() time.Time {
+	return deadline.Earliest(e.Host.Deadline(), e.Leader.Deadline(), e.Relay.Deadline(), e.contactCheckTime)
+}
+
+// deliverLocally handles the envelopes from this node to itself.
+func (e *Engine) deliverLocally(now time.Time) {
+	for envelope := e.outbox.takeLocal(); envelope != nil; envelope = e.outbox.takeLocal() {
+		_ = e.Receive(now, e.config.NodeID, envelope) // Only replication traffic, which is never local, can fail.
+	}
+}
+
+// flushHost reports whether the Host had input for another state machine.
+func (e *Engine) flushHost(now time.Time) bool {
+	output := e.Host.Flush(now)
+	for _, envelope := range output.Envelopes {
+		e.outbox.addReplication(envelope)
+	}
+	e.output.Tasks = append(e.output.Tasks, output.Tasks...)
+	effects := e.Manager.HandleOutput(now, &output)
+	e.output.Placement = cmp.Or(effects.Map, e.output.Placement)
+	e.output.Results = append(e.output.Results, effects.Results...)
+	for _, result := range output.Applied {
+		e.Leader.Apply(now, result)
+	}
+	for _, leadership := range output.Leaderships {
+		if leadership.Group != replication.MetadataGroup {
+			e.updateLeadership(now, leadership)
+		}
+	}
+	for _, read := range output.Reads {
+		// A read fails only with the term, and then its relay repeats it.
+		if read.Err == nil {
+			e.Leader.CompleteRead(read.Group, read.RequestID)
+		}
+	}
+	return len(output.Applied) > 0 || len(output.Leaderships) > 0 || len(output.Reads) > 0
+}
+
+func (e *Engine) updateLeadership(now time.Time, leadership replication.Leadership) {
+	if !leadership.IsReady {
+		// Only a handover ends a term while the leader has contact with a majority.
+		e.Leader.SetServing(leadership.Group, e.Host.HasMajorityContact(leadership.Group))
+		e.Leader.CloseTerm(now, leadership.Group)
+	} else if e.Leader.GetTerm(leadership.Group) != leadership.Term {
+		e.Leader.StartTerm(now, leadership.Group, leadership.Term)
+	}
+	e.Relay.UpdateLocation(now, &peerwire.Location{Partition: leadership.Group, NodeId: leadership.Leader, Term: leadership.Term})
+}
+
+func (e *Engine) findLeader(partition uint64) *peerwire.Location {
+	leadership := e.Host.Leadership(partition)
+	return &peerwire.Location{Partition: partition, NodeId: leadership.Leader, Term: leadership.Term}
+}

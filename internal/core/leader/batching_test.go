@@ -1,0 +1,167 @@
+package leader
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// fixture is a Leader with one relay, and its collaborators. Partition p has one store,
+// whose attachment, subscription and only connection have the ID p.
+type fixture struct {
+	*Leader
+	t          *testing.T
+	now        time.Time
+	pushCounts map[uint64]uint64
+	// commitSizes holds the number of events in each proposed commit.
+	commitSizes []int
+}
+
+func newFixture(t *testing.T, partitionCount uint64) *fixture {
+	f := &fixture{t: t, now: time.Unix(1, 0), pushCounts: map[uint64]uint64{}}
+	f.Leader = New(Config{Cluster: f, Stores: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), MaxUnappliedSize: 1 << 20})
+	for id := range partitionCount {
+		f.StartTerm(f.now, id, 1)
+		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Attach{Attach: &peerwire.Attach{Partition: id}}})
+		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Subscribe{Subscribe: &peerwire.Subscribe{AttachmentId: id, StoreId: "store"}}})
+		f.partitions[id].stores["store"].pacer = pacer{gap: maxBatchDelay / 2, inputCount: averagedInputCount, inputTime: f.now}
+	}
+	f.Flush(f.now)
+	f.load = loadMeter{sampleTime: f.now, delay: maxDelaySample}
+	return f
+}
+
+func (f *fixture) Propose(_, _ uint64, data []byte) bool {
+	command, err := storage.DecodeCommand(data)
+	require.NoError(f.t, err)
+	for _, commit := range command.Commits {
+		f.commitSizes = append(f.commitSizes, commit.Commit.Block.EventCount())
+	}
+	return true
+}
+
+func (*fixture) StartRead(_, _ uint64)                      {}
+func (*fixture) IsCongested(uint64) bool                    { return false }
+func (f *fixture) Resign(_ uint64, err error)               { f.t.Fatal(err) }
+func (*fixture) FindLeader(uint64) *peerwire.Location       { return nil }
+func (*fixture) SendToRelay(uint64, *peerwire.LeaderBatch)  {}
+func (f *fixture) OpenIndex(uint64, string) sequencer.Index { return f }
+
+func (*fixture) ReadHead(_ uint64, storeID string) (storage.Head, error) {
+	return storage.Head{Cursor: eventlog.StartCursor(storeID)}, nil
+}
+
+func (*fixture) FindOutcome(eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	return eventlog.Outcome{}, false, nil
+}
+
+func (f *fixture) receive(message *peerwire.RelayMessage) {
+	f.Receive(f.now, 1, &peerwire.RelayBatch{Messages: []*peerwire.RelayMessage{message}})
+}
+
+func (f *fixture) pushEvent(id uint64, dataSize int) {
+	index := f.pushCounts[id]
+	f.pushCounts[id]++
+	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: fmt.Sprint(index), Type: "noted", Data: make([]byte, dataSize)})
+	push := &wire.Push{Chain: 1, Versions: []*wire.Version{{Index: index, Record: record}}}
+	f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
+		ConnectionId: id, ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}},
+	}}})
+	f.Flush(f.now)
+}
+
+func TestPushIsNotHeldWithoutCongestion(t *testing.T) {
+	f := newFixture(t, 1)
+	f.load = loadMeter{}
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{1}, f.commitSizes)
+}
+
+func TestBatchIsReleasedWhenFull(t *testing.T) {
+	f := newFixture(t, 2)
+	for range targetBatchCount - 1 {
+		f.pushEvent(0, 1)
+	}
+	require.Empty(t, f.commitSizes)
+	require.Zero(t, f.GetTurnInterval(), "one store is not the cause")
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{targetBatchCount}, f.commitSizes)
+
+	f.pushEvent(1, 1)
+	f.pushEvent(1, maxBatchSize)
+	require.Equal(t, []int{targetBatchCount, 2}, f.commitSizes)
+}
+
+func TestStoresOfAPartitionShareABatch(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receive(&peerwire.RelayMessage{Id: 1, Body: &peerwire.RelayMessage_Subscribe{Subscribe: &peerwire.Subscribe{StoreId: "neighbor"}}})
+	for range targetBatchCount - 1 {
+		f.pushEvent(0, 1)
+	}
+	require.Empty(t, f.commitSizes)
+	f.pushEvent(1, 1)
+	require.ElementsMatch(t, []int{targetBatchCount - 1, 1}, f.commitSizes)
+}
+
+// A replay without an offer ends the chain of an earlier push, and is ignored before that push.
+func TestReplayDoesNotOvertakeHeldPush(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushEvent(0, 1)
+	require.Empty(t, f.commitSizes)
+	f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
+		ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Chain: 1}}},
+	}}})
+	f.Flush(f.now.Add(maxBatchDelay))
+	require.Empty(t, f.commitSizes)
+}
+
+func TestBatchIsReleasedWhenDue(t *testing.T) {
+	f := newFixture(t, minSpacedBatchCount)
+	for id := range uint64(minSpacedBatchCount) {
+		f.pushEvent(id, 1)
+	}
+	require.Positive(t, f.GetTurnInterval())
+	require.Equal(t, f.now.Add(maxBatchDelay), f.Deadline())
+	f.Flush(f.Deadline().Add(-1))
+	require.Empty(t, f.commitSizes)
+	f.Flush(f.Deadline())
+	require.Len(t, f.commitSizes, minSpacedBatchCount)
+	require.Zero(t, f.GetTurnInterval())
+}
+
+func TestHeldPushDoesNotOutliveItsSender(t *testing.T) {
+	for name, endSender := range map[string]func(*fixture){
+		"disconnect":  func(f *fixture) { f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_DisconnectedId{}}) },
+		"unsubscribe": func(f *fixture) { f.receive(&peerwire.RelayMessage{Body: &peerwire.RelayMessage_Unsubscribe{}}) },
+		"unreachable": func(f *fixture) { f.ReportUnreachable(1) },
+		"closed term": func(f *fixture) { f.CloseTerm(f.now, 0) },
+		"new term":    func(f *fixture) { f.StartTerm(f.now, 0, 2) },
+	} {
+		f := newFixture(t, 1)
+		f.pushEvent(0, 1)
+		endSender(f)
+		f.Flush(f.now.Add(maxBatchDelay))
+		require.Empty(t, f.batches, name)
+		require.Empty(t, f.commitSizes, name)
+	}
+}
+
+func TestTurnIntervalDoesNotSustainCongestion(t *testing.T) {
+	now := time.Unix(1, 0)
+	meter := loadMeter{sampleTime: now, baseline: time.Millisecond, delay: maxDelaySample}
+	for range 5000 {
+		now = now.Add(time.Millisecond)
+		interval := meter.getLoad(now).batchDelay / turnsPerBatch
+		meter.recordEntry(now, time.Millisecond+5*interval/2, turnsPerRound*interval)
+	}
+	require.Zero(t, meter.getLoad(now).batchDelay)
+}

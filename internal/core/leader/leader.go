@@ -1,0 +1,138 @@
+// Package leader runs the stores of the partitions that one node leads.
+//
+// It feeds the input from relays to each store's Sequencer, packs the resulting
+// commits into one Raft entry for each partition and flush, and publishes what was
+// applied. A store has state only while it has subscribers or recent pushes, and
+// costs work only in a flush that follows its input or its deadline. All state
+// belongs to one Raft term and is discarded with it.
+//
+// The package reads no clock and does I/O only through Stores. A Leader is not safe
+// for concurrent use.
+package leader
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// Cluster is what a Leader needs from its node. No method may call the Leader.
+type Cluster interface {
+	// Propose appends an entry in the given term. If it returns false, the entry was
+	// not appended and the Leader tries again.
+	Propose(partition, term uint64, command []byte) bool
+	// StartRead leads to a call of CompleteRead once every entry that was committed
+	// before this call is applied, unless the term ends first.
+	StartRead(partition, readID uint64)
+	// IsCongested reports whether a partition's replication cannot keep up.
+	IsCongested(partition uint64) bool
+	// Resign ends this node's term, in which err has occurred.
+	Resign(partition uint64, err error)
+	// FindLeader returns this node's knowledge of a partition's leader.
+	FindLeader(partition uint64) *peerwire.Location
+	// SendToRelay may lose, delay, duplicate or reorder batches.
+	SendToRelay(nodeID uint64, batch *peerwire.LeaderBatch)
+}
+
+// Stores reads the applied state.
+type Stores interface {
+	ReadHead(partition uint64, storeID string) (storage.Head, error)
+	OpenIndex(partition uint64, storeID string) sequencer.Index
+}
+
+// Config holds the settings and collaborators of a Leader.
+type Config struct {
+	Cluster   Cluster
+	Stores    Stores
+	Sequencer sequencer.Config
+	Random    *rand.Rand
+	// MaxUnappliedSize is the size of the node's unapplied commits, in bytes, from
+	// which pushes are refused.
+	MaxUnappliedSize int
+	// ObserveCommit, if set, receives the time from each entry's first commit to its application.
+	ObserveCommit func(latency time.Duration)
+}
+
+// Leader is the state of one node.
+type Leader struct {
+	config Config
+	// clock converts the time that each exported method receives.
+	clock deadline.Clock
+
+	partitions      map[uint64]*partition
+	dirtyPartitions []*partition
+	retryTime       time.Time
+	load            loadMeter
+	unappliedSize   int
+	lastID          uint64
+
+	dirtyStores []*store
+	timers      timerHeap
+	// batches is ordered by age. It includes some that were released early.
+	batches []*pushBatch
+
+	sessions         map[uint64]*session // by node ID
+	dirtySessions    []*session
+	sessionCheckTime time.Time
+}
+
+// New returns a Leader that leads no partition.
+func New(config Config) *Leader {
+	return &Leader{
+		config: config, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
+		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
+	}
+}
+
+func (l *Leader) newID() uint64 {
+	l.lastID++
+	return l.lastID
+}
+
+// Flush runs the timers that are due, proposes the new commits and sends everything
+// that resulted from the input since the last call. Timers ignore the part of the
+// time between two calls that exceeds deadline.MaxClockStep.
+func (l *Leader) Flush(now time.Time) {
+	now = l.clock.AdvanceTime(now)
+	if deadline.IsDue(l.sessionCheckTime, now) {
+		l.expireSessions(now)
+	}
+	for len(l.timers) > 0 && deadline.IsDue(l.timers[0].deadline, now) {
+		due := l.timers[0]
+		l.timers.setDeadline(due, time.Time{})
+		l.markStoreDirty(due)
+	}
+	l.releaseDueBatches(now)
+	// A failure of one store marks the others of its partition.
+	for index := 0; index < len(l.dirtyStores); index++ {
+		l.flushStore(now, l.dirtyStores[index])
+	}
+	l.dirtyStores = truncate(l.dirtyStores)
+	l.flushPartitions(now)
+	for _, dirty := range l.dirtySessions {
+		l.flushSession(dirty)
+	}
+	l.dirtySessions = truncate(l.dirtySessions)
+}
+
+// Deadline returns when Flush must be called without further input, or the zero time.
+func (l *Leader) Deadline() time.Time {
+	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime)
+	if len(l.batches) > 0 {
+		earliest = deadline.Earliest(earliest, l.batches[0].dueTime)
+	}
+	if len(l.timers) > 0 {
+		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
+	}
+	return l.clock.ConvertDeadline(earliest)
+}
+
+// truncate empties values for reuse, without retaining what they point to.
+func truncate[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}

@@ -1,0 +1,258 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/base/ordered"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// targetEntrySize is the size from which further commits go into the next entry.
+	targetEntrySize = 1 << 20
+	// commitOverhead estimates the encoding of a commit or a tombstone, without its events.
+	commitOverhead     = 64
+	proposalRetryDelay = 10 * time.Millisecond
+	// closingTimeout bounds the wait for the last entries of a term, which a fault during the handover can lose.
+	closingTimeout = 2 * time.Second
+)
+
+// partition is one term of this node's leadership.
+type partition struct {
+	id, term uint64
+	// isServing is false while the leader lacks recent contact with a majority.
+	isServing bool
+	// endTime is set once the term is closing: it ignores input and proposes nothing.
+	endTime time.Time
+	// isFailed is true from an error until the term ends.
+	isFailed, isDirty bool
+	// appliedIndex is the last applied entry of this term that had a result, or 0.
+	appliedIndex uint64
+	// finishedIndex is the last entry whose results have all arrived. A replica that is
+	// rebuilt while its term closes applies entries again, which must confirm nothing.
+	finishedIndex uint64
+	// confirmedID is the precedingID of the last applied entry. Its commit shows that
+	// no later term had committed anything when the appends up to that ID arrived.
+	confirmedID uint64
+
+	stores      map[string]*store
+	attachments []*attachment
+	appends     map[uint64]*request // by origin ID
+
+	// entries holds the unapplied entries, oldest first, of which proposedCount are in the Raft log.
+	entries       []*entry
+	proposedCount int
+	// batch is set while pushes wait for others.
+	batch *pushBatch
+
+	unstartedReads []*request
+	reads          []readBatch
+}
+
+func (p *partition) isClosing() bool { return !p.endTime.IsZero() }
+
+// entry is the content of one Raft entry.
+type entry struct {
+	command   storage.Command
+	size      int
+	startTime time.Time
+	// dueTime is when the entry is proposed, unless a later entry follows it before.
+	dueTime      time.Time
+	proposalTime time.Time
+	// resultCount counts the commits and deletions that are not applied yet.
+	resultCount int
+	// precedingID is the last ID that the Leader issued before it proposed the entry.
+	precedingID uint64
+}
+
+// StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
+func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
+	if l.partitions[partitionID] != nil {
+		// The closing term's last results may have arrived since the last flush.
+		l.Flush(now)
+	}
+	l.endTerm(partitionID)
+	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
+}
+
+// GetTerm returns the term in which this node leads a partition, or 0.
+func (l *Leader) GetTerm(partitionID uint64) uint64 {
+	if led := l.partitions[partitionID]; led != nil {
+		return led.term
+	}
+	return 0
+}
+
+// CloseTerm reports that this node no longer leads a partition. The same term must not
+// start again. After a handover the last proposals still commit, so their appends get
+// answers, and the relays repeat the later ones at the next leader.
+func (l *Leader) CloseTerm(now time.Time, partitionID uint64) {
+	now = l.clock.AdvanceTime(now)
+	closing := l.partitions[partitionID]
+	switch {
+	case closing == nil || closing.isClosing():
+	case !closing.isServing:
+		l.endTerm(partitionID)
+	default:
+		closing.endTime, closing.unstartedReads, closing.reads = now.Add(closingTimeout), nil, nil
+		l.markPartitionDirty(closing)
+	}
+}
+
+func (l *Leader) endTerm(partitionID uint64) {
+	ended := l.partitions[partitionID]
+	if ended == nil {
+		return
+	}
+	delete(l.partitions, partitionID)
+	for _, discarded := range ordered.ListValues(ended.stores) {
+		l.discardSequencer(discarded)
+	}
+	l.detachAll(ended)
+	clear(ended.stores)
+	for _, lost := range ended.entries {
+		l.unappliedSize -= lost.size
+	}
+	ended.entries, ended.proposedCount, ended.unstartedReads = nil, 0, nil
+}
+
+// SetServing reports whether the leader of a partition has recent contact with a
+// majority. Without it, relays are sent away, so that none reports being current.
+func (l *Leader) SetServing(partitionID uint64, isServing bool) {
+	if led := l.partitions[partitionID]; led != nil && !led.isFailed && !led.isClosing() {
+		if led.isServing = isServing; !isServing {
+			l.detachAll(led)
+		}
+	}
+}
+
+func (l *Leader) detachAll(target *partition) {
+	for _, attached := range slices.Clone(target.attachments) {
+		l.detach(attached)
+	}
+}
+
+func (l *Leader) failPartition(failed *partition, err error) {
+	if !failed.isFailed {
+		failed.isFailed, failed.isServing = true, false
+		l.detachAll(failed)
+		l.config.Cluster.Resign(failed.id, err)
+	}
+}
+
+// getOpenEntry returns an unproposed entry to which the caller adds one result of the
+// given size, and which is proposed by dueTime.
+func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int) *entry {
+	// An entry's deletions are applied after its commits, so they close the entry.
+	count := len(owner.entries)
+	if count == owner.proposedCount || owner.entries[count-1].size >= targetEntrySize || len(owner.entries[count-1].command.DeletedStores) > 0 {
+		owner.entries = append(owner.entries, &entry{command: storage.Command{Term: owner.term}, startTime: now})
+	}
+	open := owner.entries[len(owner.entries)-1]
+	open.dueTime = deadline.Earliest(open.dueTime, dueTime)
+	open.resultCount++
+	open.size += size
+	l.unappliedSize += size
+	l.markPartitionDirty(owner)
+	return open
+}
+
+func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
+	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now, l.load.getLoad(now)), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
+}
+
+func (l *Leader) queueDeletion(now time.Time, owner *partition, storeID string) {
+	open := l.getOpenEntry(now, now, owner, commitOverhead)
+	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
+}
+
+func (l *Leader) markPartitionDirty(target *partition) {
+	if !target.isDirty {
+		target.isDirty = true
+		l.dirtyPartitions = append(l.dirtyPartitions, target)
+	}
+}
+
+// flushPartitions keeps a partition dirty while it is closing, or its next entry is not due or is refused.
+func (l *Leader) flushPartitions(now time.Time) {
+	l.retryTime = time.Time{}
+	l.dirtyPartitions = slices.DeleteFunc(l.dirtyPartitions, func(target *partition) bool {
+		if target.isClosing() {
+			return l.flushClosingPartition(now, target)
+		}
+		l.startReads(target)
+		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
+			next := target.entries[target.proposedCount]
+			isLast := target.proposedCount == len(target.entries)-1
+			if isLast && now.Before(next.dueTime) {
+				l.retryTime = deadline.Earliest(l.retryTime, next.dueTime)
+				return false
+			}
+			if !l.config.Cluster.Propose(target.id, target.term, storage.EncodeCommand(next.command)) {
+				l.retryTime = deadline.Earliest(l.retryTime, now.Add(proposalRetryDelay))
+				return false
+			}
+			next.command, next.precedingID, next.proposalTime = storage.Command{}, l.lastID, now
+		}
+		target.isDirty = false
+		return true
+	})
+}
+
+// flushClosingPartition reports whether the term has ended.
+func (l *Leader) flushClosingPartition(now time.Time, closing *partition) bool {
+	if closing.proposedCount > 0 && now.Before(closing.endTime) {
+		l.retryTime = deadline.Earliest(l.retryTime, closing.endTime)
+		return false
+	}
+	if closing.proposedCount == 0 {
+		// Every proposal was answered, so the remaining requests have had no effect.
+		for _, attached := range closing.attachments {
+			attached.requestCount = 0
+		}
+	}
+	if l.partitions[closing.id] == closing {
+		l.endTerm(closing.id)
+	}
+	return true
+}
+
+// Apply reports the result of one applied commit or deletion, in log order.
+func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
+	now = l.clock.AdvanceTime(now)
+	owner := l.partitions[result.Group]
+	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 || result.Entry.Index <= owner.finishedIndex {
+		return
+	}
+	owner.appliedIndex = result.Entry.Index
+	oldest := owner.entries[0]
+	owner.confirmedID = oldest.precedingID
+	if oldest.resultCount--; oldest.resultCount == 0 {
+		owner.entries = slices.Delete(owner.entries, 0, 1)
+		owner.proposedCount--
+		owner.finishedIndex = result.Entry.Index
+		l.unappliedSize -= oldest.size
+		l.load.recordEntry(now, now.Sub(oldest.proposalTime), turnsPerRound*l.GetTurnInterval())
+		if l.config.ObserveCommit != nil {
+			l.config.ObserveCommit(now.Sub(oldest.startTime))
+		}
+	}
+	switch result.Status {
+	case storage.StatusCommitted:
+		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
+			target.sequencer.Confirm()
+			target.eventRate.add(now, result.Head.Seq-target.headSeq)
+			target.headSeq = result.Head.Seq
+			l.markStoreDirty(target)
+		}
+	case storage.StatusDeleted, storage.StatusRefusedDeleted:
+		l.closeDeletedStore(owner, result.StoreID)
+	default:
+		l.failPartition(owner, fmt.Errorf("entry %d was refused for store %q with status %v", result.Entry.Index, result.StoreID, result.Status))
+	}
+}

@@ -1,0 +1,150 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/ordered"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
+)
+
+const overloadMessage = "the leader has too many unapplied commits"
+
+// request is an append, a read of the head or a deletion that awaits its answer.
+type request struct {
+	id         uint64
+	attachment *attachment
+	storeID    string
+	// origin identifies an append to its Sequencer. Its NodeID is 0, so that the end
+	// of a node's subscription does not withdraw that node's appends.
+	origin sequencer.Origin
+	// heldResponse is the answer to an append that waits among the reads.
+	heldResponse *peerwire.Response
+}
+
+func (r *request) isPending() bool { return r.attachment.requests[r.id] == r }
+
+// readBatch holds the reads that share one round of confirmation by a majority.
+type readBatch struct {
+	id       uint64
+	requests []*request
+}
+
+func (l *Leader) isOverloaded(target *partition) bool {
+	return l.unappliedSize >= l.config.MaxUnappliedSize || l.config.Cluster.IsCongested(target.id)
+}
+
+func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
+	owner := attached.partition
+	if owner.isClosing() {
+		// The request is not counted, so its relay repeats it after the detachment.
+		return
+	}
+	attached.requestCount++
+	added := &request{id: id, attachment: attached, storeID: message.GetStoreId()}
+	attached.requests[id], attached.session.requests[id] = added, added
+	switch body := message.GetBody().(type) {
+	case *peerwire.Request_Append:
+		l.executeAppend(now, added, body.Append)
+	case *peerwire.Request_ReadHead:
+		l.queueRead(added)
+	case *peerwire.Request_DeleteStore:
+		l.queueDeletion(now, owner, added.storeID)
+	}
+}
+
+func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.Append) {
+	if l.isOverloaded(added.attachment.partition) {
+		l.config.Sequencer.Counters.RefusalCount++
+		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
+		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
+		return
+	}
+	if target := l.getStore(added.attachment.partition, added.storeID); l.startSequencer(target) {
+		added.origin.ID = l.newID()
+		target.partition.appends[added.origin.ID] = added
+		target.sequencer.Append(now, added.origin, message.Decode())
+	}
+}
+
+// answerAppend holds an answer that rests on what the log lacks until a majority has
+// confirmed the term after the request arrived. A deposed leader lacks its successor's
+// events and tombstones, and would reject the retry of a committed event.
+func (l *Leader) answerAppend(answered *request, result sequencer.AppendResult) {
+	response := &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)}
+	isReadOfLog := result.Status == sequencer.AppendServerAhead || result.Status == sequencer.AppendBaseUnknown || result.Status == sequencer.AppendDuplicate
+	if isReadOfLog && answered.origin.ID > answered.attachment.partition.confirmedID {
+		answered.heldResponse = response
+		l.queueRead(answered)
+	} else {
+		l.answerRequest(answered, response)
+	}
+}
+
+func (l *Leader) removeRequest(removed *request) {
+	attached := removed.attachment
+	delete(attached.requests, removed.id)
+	delete(attached.session.requests, removed.id)
+	delete(attached.partition.appends, removed.origin.ID)
+}
+
+func (l *Leader) answerRequest(answered *request, response *peerwire.Response) {
+	l.removeRequest(answered)
+	l.send(answered.attachment.session, &peerwire.LeaderMessage{Id: answered.id, Body: &peerwire.LeaderMessage_Response{Response: response}})
+}
+
+func (l *Leader) withdrawRequest(withdrawn *request) {
+	l.removeRequest(withdrawn)
+	if target := withdrawn.attachment.partition.stores[withdrawn.storeID]; target != nil && withdrawn.origin.ID != 0 {
+		l.disconnectOrigin(target, withdrawn.origin)
+	}
+}
+
+// refuseRequests answers every request for a deleted store, deletions included.
+func (l *Leader) refuseRequests(owner *partition, storeID string) {
+	for _, attached := range owner.attachments {
+		for _, pending := range ordered.ListValues(attached.requests) {
+			if pending.storeID == storeID {
+				l.answerRequest(pending, &peerwire.Response{IsStoreDeleted: true})
+			}
+		}
+	}
+}
+
+// queueRead leaves read unanswered in a closing term, so that its relay repeats it.
+func (l *Leader) queueRead(read *request) {
+	owner := read.attachment.partition
+	owner.unstartedReads = append(owner.unstartedReads, read)
+	l.markPartitionDirty(owner)
+}
+
+func (l *Leader) startReads(owner *partition) {
+	if len(owner.unstartedReads) > 0 {
+		batch := readBatch{id: l.newID(), requests: owner.unstartedReads}
+		owner.reads, owner.unstartedReads = append(owner.reads, batch), nil
+		l.config.Cluster.StartRead(owner.id, batch.id)
+	}
+}
+
+// CompleteRead answers the reads of readID and, since they began before it, all earlier ones.
+func (l *Leader) CompleteRead(partition, readID uint64) {
+	owner := l.partitions[partition]
+	if owner == nil {
+		return
+	}
+	for len(owner.reads) > 0 && owner.reads[0].id <= readID {
+		requests := owner.reads[0].requests
+		owner.reads = slices.Delete(owner.reads, 0, 1)
+		for _, read := range requests {
+			if !read.isPending() {
+				continue
+			}
+			if read.heldResponse != nil {
+				l.answerRequest(read, read.heldResponse)
+			} else if head, isUsable := l.readHead(owner, read.storeID); isUsable {
+				l.answerRequest(read, &peerwire.Response{HeadSeq: head.Seq, HeadHash: head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
+			}
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// overloadRetryDelay is the least delay that a refused device is asked to keep.
+const overloadRetryDelay = 500 * time.Millisecond
+
+// store is the state of a store that has subscribers or recent pushes.
+type store struct {
+	id        string
+	partition *partition
+	// sequencer is nil while the store is idle. Then no commit is outstanding, and
+	// the applied head is the confirmed one.
+	sequencer     *sequencer.Sequencer
+	subscriptions []*subscription // at most one for each node
+	isDirty       bool
+	deadline      time.Time
+	timerIndex    int
+	headSeq       uint64
+	eventRate     rateMeter
+	pacer         pacer
+}
+
+type subscription struct {
+	id         uint64
+	attachment *attachment
+	store      *store
+	hasReset   bool
+}
+
+func (s *subscription) getOrigin(connectionID uint64) sequencer.Origin {
+	return sequencer.Origin{NodeID: s.attachment.session.nodeID, ID: connectionID}
+}
+
+func remove[T comparable](values []T, removed T) []T {
+	return slices.DeleteFunc(values, func(value T) bool { return value == removed })
+}
+
+// getStore returns a store that the next flush visits, and discards if it is unused.
+func (l *Leader) getStore(owner *partition, storeID string) *store {
+	target := owner.stores[storeID]
+	if target == nil {
+		target = &store{id: storeID, partition: owner}
+		owner.stores[storeID] = target
+	}
+	l.markStoreDirty(target)
+	return target
+}
+
+func (l *Leader) markStoreDirty(target *store) {
+	if !target.isDirty {
+		target.isDirty = true
+		l.dirtyStores = append(l.dirtyStores, target)
+	}
+}
+
+// readHead returns the applied head of a store. If isUsable is false, the store was
+// deleted or its partition has failed, and its subscribers and requests will be told.
+func (l *Leader) readHead(owner *partition, storeID string) (head eventlog.Cursor, isUsable bool) {
+	stored, err := l.config.Stores.ReadHead(owner.id, storeID)
+	if err != nil {
+		l.failPartition(owner, fmt.Errorf("read the head of store %q: %w", storeID, err))
+	} else if stored.IsDeleted {
+		l.closeDeletedStore(owner, storeID)
+	}
+	return stored.Cursor, err == nil && !stored.IsDeleted
+}
+
+// startSequencer reports whether target has a Sequencer.
+func (l *Leader) startSequencer(target *store) bool {
+	if owner := target.partition; target.sequencer == nil {
+		if head, isUsable := l.readHead(owner, target.id); isUsable {
+			target.sequencer = sequencer.New(l.config.Sequencer, owner.term, head, l.config.Stores.OpenIndex(owner.id, target.id))
+			target.headSeq = head.Seq
+		}
+	}
+	return target.sequencer != nil
+}
+
+func (l *Leader) subscribe(attached *attachment, id uint64, storeID string) {
+	added := &subscription{id: id, attachment: attached, store: l.getStore(attached.partition, storeID)}
+	if previous := added.store.findSubscription(attached.session.nodeID); previous != nil {
+		l.unsubscribe(previous)
+	}
+	added.store.subscriptions = append(added.store.subscriptions, added)
+	attached.subscriptions[id], attached.session.subscriptions[id] = added, added
+}
+
+func (l *Leader) unsubscribe(removed *subscription) {
+	attached, target := removed.attachment, removed.store
+	delete(attached.subscriptions, removed.id)
+	delete(attached.session.subscriptions, removed.id)
+	target.subscriptions = remove(target.subscriptions, removed)
+	if target.sequencer != nil {
+		target.sequencer.DisconnectNode(attached.session.nodeID)
+	}
+	l.markStoreDirty(target)
+}
+
+func (s *store) findSubscription(nodeID uint64) *subscription {
+	for _, current := range s.subscriptions {
+		if current.attachment.session.nodeID == nodeID {
+			return current
+		}
+	}
+	return nil
+}
+
+func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+	source.store.pacer.recordInput(now, time.Duration(input.GetRoundTripNs()), time.Duration(input.GetFlushIntervalNs()))
+	if input.GetMessage().GetPush() == nil || !l.holdPush(now, source, input) {
+		l.releaseBatch(now, source.store.partition.batch)
+		l.executeDeviceInput(now, source, input)
+	}
+}
+
+func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+	target, origin := source.store, source.getOrigin(input.GetConnectionId())
+	if target.partition.isClosing() {
+		return
+	}
+	if input.GetMessage().GetPush() != nil && l.isOverloaded(target.partition) {
+		l.config.Sequencer.Counters.RefusalCount++
+		l.disconnectOrigin(target, origin)
+		delay := overloadRetryDelay + time.Duration(l.config.Random.Int64N(int64(overloadRetryDelay)))
+		l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
+			Chain: input.GetMessage().GetPush().GetChain(), RetryAfterMs: uint32(delay.Milliseconds()), Code: wire.CodeOverloaded, Message: overloadMessage,
+		}}})
+		return
+	}
+	if l.startSequencer(target) {
+		target.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
+		l.markStoreDirty(target)
+	}
+}
+
+func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
+	if target.sequencer != nil {
+		target.sequencer.Disconnect(origin)
+		l.markStoreDirty(target)
+	}
+}
+
+func (l *Leader) sendToDevice(target *subscription, connectionID uint64, message *wire.ServerMessage) {
+	l.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_DeviceOutput{
+		DeviceOutput: &peerwire.DeviceOutput{ConnectionId: connectionID, Message: message},
+	}})
+}
+
+func (l *Leader) sendUpdate(target *subscription, update *wire.Update) {
+	l.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_Update{Update: update}})
+}
+
+// flushStore keeps target marked as dirty while it runs, so it is not listed again.
+func (l *Leader) flushStore(now time.Time, target *store) {
+	if target.partition.stores[target.id] != target {
+		return
+	}
+	if target.sequencer != nil {
+		l.dispatchEffects(now, target, target.sequencer.Flush(now))
+	}
+	l.sendResets(target)
+	if target.sequencer != nil && target.sequencer.IsIdle() {
+		target.sequencer = nil
+	}
+	var next time.Time
+	if target.sequencer != nil {
+		next = target.sequencer.Deadline()
+	} else if len(target.subscriptions) == 0 {
+		delete(target.partition.stores, target.id)
+	}
+	l.timers.setDeadline(target, next)
+	target.isDirty = false
+}
+
+func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
+	for _, commit := range effects.Commits {
+		l.queueCommit(now, target, commit)
+	}
+	if effects.Update != nil {
+		for _, subscriber := range target.subscriptions {
+			if subscriber.hasReset {
+				l.sendUpdate(subscriber, effects.Update)
+			}
+		}
+	}
+	for _, addressed := range effects.Messages {
+		if subscriber := target.findSubscription(addressed.To.NodeID); subscriber != nil && subscriber.hasReset {
+			l.sendToDevice(subscriber, addressed.To.ID, addressed.Message)
+		}
+	}
+	for _, reply := range effects.Replies {
+		if answered := target.partition.appends[reply.To.ID]; answered != nil {
+			l.answerAppend(answered, reply.Result)
+		}
+	}
+}
+
+func (l *Leader) sendResets(target *store) {
+	if target.partition.isClosing() {
+		// The replica may already be gone from this node, and its head with it.
+		return
+	}
+	var reset *wire.Update
+	for _, subscriber := range target.subscriptions {
+		if subscriber.hasReset {
+			continue
+		}
+		if reset == nil && target.sequencer != nil {
+			reset = target.sequencer.Snapshot()
+		} else if reset == nil {
+			head, isUsable := l.readHead(target.partition, target.id)
+			if !isUsable {
+				return
+			}
+			reset = &wire.Update{ResetTerm: target.partition.term, HeadSeq: head.Seq, HeadHash: head.Hash}
+		}
+		subscriber.hasReset = true
+		l.sendUpdate(subscriber, reset)
+	}
+}
+
+// discardSequencer makes the results of target's outstanding commits irrelevant.
+func (l *Leader) discardSequencer(target *store) {
+	target.sequencer = nil
+	l.timers.setDeadline(target, time.Time{})
+}
+
+func (l *Leader) closeDeletedStore(owner *partition, storeID string) {
+	if deleted := owner.stores[storeID]; deleted != nil {
+		l.discardSequencer(deleted)
+		for _, subscriber := range slices.Clone(deleted.subscriptions) {
+			l.unsubscribe(subscriber)
+			l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_StoreDeleted{StoreDeleted: &peerwire.Empty{}}})
+		}
+		delete(owner.stores, storeID)
+	}
+	l.refuseRequests(owner, storeID)
+}

@@ -1,0 +1,296 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// ErrUnavailable means that the metadata group did not answer. The request may have taken effect, and may be repeated.
+var ErrUnavailable = errors.New("metadata group is unavailable")
+
+const (
+	// DefaultRebuildDelay outlasts a reboot, which is cheaper than copying a node's data.
+	DefaultRebuildDelay = 5 * time.Minute
+
+	// mapKey is the metadata value that holds the Map.
+	mapKey = "map"
+	// tickInterval is the period of a Manager's timers. The Host is flushed about that often.
+	tickInterval = 150 * time.Millisecond
+	// silentReportCount is the number of report intervals after which either side counts as out of contact.
+	silentReportCount      = 4
+	requestTimeout         = 10 * time.Second
+	maxPendingRequestCount = 1024
+	// entryCost is the load of one Raft entry, apart from its data, in bytes.
+	entryCost = 512
+)
+
+// getReportInterval keeps the controller's input below about 250 reports per second.
+func (m *Map) getReportInterval() time.Duration {
+	return max(time.Second, time.Duration(len(m.nodes))*4*time.Millisecond)
+}
+
+// Config configures a Manager.
+type Config struct {
+	// Map is the newest map that the node has: stored, from joining, or the initial one.
+	Map *Map
+	// Self holds this node's settings. Its non-empty address, URL and failure domain replace those in the map.
+	Self Node
+	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere. 0 selects DefaultRebuildDelay.
+	RebuildDelay time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Effects is what a node must do after Manager.HandleOutput.
+type Effects struct {
+	// Map, if not nil, is a newer map. The node routes and dials by it and stores it, without urgency.
+	Map     *Map
+	Results []Result
+}
+
+// Manager is the placement layer of one node. It reports to the controller, keeps
+// the node's Map current and tells the Host where its groups should be. While its
+// node leads the metadata group, it also runs the controller.
+type Manager struct {
+	host    *replication.Host
+	config  Config
+	current *Map
+	effects Effects
+
+	clock    deadline.Clock
+	now      time.Duration
+	tickTime time.Duration
+
+	controller *controller
+	// controllerID is the node that gets the reports, and attemptCount the number of those without an answer.
+	controllerID uint64
+	attemptCount int
+	// Until confirmationDeadline, the controller has confirmed that current is its map.
+	confirmationDeadline time.Duration
+	isConfirmed          bool
+
+	reportTime     time.Duration
+	lastReportTime time.Duration
+	// reportedLoads holds the Host's counters at the last report.
+	reportedLoads map[uint64]replication.Load
+	// movingUntil is the time until which reports are frequent, because this node may finish a move.
+	movingUntil time.Duration
+	requests    []pendingRequest
+}
+
+type pendingRequest struct {
+	// id identifies the request to the controller and differs between starts. callerID is the caller's.
+	id, callerID        uint64
+	request             Request
+	retryTime, deadline time.Duration
+}
+
+// NewManager returns the Manager of host's node.
+func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
+	config.RebuildDelay = cmp.Or(config.RebuildDelay, DefaultRebuildDelay)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
+}
+
+// Map returns the newest map that this node knows.
+func (m *Manager) Map() *Map { return m.current }
+
+// Submit sends request to the controller. Exactly one Result with requestID follows.
+func (m *Manager) Submit(requestID uint64, request Request) {
+	if len(m.requests) >= maxPendingRequestCount {
+		err := fmt.Errorf("%s: %d requests are waiting: %w", request.Action, len(m.requests), ErrUnavailable)
+		m.effects.Results = append(m.effects.Results, Result{RequestID: requestID, Err: err})
+		return
+	}
+	m.requests = append(m.requests, pendingRequest{id: m.host.DrawNonce(), callerID: requestID, request: request, deadline: m.now + requestTimeout})
+	m.sendRequests()
+}
+
+// HandleOutput must follow every Flush of the Host, and precede the call of its Deadline.
+func (m *Manager) HandleOutput(now time.Time, output *replication.Output) Effects {
+	m.now = m.clock.Advance(now)
+	for _, change := range output.MetadataChanges {
+		m.applyValues(change.Values)
+	}
+	for _, leadership := range output.Leaderships {
+		if leadership.Group == replication.MetadataGroup {
+			m.followMetadataLeader(leadership)
+		}
+	}
+	for _, control := range output.Controls {
+		if err := m.receiveMessage(control.From, control.Data); err != nil {
+			m.config.Logger.Warn("ignoring a placement message", "peer", control.From, "error", err)
+		}
+	}
+	if m.now >= m.tickTime {
+		m.tickTime = m.now + tickInterval
+		m.runTimers()
+	}
+	if m.controller != nil {
+		m.driveController()
+	}
+	effects := m.effects
+	m.effects = Effects{}
+	return effects
+}
+
+func (m *Manager) applyValues(values []storage.Value) {
+	for _, value := range values {
+		if value.Key != mapKey {
+			continue
+		}
+		next := &Map{}
+		if err := json.Unmarshal(value.Data, next); err != nil {
+			m.config.Logger.Error("cannot decode the map in the metadata group", "error", err)
+		} else {
+			m.adoptMap(next)
+		}
+	}
+}
+
+func (m *Manager) adoptMap(next *Map) {
+	if next.Version > m.current.Version {
+		m.current, m.effects.Map = next, next
+		m.setTargets()
+	}
+}
+
+func (m *Manager) followMetadataLeader(leadership replication.Leadership) {
+	m.controller = nil
+	if leadership.IsReady {
+		m.controller = newController(m.now, m.host.NodeID(), m.current, m.config)
+	}
+	if leadership.Leader != 0 {
+		m.controllerID, m.attemptCount, m.reportTime = leadership.Leader, 0, m.now
+	}
+}
+
+func (m *Manager) driveController() {
+	next, messages := m.controller.flush(m.now, m.current)
+	if next != nil {
+		// A failure ends the leadership, and with it this controller.
+		_ = m.host.ProposeValues([]storage.Value{{Key: mapKey, Data: mustMarshal(next)}})
+	}
+	for _, outgoing := range messages {
+		m.sendMessage(outgoing.to, outgoing.message)
+	}
+}
+
+func (m *Manager) sendMessage(to uint64, outgoing message) {
+	outgoing.FormatVersion = formatVersion
+	m.host.SendControl(to, mustMarshal(outgoing))
+}
+
+func (m *Manager) receiveMessage(from uint64, data []byte) error {
+	var incoming message
+	if err := json.Unmarshal(data, &incoming); err != nil {
+		return err
+	}
+	if incoming.FormatVersion != formatVersion {
+		return fmt.Errorf("format version is %d, expected %d: %w", incoming.FormatVersion, formatVersion, ErrInvalid)
+	}
+	switch {
+	case incoming.Report != nil && m.controller != nil:
+		m.controller.receiveReport(m.now, from, incoming.Report)
+	case incoming.Request != nil && m.controller != nil:
+		m.controller.receiveRequest(from, incoming.RequestID, *incoming.Request)
+	case incoming.Report != nil:
+		// Any node passes on its map, so that a node with a very old one finds the metadata group.
+		answer := &instruction{MapVersion: m.current.Version, Delta: m.current.buildDelta(incoming.Report.MapVersion)}
+		if leader := m.host.Leadership(replication.MetadataGroup).Leader; leader != m.host.NodeID() {
+			answer.Controller = leader
+		}
+		m.sendMessage(from, message{Instruction: answer})
+	case incoming.Instruction != nil:
+		if err := m.receiveInstruction(from, incoming.Instruction); err != nil {
+			return err
+		}
+		if incoming.Response != nil && m.current.Version >= incoming.Instruction.MapVersion {
+			m.receiveResponse(incoming.RequestID, incoming.Response)
+		}
+	}
+	return nil
+}
+
+func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
+	next, err := m.current.applyDelta(incoming.Delta)
+	if err != nil {
+		return err
+	}
+	if incoming.Controller == from && incoming.MapVersion == next.Version {
+		m.confirmationDeadline, m.attemptCount = m.now+silentReportCount*next.getReportInterval(), 0
+	}
+	if incoming.Controller != 0 && (incoming.Controller != m.controllerID || next.Version < incoming.MapVersion) {
+		m.controllerID, m.attemptCount, m.reportTime = incoming.Controller, 0, m.now
+	}
+	m.adoptMap(next)
+	for _, order := range incoming.Transfers {
+		// The controller learns from the next report whether it worked.
+		_ = m.host.TransferLeadership(order.Group, order.To)
+	}
+	return nil
+}
+
+func (m *Manager) receiveResponse(id uint64, incoming *response) {
+	index := slices.IndexFunc(m.requests, func(pending pendingRequest) bool { return pending.id == id })
+	if index < 0 {
+		return
+	}
+	result := Result{RequestID: m.requests[index].callerID, NodeID: incoming.NodeID, Map: m.current, Status: incoming.Status}
+	if incoming.Refusal != "" {
+		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrInvalid)
+	}
+	m.effects.Results = append(m.effects.Results, result)
+	m.requests = slices.Delete(m.requests, index, index+1)
+}
+
+func (m *Manager) runTimers() {
+	isReportDue := m.now >= m.reportTime
+	if isReportDue || m.isConfirmed != (m.now < m.confirmationDeadline) {
+		m.setTargets()
+	}
+	if isReportDue || m.now < m.movingUntil {
+		m.sendReport(isReportDue)
+	}
+	m.sendRequests()
+}
+
+// setTargets passes the map on to the Host. A leader acts only on a map that the controller
+// has just confirmed; with an old one, as after a lost disk, it would undo moves.
+func (m *Manager) setTargets() {
+	m.isConfirmed = m.now < m.confirmationDeadline
+	for _, group := range m.host.ListGroups() {
+		if groupIndex := m.current.findGroupIndex(group); groupIndex >= 0 {
+			assigned := m.current.groups[groupIndex]
+			m.host.SetTarget(group, assigned.getDestination(), m.isConfirmed)
+			if assigned.Target != nil {
+				m.movingUntil = m.now + m.current.getReportInterval()
+			}
+		}
+	}
+}
+
+func (m *Manager) sendRequests() {
+	m.requests = slices.DeleteFunc(m.requests, func(pending pendingRequest) bool {
+		if m.now >= pending.deadline {
+			err := fmt.Errorf("%s: no answer within %v: %w", pending.request.Action, requestTimeout, ErrUnavailable)
+			m.effects.Results = append(m.effects.Results, Result{RequestID: pending.callerID, Err: err})
+		}
+		return m.now >= pending.deadline
+	})
+	for index := range m.requests {
+		if pending := &m.requests[index]; m.now >= pending.retryTime && m.controllerID != 0 {
+			pending.retryTime = m.now + 3*tickInterval
+			m.sendMessage(m.controllerID, message{RequestID: pending.id, Request: &pending.request})
+		}
+	}
+}

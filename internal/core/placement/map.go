@@ -1,0 +1,244 @@
+// Package placement decides which nodes hold which Raft groups.
+//
+// Stores hash to a fixed number of partitions. A Map names the nodes and the
+// replicas of every group. It is advice: Raft's own membership decides who may
+// vote, so a stale Map costs time but never safety.
+//
+// The package does no I/O, reads no clock and starts no goroutine. A Map is
+// immutable and safe for concurrent use; the other types are not.
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+const (
+	// DefaultPartitionCount gives each of 300 nodes about ten replicas, and costs three nodes little.
+	DefaultPartitionCount = 1024
+	// MaxPartitionCount bounds the memory and the timer scans of a node that holds every partition.
+	MaxPartitionCount = 1 << 14
+	// DefaultReplicaCount tolerates the loss of one node.
+	DefaultReplicaCount = 3
+	// MaxReplicaCount tolerates the loss of three nodes.
+	MaxReplicaCount = 7
+
+	// placementSalt makes the order of nodes for placement independent of their order in elections.
+	placementSalt = 1 << 16
+)
+
+// ErrInvalid marks a configuration or request that is refused as given.
+var ErrInvalid = errors.New("invalid placement request")
+
+// NodeState is the operator's intent for a node.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeActive NodeState = "active"
+	// NodeDraining gives up its replicas and gets no new ones.
+	NodeDraining NodeState = "draining"
+	// NodeRemoved has left for good. Its ID is never used again.
+	NodeRemoved NodeState = "removed"
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	ID          uint64 `json:"id"`
+	PeerAddress string `json:"peer_address"`
+	// URL is where devices reach the node, if it is known.
+	URL string `json:"url,omitempty"`
+	// FailureDomain names the nodes that may fail together. Empty means a domain of its own.
+	FailureDomain string    `json:"failure_domain,omitempty"`
+	State         NodeState `json:"state"`
+	// Version is the version of the Map that last changed the node.
+	Version uint64 `json:"version"`
+}
+
+func (n Node) sharesDomain(other Node) bool {
+	return n.ID == other.ID || (n.FailureDomain != "" && n.FailureDomain == other.FailureDomain)
+}
+
+// Map is one version of the cluster's membership and placement.
+type Map struct {
+	// ClusterID is a digest of the initial nodes and counts, after the cluster's name if it has one.
+	ClusterID string
+	// Version is 1 for the initial map and rises by 1 with each change.
+	Version uint64
+	// ReplicaCount is the number of replicas that a group has once there are enough failure domains.
+	ReplicaCount int
+
+	// nodes is sorted by ID.
+	nodes []Node
+	// groups holds the partitions, followed by the metadata group.
+	groups []assignment
+}
+
+// assignment is the placement of one group.
+type assignment struct {
+	// Index is the group's index in Map.groups.
+	Index int `json:"i"`
+	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
+	Replicas []uint64 `json:"r"`
+	Target   []uint64 `json:"t,omitempty"`
+	// Version is the version of the Map that last changed the assignment.
+	Version uint64 `json:"v"`
+}
+
+// getDestination returns the nodes that hold the group once any move has finished.
+func (a assignment) getDestination() []uint64 {
+	if a.Target != nil {
+		return a.Target
+	}
+	return a.Replicas
+}
+
+// NewInitialMap returns the map of a new cluster. Every initial node computes it from
+// the same arguments, on every start. A count of 0 selects the default.
+func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error) {
+	partitionCount, replicaCount = cmp.Or(partitionCount, DefaultPartitionCount), cmp.Or(replicaCount, DefaultReplicaCount)
+	switch {
+	case partitionCount < 1 || partitionCount > MaxPartitionCount:
+		return nil, fmt.Errorf("partition count %d is outside the range 1 to %d: %w", partitionCount, MaxPartitionCount, ErrInvalid)
+	case replicaCount < 1 || replicaCount > MaxReplicaCount:
+		return nil, fmt.Errorf("replica count %d is outside the range 1 to %d: %w", replicaCount, MaxReplicaCount, ErrInvalid)
+	case len(nodes) == 0:
+		return nil, fmt.Errorf("a cluster needs at least one node: %w", ErrInvalid)
+	}
+	m := &Map{Version: 1, ReplicaCount: replicaCount, nodes: slices.Clone(nodes), groups: make([]assignment, partitionCount+1)}
+	slices.SortFunc(m.nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	description := fmt.Appendf(nil, "%d %d", partitionCount, replicaCount)
+	for index, node := range m.nodes {
+		if node.ID == 0 || node.ID > replication.MaxNodeID || (index > 0 && node.ID == m.nodes[index-1].ID) {
+			return nil, fmt.Errorf("node ID %d is repeated or outside the range 1 to %d: %w", node.ID, replication.MaxNodeID, ErrInvalid)
+		}
+		m.nodes[index].State, m.nodes[index].Version = NodeActive, m.Version
+		description = fmt.Appendf(description, " %d %q %q", node.ID, node.PeerAddress, node.FailureDomain)
+	}
+	m.ClusterID = strconv.FormatUint(xxh3.Hash(description), 16)
+	if domainCount, requiredCount := countDomains(m.nodes), min(replicaCount, len(nodes)); domainCount < requiredCount {
+		return nil, fmt.Errorf("%d replicas need as many failure domains, but the nodes are in %d: %w", requiredCount, domainCount, ErrInvalid)
+	}
+	m.placeInitialReplicas()
+	return m, nil
+}
+
+func countDomains(nodes []Node) int {
+	domainCount := 0
+	for index, node := range nodes {
+		if !slices.ContainsFunc(nodes[:index], node.sharesDomain) {
+			domainCount++
+		}
+	}
+	return domainCount
+}
+
+// placeInitialReplicas gives each replica to the node with the fewest, in a domain that
+// the group lacks. Ties are broken by a hash, so that a node's groups have many different
+// peers and its failure spreads over the cluster.
+//
+// The result must never change for given arguments: a node with an empty disk derives its replicas from it.
+func (m *Map) placeInitialReplicas() {
+	replicaCounts := make([]int, len(m.nodes))
+	for groupIndex := range m.groups {
+		var chosen []Node
+		group := assignment{Index: groupIndex, Version: m.Version}
+		for len(chosen) < min(m.ReplicaCount, len(m.nodes)) {
+			bestIndex, bestHash := -1, uint64(0)
+			for index, node := range m.nodes {
+				if (bestIndex >= 0 && replicaCounts[index] > replicaCounts[bestIndex]) || slices.ContainsFunc(chosen, node.sharesDomain) {
+					continue
+				}
+				hash := replication.HashGroupAndNode(uint64(groupIndex)+placementSalt, node.ID)
+				if bestIndex < 0 || replicaCounts[index] < replicaCounts[bestIndex] || hash < bestHash {
+					bestIndex, bestHash = index, hash
+				}
+			}
+			replicaCounts[bestIndex]++
+			chosen = append(chosen, m.nodes[bestIndex])
+			group.Replicas = append(group.Replicas, m.nodes[bestIndex].ID)
+		}
+		slices.Sort(group.Replicas)
+		m.groups[groupIndex] = group
+	}
+}
+
+// IsInitial reports whether m is the result of NewInitialMap.
+func (m *Map) IsInitial() bool { return m.Version == 1 }
+
+// PartitionCount returns the number of partitions, which never changes.
+func (m *Map) PartitionCount() int { return len(m.groups) - 1 }
+
+// FindPartition returns the partition, and so the Raft group, of a store.
+func (m *Map) FindPartition(storeID string) uint64 {
+	return xxh3.HashString(storeID) % uint64(m.PartitionCount())
+}
+
+// findGroupIndex returns the index of group in m.groups, or -1.
+func (m *Map) findGroupIndex(group uint64) int {
+	switch {
+	case group == replication.MetadataGroup:
+		return m.PartitionCount()
+	case group < uint64(m.PartitionCount()):
+		return int(group)
+	}
+	return -1
+}
+
+func (m *Map) getGroupID(groupIndex int) uint64 {
+	if groupIndex == m.PartitionCount() {
+		return replication.MetadataGroup
+	}
+	return uint64(groupIndex)
+}
+
+// Replicas returns the nodes that may lead group: those that hold it, followed by
+// those that it is moving to. The caller must not change the result.
+func (m *Map) Replicas(group uint64) []uint64 {
+	groupIndex := m.findGroupIndex(group)
+	if groupIndex < 0 {
+		return nil
+	}
+	nodeIDs := slices.Clip(m.groups[groupIndex].Replicas)
+	for _, nodeID := range m.groups[groupIndex].Target {
+		if !slices.Contains(nodeIDs, nodeID) {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// ListGroups returns the groups that a node holds. For the initial map, this is replication.Config.InitialGroups.
+func (m *Map) ListGroups(nodeID uint64) []replication.Group {
+	var groups []replication.Group
+	for groupIndex, group := range m.groups {
+		if slices.Contains(group.Replicas, nodeID) {
+			groups = append(groups, replication.Group{ID: m.getGroupID(groupIndex), Nodes: group.Replicas})
+		}
+	}
+	return groups
+}
+
+// Nodes returns the nodes that are not removed, in ascending order of ID.
+func (m *Map) Nodes() []Node {
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(node Node) bool { return node.State == NodeRemoved })
+}
+
+// FindNode returns the node with nodeID, which may be a removed one.
+func (m *Map) FindNode(nodeID uint64) (Node, bool) {
+	if index, isFound := m.findNodeIndex(nodeID); isFound {
+		return m.nodes[index], true
+	}
+	return Node{}, false
+}
+
+func (m *Map) findNodeIndex(nodeID uint64) (int, bool) {
+	return slices.BinarySearchFunc(m.nodes, nodeID, func(node Node, id uint64) int { return cmp.Compare(node.ID, id) })
+}

@@ -1,0 +1,230 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// maxMovesPerNode bounds the moves in progress that copy a replica to a node, and
+// those that copy from it. The Host further bounds the snapshots and their rate.
+const maxMovesPerNode = 8
+
+// role is one of the two things that are spread over the nodes.
+type role int
+
+const (
+	replicaRole role = iota
+	leaderRole
+	roleCount
+)
+
+// planner is the working state of one plan. It counts a move as done when it starts.
+type planner struct {
+	now    time.Duration
+	next   *Map
+	nodes  []*plannedNode
+	groups []*plannedGroup
+}
+
+type plannedNode struct {
+	Node
+	// isAvailable: it is active, and has been reporting that it can take work for a while.
+	isAvailable bool
+	isLost      bool
+	isLive      bool
+	roles       [roleCount]share
+
+	incomingCount, outgoingCount int
+	transfers                    []transfer
+}
+
+// isLeaving reports whether n is draining, removed, or silent for longer than the rebuild delay.
+func (n *plannedNode) isLeaving() bool { return n.State != NodeActive || n.isLost }
+
+// share is a node's part of a role.
+type share struct {
+	groups []*plannedGroup
+	load   float64
+}
+
+func (s *share) addGroup(group *plannedGroup) {
+	s.groups, s.load = append(s.groups, group), s.load+group.health.load
+}
+
+func (s *share) removeGroup(group *plannedGroup) {
+	s.groups, s.load = slices.DeleteFunc(s.groups, func(other *plannedGroup) bool { return other == group }), s.load-group.health.load
+}
+
+type plannedGroup struct {
+	index    int
+	health   *groupHealth
+	replicas []*plannedNode
+	// leader is nil without a recent report.
+	leader   *plannedNode
+	isMoving bool
+}
+
+func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
+	p := &planner{now: now, next: next}
+	for _, node := range next.nodes {
+		health := c.getNodeHealth(now, node.ID)
+		isLive := c.isLive(now, health)
+		p.nodes = append(p.nodes, &plannedNode{
+			Node: node, isLive: isLive, isLost: c.isLost(now, node),
+			isAvailable: isLive && node.State == NodeActive && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
+		})
+	}
+	groups := make([]plannedGroup, len(next.groups))
+	for index, assigned := range next.groups {
+		group := &groups[index]
+		*group = plannedGroup{index: index, health: &c.groups[index], isMoving: assigned.Target != nil}
+		for _, nodeID := range assigned.getDestination() {
+			node := p.getNode(nodeID)
+			group.replicas = append(group.replicas, node)
+			node.roles[replicaRole].addGroup(group)
+			if !slices.Contains(assigned.Replicas, nodeID) {
+				node.incomingCount++
+			}
+		}
+		if group.health.leader != 0 && now-group.health.reportTime < c.getSilenceLimit() {
+			group.leader = p.getNode(group.health.leader)
+			group.leader.roles[leaderRole].addGroup(group)
+			if group.isMoving {
+				group.leader.outgoingCount++
+			}
+		}
+		p.groups = append(p.groups, group)
+	}
+	return p
+}
+
+func (p *planner) getNode(nodeID uint64) *plannedNode {
+	index, _ := p.next.findNodeIndex(nodeID)
+	return p.nodes[index]
+}
+
+// canStartMove reports whether group has a leader that can send one more snapshot.
+func (g *plannedGroup) canStartMove() bool {
+	return !g.isMoving && g.leader != nil && g.leader.outgoingCount < maxMovesPerNode
+}
+
+// sharesDomain reports whether node is in the domain of a replica other than ignored.
+func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
+	for _, replica := range g.replicas {
+		if replica != ignored && replica.sharesDomain(node.Node) {
+			return true
+		}
+	}
+	return false
+}
+
+// findMisplacedReplica reports whether group needs a repair, and returns the replica to replace, or nil to add one.
+func (p *planner) findMisplacedReplica(group *plannedGroup) (*plannedNode, bool) {
+	var misplaced *plannedNode
+	for _, replica := range group.replicas {
+		if replica.isLeaving() && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) {
+			misplaced = replica
+		}
+	}
+	if misplaced != nil || len(group.replicas) < p.next.ReplicaCount {
+		return misplaced, true
+	}
+	for _, replica := range group.replicas {
+		if group.sharesDomain(replica, replica) && (misplaced == nil || len(replica.roles[replicaRole].groups) > len(misplaced.roles[replicaRole].groups)) {
+			misplaced = replica
+		}
+	}
+	return misplaced, misplaced != nil
+}
+
+// repairGroups starts the moves that restore redundancy, then those that drain nodes or separate domains.
+func (p *planner) repairGroups() {
+	for _, isUrgent := range []bool{true, false} {
+		// The metadata group is last in p.groups, and the first to repair.
+		for _, group := range slices.Backward(p.groups) {
+			if isUrgent {
+				p.replaceLostReplicas(group)
+			}
+			if !group.canStartMove() {
+				continue
+			}
+			if source, isMisplaced := p.findMisplacedReplica(group); isMisplaced && isUrgent == (source == nil || !source.isLive) {
+				p.replaceReplica(group, source)
+			}
+		}
+	}
+}
+
+// replaceLostReplicas takes every lost node out of the target of group, even during a move. After a
+// cancelled move, a lost node may not be a voter, and then a move that keeps it cannot finish.
+func (p *planner) replaceLostReplicas(group *plannedGroup) {
+	if !group.canStartMove() && (!group.isMoving || group.leader == nil) {
+		return
+	}
+	for _, replica := range slices.Clone(group.replicas) {
+		if replica.isLost {
+			p.replaceReplica(group, replica)
+		}
+	}
+}
+
+// replaceReplica moves the replica on source, or adds one if source is nil, provided that a node can take it.
+func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
+	destination, isPossible := p.findDestination(group, source)
+	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
+	canShrink := !group.isMoving || len(group.replicas) > 2
+	// A removed node never answers a restarted replica, so it leaves even without a successor.
+	if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved && canShrink) {
+		p.startMove(group, source, destination)
+	}
+}
+
+// findDestination returns the emptiest node that may take over from source, which may be nil.
+// If all such nodes are busy, it returns nil and true.
+func (p *planner) findDestination(group *plannedGroup, source *plannedNode) (best *plannedNode, isPossible bool) {
+	// Where the replica already shares a domain and cannot stay, its successor may too.
+	mayShare := source != nil && source.isLeaving() && group.sharesDomain(source, source)
+	compareNodes := func(a, b *plannedNode) int {
+		order := cmp.Compare(len(a.roles[replicaRole].groups), len(b.roles[replicaRole].groups))
+		if group.health.load >= hotGroupLoad {
+			order = cmp.Or(cmp.Compare(a.roles[replicaRole].load, b.roles[replicaRole].load), order)
+		}
+		return cmp.Or(order, cmp.Compare(replication.HashGroupAndNode(uint64(group.index), a.ID), replication.HashGroupAndNode(uint64(group.index), b.ID)))
+	}
+	for _, node := range p.nodes {
+		if !node.isAvailable || slices.Contains(group.replicas, node) || (!mayShare && group.sharesDomain(node, source)) {
+			continue
+		}
+		isPossible = true
+		if node.incomingCount < maxMovesPerNode && (best == nil || compareNodes(node, best) < 0) {
+			best = node
+		}
+	}
+	return best, isPossible
+}
+
+// startMove replaces source by destination. Either may be nil. If group is moving, it changes the target of that move.
+func (p *planner) startMove(group *plannedGroup, source, destination *plannedNode) {
+	if source != nil {
+		group.replicas = slices.DeleteFunc(group.replicas, func(node *plannedNode) bool { return node == source })
+		source.roles[replicaRole].removeGroup(group)
+	}
+	if destination != nil {
+		group.replicas = append(group.replicas, destination)
+		destination.roles[replicaRole].addGroup(group)
+		destination.incomingCount++
+	}
+	if !group.isMoving {
+		group.isMoving = true
+		group.leader.outgoingCount++
+	}
+	var target []uint64
+	for _, node := range group.replicas {
+		target = append(target, node.ID)
+	}
+	slices.Sort(target)
+	p.next.updateGroup(group.index, p.next.groups[group.index].Replicas, target)
+}

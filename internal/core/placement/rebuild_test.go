@@ -1,0 +1,82 @@
+package placement_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+func (c *testCluster) getControllerMap() *placement.Map {
+	return getManager(c.FindLeader(replication.MetadataGroup)).Map()
+}
+
+// checkVoters returns nil if group 0 has three voters, none of them in excludedIDs, and no learner.
+func (c *testCluster) checkVoters(excludedIDs ...uint64) error {
+	leader := c.FindLeader(0)
+	if leader == nil {
+		return fmt.Errorf("group 0 has no leader: %w", replication.ErrNotLeader)
+	}
+	report := leader.Host.ListLeaderReports()[0]
+	if len(report.Voters) != placement.DefaultReplicaCount || len(report.Learners) > 0 ||
+		slices.ContainsFunc(report.Voters, func(nodeID uint64) bool { return slices.Contains(excludedIDs, nodeID) }) {
+		return fmt.Errorf("group 0 has voters %v and learners %v, expected three voters without %v", report.Voters, report.Learners, excludedIDs)
+	}
+	return nil
+}
+
+// loseNodesAfterCancelledMove moves group 0 off formerVoterID while the controller receives no report of
+// the group, so that it cancels the finished move. Then formerVoterID and voterID fail.
+func (c *testCluster) loseNodesAfterCancelledMove(formerVoterID, voterID uint64) {
+	initial := c.getControllerMap()
+	require.NoError(c.t, c.submit(placement.ActionDrain, formerVoterID).Err)
+	c.RunUntil(time.Minute, func() error {
+		if replicas := c.getControllerMap().Replicas(0); len(replicas) == placement.DefaultReplicaCount {
+			return fmt.Errorf("group 0 on nodes %v is not moving", replicas)
+		}
+		return nil
+	})
+	for _, from := range c.getControllerMap().Replicas(0) {
+		for _, to := range initial.Replicas(replication.MetadataGroup) {
+			c.CutLink(from, to)
+		}
+	}
+	c.RunUntil(3*time.Second, func() error { return c.checkVoters(formerVoterID) })
+	c.Run(time.Second)
+	c.GetNode(formerVoterID).Crash(false)
+	c.GetNode(voterID).Crash(false)
+	c.Run(rebuildDelay)
+	require.Equal(c.t, initial.Replicas(0), c.getControllerMap().Replicas(0), "the move is cancelled")
+	c.HealLinks()
+}
+
+func TestTwoLostNodesAreReplacedAfterACancelledMove(t *testing.T) {
+	for _, indexes := range [][2]int{{0, 1}, {0, 2}, {1, 0}, {1, 2}, {2, 0}, {2, 1}} {
+		for _, isRemoved := range []bool{false, true} {
+			t.Run(fmt.Sprintf("replicas=%v,removed=%t", indexes, isRemoved), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1, clusterSize{nodeCount: 8, partitionCount: 1})
+				stopWrites := c.StartWrites(50*time.Millisecond, 0)
+				replicas := c.getControllerMap().Replicas(0)
+				lostIDs := []uint64{replicas[indexes[0]], replicas[indexes[1]]}
+				c.loseNodesAfterCancelledMove(lostIDs[0], lostIDs[1])
+				c.Run(10 * time.Second)
+				for _, nodeID := range lostIDs {
+					if isRemoved {
+						require.NoError(t, c.submit(placement.ActionRemove, nodeID).Err)
+					}
+				}
+
+				c.RunUntil(time.Minute, func() error { return c.checkVoters(lostIDs...) })
+				c.waitUntilSettled()
+				stopWrites()
+				c.requirePlacementHolds()
+			})
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// sendReport sends a report if it is due or a move has finished.
+func (m *Manager) sendReport(isDue bool) {
+	leaders := m.host.ListLeaderReports()
+	outgoing := &report{MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), Node: m.findOwnChange()}
+	loads := make(map[uint64]replication.Load, len(leaders))
+	for _, leader := range leaders {
+		groupIndex := m.current.findGroupIndex(leader.Group)
+		if groupIndex < 0 {
+			continue
+		}
+		assigned := m.current.groups[groupIndex]
+		isPlaced := len(leader.Learners) == 0 && slices.Equal(leader.Voters, assigned.getDestination())
+		group := groupReport{
+			Group: leader.Group, Load: measureLoad(m.reportedLoads[leader.Group], leader.Load, m.now-m.lastReportTime),
+			HasArrived: isPlaced && assigned.Target != nil, IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
+		}
+		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
+		isDue = isDue || (group.HasArrived && m.attemptCount == 0)
+	}
+	if !isDue {
+		return
+	}
+	m.reportedLoads, m.lastReportTime = loads, m.now
+	m.reportTime = m.now + m.current.getReportInterval()
+	if m.attemptCount > 0 || m.controllerID == 0 {
+		// The search is quick, so that a new controller hears from everyone before it acts.
+		m.controllerID, m.reportTime = m.guessController(), m.now+min(tickInterval<<(m.attemptCount/4), m.current.getReportInterval())
+	}
+	m.attemptCount = m.attemptCount%maxAttemptCount + 1
+	m.sendMessage(m.controllerID, message{Report: outgoing})
+}
+
+// maxAttemptCount keeps the backoff's shift in range.
+const maxAttemptCount = 64
+
+// guessController tries the metadata group's replicas in turn, and now and then any other node.
+func (m *Manager) guessController() uint64 {
+	if leader := m.host.Leadership(replication.MetadataGroup).Leader; leader != 0 && m.attemptCount%2 == 0 {
+		return leader
+	}
+	if nodes := m.current.Nodes(); m.attemptCount%5 == 4 && len(nodes) > 0 {
+		return nodes[m.host.DrawNonce()>>1%uint64(len(nodes))].ID
+	}
+	replicas := m.current.Replicas(replication.MetadataGroup)
+	return replicas[(slices.Index(replicas, m.controllerID)+1)%len(replicas)]
+}
+
+// findOwnChange returns this node with its configured settings, or nil if the map has them.
+func (m *Manager) findOwnChange() *Node {
+	listed, isFound := m.current.FindNode(m.host.NodeID())
+	if changed := mergeSettings(listed, m.config.Self); isFound && changed != listed {
+		return &changed
+	}
+	return nil
+}
+
+// mergeSettings returns node with the non-empty settings of update.
+func mergeSettings(node, update Node) Node {
+	node.PeerAddress = cmp.Or(update.PeerAddress, node.PeerAddress)
+	node.URL = cmp.Or(update.URL, node.URL)
+	node.FailureDomain = cmp.Or(update.FailureDomain, node.FailureDomain)
+	return node
+}
+
+// measureLoad returns the bytes per second between two readings of a leader's counters, which restart in each term.
+func measureLoad(previous, current replication.Load, elapsed time.Duration) uint64 {
+	if current.EntryCount < previous.EntryCount || current.ByteCount < previous.ByteCount {
+		previous = replication.Load{}
+	}
+	cost := current.ByteCount - previous.ByteCount + (current.EntryCount-previous.EntryCount)*entryCost
+	return uint64(float64(cost) / max(elapsed, tickInterval).Seconds())
+}

@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// maxSettingLength bounds a node's address, URL and failure domain, which every node stores.
+const maxSettingLength = 512
+
+// handleRequest applies request to next, or refuses it.
+func (c *controller) handleRequest(now time.Duration, next *Map, request Request) *response {
+	if request.Action == ActionDescribe {
+		return &response{Status: c.describeCluster(now, next)}
+	}
+	node, err := c.changeNode(now, next, request)
+	if err != nil {
+		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err)}
+	}
+	if listed, _ := next.FindNode(node.ID); listed != node {
+		c.config.Logger.Info("changing a node", "action", request.Action, "node", node.ID, "peer_address", node.PeerAddress)
+		next.updateNode(node)
+	}
+	return &response{NodeID: node.ID}
+}
+
+// changeNode returns the node as request leaves it.
+func (c *controller) changeNode(now time.Duration, next *Map, request Request) (Node, error) {
+	node, isFound := next.FindNode(request.Node.ID)
+	switch {
+	case node.State == NodeRemoved && request.Action != ActionRemove:
+		return node, errors.New("it was removed, and an ID is never used again")
+	case request.Action == ActionJoin:
+		return admitNode(next, request.Node)
+	case !isFound:
+		return node, errors.New("the cluster has no such node")
+	case request.Action == ActionActivate:
+		node.State = NodeActive
+		return node, nil
+	case request.Action == ActionDrain:
+		node.State = NodeDraining
+		return node, checkDrain(next, node)
+	case request.Action == ActionRemove:
+		node.State = NodeRemoved
+		return node, c.checkRemoval(now, next, node.ID)
+	}
+	return node, errors.New("unknown action")
+}
+
+func admitNode(next *Map, joining Node) (Node, error) {
+	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
+		return joining, fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
+	}
+	for _, node := range next.Nodes() {
+		hasSameAddress := node.PeerAddress == joining.PeerAddress
+		if hasSameAddress && (joining.ID == 0 || joining.ID == node.ID) {
+			return mergeSettings(node, joining), nil
+		}
+		// Two processes with one ID could vote twice.
+		if hasSameAddress || node.ID == joining.ID {
+			return joining, fmt.Errorf("node %d is registered at %s; remove it first, or use another ID and address", node.ID, node.PeerAddress)
+		}
+	}
+	if joining.ID == 0 {
+		joining.ID = next.nodes[len(next.nodes)-1].ID + 1
+	}
+	if joining.ID > replication.MaxNodeID {
+		return joining, fmt.Errorf("ID %d is above the maximum %d", joining.ID, replication.MaxNodeID)
+	}
+	joining.State = NodeActive
+	return joining, nil
+}
+
+// checkDrain refuses a drain that could never finish.
+func checkDrain(next *Map, drained Node) error {
+	remaining := slices.DeleteFunc(next.Nodes(), func(node Node) bool { return node.State != NodeActive || node.ID == drained.ID })
+	requiredDomainCount := min(next.ReplicaCount, countDomains(append(slices.Clone(remaining), drained)))
+	if domainCount := countDomains(remaining); len(remaining) < next.ReplicaCount || domainCount < requiredDomainCount {
+		return fmt.Errorf("%d active nodes in %d failure domains would remain for %d replicas; add a node first", len(remaining), domainCount, next.ReplicaCount)
+	}
+	return nil
+}
+
+// checkRemoval refuses to remove a node that a group still needs.
+func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) error {
+	if node, _ := next.FindNode(nodeID); node.State == NodeRemoved {
+		return nil
+	}
+	downTime := c.getNodeHealth(now, nodeID).reportTime + c.getSilenceLimit()
+	for index, group := range next.groups {
+		if !slices.Contains(next.Replicas(next.getGroupID(index)), nodeID) {
+			continue
+		}
+		if now < downTime {
+			return errors.New("it holds replicas and is not known to be down; drain it first")
+		}
+		// Only a report from after downTime shows that the group has a majority without the node.
+		health := c.groups[index]
+		if health.leader == 0 || health.leader == nodeID || health.reportTime < max(downTime, now-c.getSilenceLimit()) || len(group.Replicas) <= 2 {
+			return fmt.Errorf("group %d on nodes %v has no leader and may need it; start it again, with an empty disk if its data is lost", next.getGroupID(index), group.Replicas)
+		}
+	}
+	return nil
+}
+
+func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
+	p := c.newPlanner(now, m)
+	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version}
+	replicaCounts := map[uint64]int{}
+	for _, group := range p.groups {
+		for _, nodeID := range m.Replicas(m.getGroupID(group.index)) {
+			replicaCounts[nodeID]++
+		}
+		if group.isMoving {
+			status.MovingGroupCount++
+		}
+		if group.leader == nil {
+			status.LeaderlessGroupCount++
+		} else if group.health.isDegraded {
+			status.DegradedGroupCount++
+		}
+		if _, isMisplaced := p.findMisplacedReplica(group); isMisplaced {
+			status.MisplacedGroupCount++
+		}
+	}
+	for _, node := range p.nodes {
+		if health := c.getNodeHealth(now, node.ID); node.State != NodeRemoved || replicaCounts[node.ID] > 0 {
+			status.Nodes = append(status.Nodes, NodeStatus{
+				Node: node.Node, IsLive: c.isLive(now, health), SilentSeconds: (now - health.reportTime).Seconds(),
+				ReplicaCount: replicaCounts[node.ID], LeaderCount: len(node.roles[leaderRole].groups),
+				ReplicaLoad: uint64(node.roles[replicaRole].load), LeaderLoad: uint64(node.roles[leaderRole].load),
+			})
+		}
+	}
+	return status
+}

@@ -1,0 +1,182 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/base/ordered"
+	"github.com/wistera/lineal/internal/core/peerwire"
+)
+
+const (
+	linkCheckInterval = 100 * time.Millisecond
+	// keepAliveInterval is the longest time between two batches to a leader.
+	keepAliveInterval = time.Second
+
+	// These count from the first batch after which nothing was received.
+	pingDelay    = 150 * time.Millisecond
+	suspectDelay = 400 * time.Millisecond // the link's routes look for new leaders
+	abandonDelay = 800 * time.Millisecond // they leave for one without waiting for their answers
+	linkTimeout  = 2 * time.Second
+
+	// unusedLinkTimeout closes a link without subscriptions and requests.
+	unusedLinkTimeout = 30 * time.Second
+)
+
+// link is the ordered, gapless channel to one node.
+type link struct {
+	nodeID, id uint64
+	// sessionID is 0 until the leader has opened the link.
+	sessionID                  uint64
+	sentNumber, receivedNumber uint64
+	outbox                     []*peerwire.RelayMessage
+	isDirty, needsPing         bool
+
+	routes        map[uint64]*route        // by attachment ID
+	subscriptions map[uint64]*subscription // by subscription ID
+
+	sendTime, receiveTime, useTime time.Time
+	// waitStartTime is the time of the first batch sent since receiveTime, or zero.
+	waitStartTime time.Time
+}
+
+func (l *link) getWaitDuration(now time.Time) time.Duration {
+	if l.waitStartTime.IsZero() {
+		return 0
+	}
+	return now.Sub(l.waitStartTime)
+}
+
+func (l *link) isResponsive(now time.Time) bool { return l.getWaitDuration(now) < suspectDelay }
+
+func (r *Relay) getLink(now time.Time, nodeID uint64) *link {
+	if r.links[nodeID] == nil {
+		r.links[nodeID] = &link{
+			nodeID: nodeID, id: r.newID(), needsPing: true, receiveTime: now, useTime: now,
+			routes: map[uint64]*route{}, subscriptions: map[uint64]*subscription{},
+		}
+		if r.linkCheckTime.IsZero() {
+			r.linkCheckTime = now.Add(linkCheckInterval)
+		}
+	}
+	return r.links[nodeID]
+}
+
+func (r *Relay) send(target *link, message *peerwire.RelayMessage) {
+	target.outbox = append(target.outbox, message)
+	r.markDirty(target)
+}
+
+func (r *Relay) markDirty(target *link) {
+	if !target.isDirty {
+		target.isDirty = true
+		r.dirtyLinks = append(r.dirtyLinks, target)
+	}
+}
+
+func (r *Relay) flushLink(now time.Time, target *link) {
+	if r.links[target.nodeID] != target {
+		return
+	}
+	for target.sessionID != 0 && len(target.outbox) > 0 {
+		var messages []*peerwire.RelayMessage
+		messages, target.outbox = peerwire.SplitBatch(target.outbox)
+		r.sendBatch(now, target, messages)
+	}
+	if target.needsPing {
+		target.needsPing = false
+		r.sendBatch(now, target, nil)
+	}
+}
+
+func (r *Relay) sendBatch(now time.Time, target *link, messages []*peerwire.RelayMessage) {
+	if target.sessionID != 0 {
+		target.sentNumber++
+	}
+	if target.sendTime = now; target.waitStartTime.IsZero() {
+		target.waitStartTime = now
+	}
+	r.cluster.SendToLeader(target.nodeID, &peerwire.RelayBatch{
+		LinkId: target.id, SessionId: target.sessionID, Number: target.sentNumber, Messages: messages,
+	})
+}
+
+// Receive handles a batch from the leader on another node, or on this one.
+func (r *Relay) Receive(now time.Time, from uint64, batch *peerwire.LeaderBatch) {
+	now = r.clock.AdvanceTime(now)
+	source := r.links[from]
+	if source == nil || source.id != batch.GetLinkId() {
+		return
+	}
+	if source.sessionID == 0 && batch.GetNumber() == 1 {
+		source.sessionID = batch.GetSessionId()
+		r.markDirty(source)
+	}
+	isSameSession := batch.GetSessionId() == source.sessionID && source.sessionID != 0
+	if isSameSession && batch.GetNumber() <= source.receivedNumber {
+		return
+	}
+	if !isSameSession || batch.GetNumber() != source.receivedNumber+1 {
+		r.failLink(now, source)
+		return
+	}
+	source.receivedNumber, source.receiveTime, source.waitStartTime = batch.GetNumber(), now, time.Time{}
+	for _, message := range batch.GetMessages() {
+		r.receiveMessage(now, source, message)
+	}
+}
+
+// ReportUnreachable ends the link to a node whose connection has failed.
+func (r *Relay) ReportUnreachable(now time.Time, nodeID uint64) {
+	now = r.clock.AdvanceTime(now)
+	if failed := r.links[nodeID]; failed != nil {
+		r.failLink(now, failed)
+	}
+}
+
+func (r *Relay) failLink(now time.Time, failed *link) {
+	r.linkFailureCount++
+	r.closeLink(now, failed)
+}
+
+// closeLink sends nothing: the leader's side ends with the next link or by its timeout.
+func (r *Relay) closeLink(now time.Time, closed *link) {
+	delete(r.links, closed.nodeID)
+	for _, affected := range ordered.ListValues(closed.routes) {
+		r.endAttachment(now, closed.receiveTime, affected, allRequests)
+	}
+}
+
+func (r *Relay) checkLinks(now time.Time) {
+	for _, checked := range ordered.ListValues(r.links) {
+		switch waitDuration := checked.getWaitDuration(now); {
+		case waitDuration >= linkTimeout:
+			r.failLink(now, checked)
+		case checked.isUnused(now):
+			r.closeLink(now, checked)
+		case waitDuration >= pingDelay || now.Sub(checked.sendTime) >= keepAliveInterval:
+			checked.needsPing = true
+			r.markDirty(checked)
+			if !checked.isResponsive(now) {
+				for _, suspect := range ordered.ListValues(checked.routes) {
+					r.startSearch(now, suspect)
+				}
+			}
+		}
+	}
+	if r.linkCheckTime = (time.Time{}); len(r.links) > 0 {
+		r.linkCheckTime = now.Add(linkCheckInterval)
+	}
+}
+
+func (l *link) isUnused(now time.Time) bool {
+	if now.Sub(l.useTime) < unusedLinkTimeout {
+		return false
+	}
+	for _, attached := range l.routes {
+		if attached.isUsed() {
+			l.useTime = now
+			return false
+		}
+	}
+	return true
+}

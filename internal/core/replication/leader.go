@@ -1,0 +1,246 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// leaderState is the state of a replica for one term in which it leads.
+type leaderState struct {
+	term      uint64
+	followers []*follower
+	isReady   bool
+	// contactTime is the last time at which a majority was in contact.
+	contactTime time.Duration
+
+	// At heartbeatTime, a group with unacknowledged work sends heartbeats. At idleHeartbeatTime, any group does.
+	heartbeatTime     time.Duration
+	idleHeartbeatTime time.Duration
+	// retryCount counts the heartbeats since a follower last made progress.
+	retryCount int
+	// expectedIndex was the last index at the previous heartbeatTime.
+	expectedIndex uint64
+
+	reads          []pendingRead
+	readBatchCount uint64
+
+	// transferee, if not 0, is the replica that is to lead by transferDeadline.
+	transferee       replicaID
+	transferDeadline time.Duration
+	// changeIndex is the index of the last proposed membership change.
+	changeIndex    uint64
+	checkpointTime time.Duration
+	load           Load
+}
+
+// follower is a leader's view of another replica.
+type follower struct {
+	id      replicaID
+	peer    *peer
+	isVoter bool
+	// isResponsive: the replica has answered in this term since its node was last cut off.
+	isResponsive bool
+	matchIndex   uint64
+	commitIndex  uint64
+	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
+	needsAppend bool
+}
+
+func (l *leaderState) findFollower(nodeID uint64) *follower {
+	for _, f := range l.followers {
+		if f.peer.nodeID == nodeID {
+			return f
+		}
+	}
+	return nil
+}
+
+func (h *Host) beginLeadership(r *replica) {
+	h.counters.ElectionCount++
+	r.leader = &leaderState{
+		term:              r.hardState.GetTerm(),
+		contactTime:       h.now,
+		heartbeatTime:     h.scheduleScan(h.now + h.tuning.HeartbeatInterval),
+		idleHeartbeatTime: h.alignWithPings(h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval)),
+		checkpointTime:    h.now + h.tuning.CheckpointInterval/10 + h.drawJitter(h.tuning.CheckpointInterval),
+	}
+	h.updateFollowers(r)
+}
+
+func (h *Host) endLeadership(r *replica) {
+	h.failReads(r)
+	h.cancelOutgoingSnapshots(r)
+	r.leader = nil
+}
+
+// updateFollowers makes the leader's followers match its membership.
+func (h *Host) updateFollowers(r *replica) {
+	var followers []*follower
+	for _, member := range r.members.listReplicas() {
+		id := replicaID(member)
+		if id == r.id {
+			continue
+		}
+		f := r.leader.findFollower(id.nodeID())
+		if f == nil || f.id != id {
+			f = &follower{id: id, peer: h.getPeer(id.nodeID())}
+		}
+		f.isVoter = r.members.hasVoter(id)
+		followers = append(followers, f)
+	}
+	for _, f := range r.leader.followers {
+		if !slices.Contains(followers, f) {
+			// Raft sends nothing more to a removed replica.
+			h.sendProbeReply(f.peer, h.describeGroup(r.group))
+		}
+	}
+	r.leader.followers = followers
+}
+
+func (h *Host) findReadyLeader(operation string, group uint64) (*replica, error) {
+	r := h.replicas.get(group)
+	if r == nil || r.leader == nil || !r.leader.isReady {
+		return nil, fmt.Errorf("%s in group %d on node %d: %w", operation, group, h.nodeID, ErrNotLeader)
+	}
+	return r, nil
+}
+
+// Propose appends a command from storage.EncodeCommand to the log of a partition.
+// If it fails, the next Flush reports that the leadership is not ready.
+func (h *Host) Propose(group uint64, command []byte) error {
+	r, err := h.findReadyLeader("propose", group)
+	if err != nil {
+		return err
+	}
+	h.markDirty(r)
+	// Raft may have changed its term since the last Flush.
+	if status := r.raft.BasicStatus(); status.GetTerm() != r.leader.term || r.raft.Propose(command) != nil {
+		return fmt.Errorf("propose in group %d on node %d: term %d has ended: %w", group, h.nodeID, r.leader.term, ErrNotLeader)
+	}
+	r.leader.load.EntryCount++
+	r.leader.load.ByteCount += uint64(len(command))
+	return nil
+}
+
+// ProposeValues appends an atomic change of values to the log of the metadata group.
+func (h *Host) ProposeValues(values []storage.Value) error {
+	batch := &replicationpb.ValueBatch{Version: formatVersion}
+	for _, value := range values {
+		batch.Values = append(batch.Values, &replicationpb.Value{Key: value.Key, Data: value.Data})
+	}
+	return h.Propose(MetadataGroup, mustMarshal(batch))
+}
+
+// IsCongested reports whether so many entries wait to be applied that the caller
+// should refuse new work for group. That refusal is what bounds a leader's memory.
+func (h *Host) IsCongested(group uint64) bool {
+	r := h.replicas.get(group)
+	return r != nil && (r.log.cacheSize > congestedGroupSize || h.cacheSize > congestedHostSize)
+}
+
+// HasMajorityContact reports whether this node leads group and has been in contact
+// with a majority within Tuning.PeerTimeout. It bounds staleness in time only;
+// ReadIndex gives a guarantee.
+func (h *Host) HasMajorityContact(group uint64) bool {
+	r := h.replicas.get(group)
+	return r != nil && r.leader != nil && r.hasMajorityContact()
+}
+
+func (r *replica) hasMajorityContact() bool {
+	return r.hasContactWithMajorityOf(r.log.confState.GetVoters()) && r.hasContactWithMajorityOf(r.log.confState.GetVotersOutgoing())
+}
+
+// hasContactWithMajorityOf is true for no voters, as the outgoing ones are outside a joint configuration.
+func (r *replica) hasContactWithMajorityOf(voters []uint64) bool {
+	contactCount := 0
+	for _, id := range voters {
+		if f := r.leader.findFollower(replicaID(id).nodeID()); replicaID(id) == r.id || (f != nil && f.isResponsive) {
+			contactCount++
+		}
+	}
+	return len(voters) == 0 || contactCount > len(voters)/2
+}
+
+// checkFollowerResponse records a response and reports whether r may step it.
+func (h *Host) checkFollowerResponse(r *replica, m *replicationpb.RaftMessage) bool {
+	if r.leader == nil || m.Term != r.leader.term {
+		return true
+	}
+	f := r.leader.findFollower(replicaID(m.From).nodeID())
+	if f == nil || f.id != replicaID(m.From) {
+		return false
+	}
+	f.isResponsive, f.commitIndex = f.peer.isLive, m.Commit
+	isAppendResponse := raftpb.MessageType(m.Type) == raftpb.MsgAppResp
+	f.needsAppend = f.needsAppend || !isAppendResponse || m.Reject
+	switch {
+	case !isAppendResponse:
+	case m.Reject && m.Index <= f.matchIndex && f.matchIndex > 0:
+		// Raft never lowers a follower's match index within a term.
+		h.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
+		h.counters.RollbackCount++
+		h.restartTerm(r)
+		return false
+	case !m.Reject && m.Index > f.matchIndex:
+		f.matchIndex, r.leader.retryCount = m.Index, 0
+	}
+	return true
+}
+
+// advanceLeader acts on the progress of a leader's followers and of its own disk.
+func (h *Host) advanceLeader(r *replica) {
+	l := r.leader
+	l.isReady = r.applied.Term == l.term && l.transferee == 0
+	r.replicatedIndex = r.applied.Index
+	for _, f := range l.followers {
+		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
+	}
+	h.evictEntries(r, 0)
+	h.finishReads(r)
+	h.reconcileMembers(r)
+}
+
+// resetFollower handles a change in the liveness of a node, which may have lost messages.
+func (h *Host) resetFollower(r *replica, nodeID uint64) {
+	f := r.leader.findFollower(nodeID)
+	if f == nil {
+		return
+	}
+	f.isResponsive = false
+	if f.peer.isLive {
+		h.wakeGroup(r)
+	} else {
+		r.raft.ReportUnreachable(uint64(f.id))
+	}
+}
+
+func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
+	l := r.leader
+	if r.hasMajorityContact() {
+		l.contactTime = h.now
+	} else if h.now-l.contactTime > h.tuning.PeerTimeout {
+		h.stepDown(r)
+		return
+	}
+	if l.transferee != 0 && h.isDue(l.transferDeadline) {
+		// The caller has dropped its proposals' state, so the term cannot resume.
+		r.transferTime = h.now + transferBackoffFactor*h.tuning.PeerTimeout
+		h.restartTerm(r)
+		return
+	}
+	if shouldHandOver && l.transferee == 0 {
+		h.handOver(r)
+	}
+	if h.now >= l.checkpointTime {
+		h.proposeCheckpoint(r)
+	}
+	if h.isDue(l.heartbeatTime) {
+		h.runHeartbeatTimer(r)
+	}
+}

@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+var errDiverged = errors.New("prefix hashes differ from those of a majority")
+
+// maxRepairDelay bounds the backoff between repairs of a replica whose disk keeps damaging it.
+const maxRepairDelay = 5 * time.Minute
+
+// remnant is what a node knows of a group apart from its replica.
+type remnant struct {
+	// removedID is the tombstone: this and all lower IDs of the node are removed.
+	removedID replicaID
+	members   membership
+	// damage is set until a snapshot replaces the damaged data. Meanwhile the node
+	// reports the term and the committed entry that it had reached.
+	damage error
+	term   uint64
+	// No snapshot is accepted before repairTime, which is repairDelay after the damage.
+	repairTime, repairDelay time.Duration
+}
+
+func (known *remnant) getRemovedID() replicaID {
+	if known == nil {
+		return 0
+	}
+	return known.removedID
+}
+
+func (known *remnant) encodeTombstone() []byte {
+	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(known.removedID), Membership: known.members.encode()})
+}
+
+func (h *Host) getRemnant(group uint64) *remnant {
+	if h.remnants[group] == nil {
+		h.remnants[group] = &remnant{}
+	}
+	return h.remnants[group]
+}
+
+func encodeReplicaRecord(id replicaID) []byte {
+	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id)})
+}
+
+// restoreGroups starts the stored replicas, and those initial ones of which the disk has no trace.
+func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
+	for _, group := range stored.groups {
+		if group.tombstone != nil {
+			h.remnants[group.id] = &remnant{removedID: replicaID(group.tombstone.ReplicaId), members: decodeMembership(group.tombstone.Membership)}
+		}
+		switch {
+		case group.damage != nil:
+			h.recordDamage(group.id, group.replicaID, remnant{
+				members: group.members, damage: group.damage, term: group.term,
+			})
+		case group.log != nil:
+			h.createReplica(group.id, group.replicaID, group.log, group.members.entry)
+			if group.id == MetadataGroup {
+				h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{IsReset: true, Values: group.values})
+			}
+		}
+	}
+	for _, group := range initialGroups {
+		if h.replicas.get(group.ID) == nil && h.remnants[group.ID] == nil {
+			h.createInitialReplica(group)
+		}
+	}
+}
+
+// BuildInitialUpdate returns the write that creates the initial replica of group on a node.
+// A restore from a backup passes the index up to which it fills the replica, above 1, so
+// that a node which later starts with an empty disk is seen to be behind.
+func BuildInitialUpdate(group Group, nodeID, appliedIndex uint64) storage.RaftUpdate {
+	var members membership
+	for _, member := range group.Nodes {
+		members.voters = append(members.voters, uint64(makeReplicaID(initialEntry.Index, member)))
+	}
+	return storage.RaftUpdate{
+		Group:     group.ID,
+		Bootstrap: &storage.Bootstrap{Applied: storage.EntryID{Index: appliedIndex, Term: initialEntry.Term}, ConfState: members.buildConfState()},
+		HardState: &raftpb.HardState{Term: new(initialEntry.Term), Commit: &appliedIndex},
+		Metadata:  encodeReplicaRecord(makeReplicaID(initialEntry.Index, nodeID)),
+	}
+}
+
+func (h *Host) createInitialReplica(group Group) {
+	update := BuildInitialUpdate(group, h.nodeID, initialEntry.Index)
+	log := &raftLog{truncated: initialEntry, last: initialEntry, hardState: update.HardState, confState: update.Bootstrap.ConfState}
+	r := h.createReplica(group.ID, makeReplicaID(initialEntry.Index, h.nodeID), log, initialEntry)
+	r.hasData = false
+	h.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
+}
+
+func (h *Host) createEmptyReplica(group uint64, id replicaID) *replica {
+	r := h.createReplica(group, id, &raftLog{hardState: &raftpb.HardState{}, confState: membership{}.buildConfState()}, storage.EntryID{})
+	if known := h.remnants[group]; known != nil {
+		r.recovery.newest = known.members
+	}
+	return r
+}
+
+// closeReplica stops r and leaves its data on disk.
+func (h *Host) closeReplica(r *replica) {
+	if r.leader != nil {
+		h.endLeadership(r)
+	}
+	h.cancelIncomingSnapshot(r)
+	h.countSharedGroup(r.members, -1)
+	h.cacheSize -= r.log.cacheSize
+	h.replicas.remove(r.group)
+	r.isClosed, r.leaderID, r.pendingApplies = true, 0, nil
+	h.reportLeadership(r)
+}
+
+// removeReplica deletes a replica whose removal is committed, and leaves a tombstone.
+func (h *Host) removeReplica(r *replica) {
+	h.logger.Debug("removing replica", "group", r.group)
+	h.closeReplica(r)
+	known := h.getRemnant(r.group)
+	*known = remnant{removedID: r.id, members: selectNewerMembership(known.members, r.getNewestMembership())}
+	h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
+}
+
+// ReportDamage tells the Host that the local data of group failed a check. The replica
+// stops serving and is rebuilt from its peers. The only replica of a group carries on.
+func (h *Host) ReportDamage(group uint64, damage error) {
+	r := h.replicas.get(group)
+	if r == nil || !r.hasData {
+		return
+	}
+	if len(r.members.voters) == 1 && r.members.hasVoter(r.id) {
+		h.logger.Error("the only replica of a group is damaged", "group", group, "error", damage)
+		return
+	}
+	h.discardReplica(r, damage)
+}
+
+// discardReplica replaces r by an empty replica. Its data is deleted only once a
+// snapshot has arrived, so damage on every replica destroys nothing.
+func (h *Host) discardReplica(r *replica, damage error) {
+	if r.isClosed {
+		return
+	}
+	h.closeReplica(r)
+	h.recordDamage(r.group, r.id, remnant{
+		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(),
+	})
+}
+
+// recordDamage starts the repair of a replica. If its ID is unreadable (0), the leader's next message supplies it.
+func (h *Host) recordDamage(group uint64, id replicaID, known remnant) {
+	h.logger.Error("replica is damaged and will be rebuilt from its peers", "group", group, "error", known.damage)
+	h.counters.DamageCount++
+	previous := h.getRemnant(group)
+	if previous.repairTime > 0 && h.now-previous.repairTime < 2*maxRepairDelay {
+		known.repairDelay = min(max(2*previous.repairDelay, h.tuning.PeerTimeout), maxRepairDelay)
+	}
+	known.removedID, known.repairTime = previous.removedID, h.now+known.repairDelay
+	h.remnants[group] = &known
+	if id > known.removedID {
+		h.createEmptyReplica(group, id)
+	}
+}

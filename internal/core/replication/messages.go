@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// sendRaftMessage queues a message of r for its receiver, which may be r itself.
+func (h *Host) sendRaftMessage(r *replica, message *raftpb.Message) {
+	to := replicaID(message.GetTo())
+	if to == r.id {
+		h.stepRaft(r, message)
+		if planted.IsActive(planted.AcknowledgeOnOneReplica) && r.leader != nil && len(r.leader.followers) > 0 && !r.leader.followers[0].peer.isLive {
+			h.stepRaft(r, &raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
+		}
+		return
+	}
+	p := h.peers.get(to.nodeID())
+	if p == nil || !p.isLive {
+		return
+	}
+	encoded := &replicationpb.RaftMessage{
+		Group: r.group, Type: int32(message.GetType()), From: uint64(r.id), To: uint64(to),
+		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
+		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
+	}
+	dataSize := 0
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		encoded.ReplicatedIndex = r.replicatedIndex
+		encoded.Entries = make([]*replicationpb.Entry, len(message.Entries))
+		for index, entry := range message.Entries {
+			encoded.Entries[index] = &replicationpb.Entry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
+			dataSize += len(entry.GetData())
+		}
+	case raftpb.MsgHeartbeat:
+		encoded.ReplicatedIndex = r.replicatedIndex
+		if encoded.LogTerm = r.log.findTerm(encoded.Commit); encoded.LogTerm == 0 {
+			encoded.Commit = 0
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		encoded.Commit = r.hardState.GetCommit()
+	}
+	outbox := h.reserveOutbox(p, dataSize)
+	outbox.RaftMessages = append(outbox.RaftMessages, encoded)
+}
+
+func decodeRaftMessage(m *replicationpb.RaftMessage) *raftpb.Message {
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&m.Type), From: &m.From, To: &m.To, Term: &m.Term, LogTerm: &m.LogTerm,
+		Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+	}
+	if len(m.Entries) > 0 {
+		message.Entries = make([]*raftpb.Entry, len(m.Entries))
+		for offset, entry := range m.Entries {
+			message.Entries[offset] = &raftpb.Entry{
+				Index: new(m.Index + 1 + uint64(offset)), Term: &entry.Term, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+			}
+		}
+	}
+	return message
+}
+
+func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
+	messageType := raftpb.MessageType(m.Type)
+	isRequest := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat ||
+		messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote
+	if replicaID(m.From).nodeID() != p.nodeID || m.Term == 0 {
+		return
+	}
+	r := h.findReceiver(p, m.Group, replicaID(m.To), isRequest)
+	if r == nil {
+		return
+	}
+	isAccepted := true
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		isAccepted = h.checkLeaderMessage(r, m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		isAccepted = h.checkFollowerResponse(r, m)
+	case raftpb.MsgPreVote:
+		isAccepted = h.checkPreVote(r, p) && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
+	case raftpb.MsgVote:
+		isAccepted = m.Term > r.recovery.termFloor && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
+	case raftpb.MsgTimeoutNow:
+		isAccepted = r.canCampaign()
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		isAccepted = false
+	}
+	if isAccepted {
+		h.stepRaft(r, decodeRaftMessage(m))
+	}
+}
+
+// findReceiver returns the replica that may handle a message from p, or nil. A
+// request creates the replica: it is a new learner, or this node lost its disk.
+func (h *Host) findReceiver(p *peer, group uint64, id replicaID, isRequest bool) *replica {
+	r := h.replicas.get(group)
+	if isRequest && id.nodeID() == h.nodeID && id > h.remnants[group].getRemovedID() && (r == nil || id > r.id) {
+		if r != nil {
+			h.removeReplica(r)
+		}
+		r = h.createEmptyReplica(group, id)
+	}
+	if r == nil || r.id != id {
+		return nil
+	}
+	if r.recovery.isComparing {
+		h.addProbeHint(r, p.nodeID)
+		return nil
+	}
+	return r
+}
+
+// checkLeaderMessage reports whether r may step an append or a heartbeat.
+func (h *Host) checkLeaderMessage(r *replica, m *replicationpb.RaftMessage) bool {
+	if m.Term < r.hardState.GetTerm() {
+		return true
+	}
+	r.leaderTime = h.now
+	r.replicatedIndex = m.ReplicatedIndex
+	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
+		return len(m.Entries) == 0 || h.cacheSize < maxHostBacklogSize || !h.lanes.isWriting()
+	}
+	// Raft trusts that a follower has what it acknowledged. After a rollback it does
+	// not, and would commit a missing or a different entry.
+	if m.Commit > r.hardState.GetCommit() && r.log.findTerm(m.Commit) != m.LogTerm {
+		h.sendRaftMessage(r, &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), To: &m.From, Term: &m.Term, Index: new(m.Commit), Reject: new(true),
+		})
+		m.Commit = 0
+	}
+	h.truncateIdleLog(r)
+	return true
+}

@@ -1,0 +1,196 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// deferredAppend waits for the confirmation of earlier proposals.
+type deferredAppend struct {
+	from    Origin
+	request AppendRequest
+}
+
+// Append handles an atomic push or one block of an import.
+func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
+	records, err := decodeRequest(request)
+	if err != nil {
+		s.reply(from, AppendResult{Status: AppendInvalid, Message: err.Error()})
+		return
+	}
+	if s.rejectDuplicateRecords(from, records) {
+		return
+	}
+	if request.Import != nil {
+		s.appendImport(from, *request.Import, records)
+	} else {
+		s.appendPush(now, from, request, records)
+	}
+}
+
+func (s *Sequencer) reply(to Origin, result AppendResult) {
+	result.HeadSeq = s.head.Seq
+	s.effects.Replies = append(s.effects.Replies, Reply{to, result})
+}
+
+func decodeRequest(request AppendRequest) (records []eventlog.Record, err error) {
+	if block := request.Import; block != nil {
+		records, err = block.AppendRecords(make([]eventlog.Record, 0, min(block.EventCount(), 1<<12)), block.Start.Seq)
+	} else {
+		records, err = eventlog.DecodeRecords(request.Records)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(records) == 0:
+		return nil, fmt.Errorf("request has no events: %w", eventlog.ErrInvalid)
+	case len(records) == 1:
+		return records, nil
+	}
+	keys := make(map[eventlog.EventKey]struct{}, len(records))
+	for index := range records {
+		if keys[records[index].Key()] = struct{}{}; len(keys) <= index {
+			return nil, fmt.Errorf("request has event %q of client %q twice: %w", records[index].ID, records[index].ClientID, eventlog.ErrInvalid)
+		}
+	}
+	return records, nil
+}
+
+func (s *Sequencer) rejectDuplicateRecords(from Origin, records []eventlog.Record) bool {
+	var duplicates []Duplicate
+	for index := range records {
+		outcome, isFound, err := s.findOutcome(records[index].Key())
+		if err != nil {
+			s.reply(from, AppendResult{Status: AppendUnavailable, Message: err.Error()})
+			return true
+		}
+		if isFound {
+			duplicates = append(duplicates, Duplicate{index, outcome})
+		}
+	}
+	if len(duplicates) > 0 {
+		s.config.Counters.DuplicateEventCount += uint64(len(duplicates))
+		s.replyAfterConfirmation(from, AppendResult{Status: AppendDuplicate, HeadSeq: s.proposedHead.Seq, Duplicates: duplicates})
+	}
+	return len(duplicates) > 0
+}
+
+func (s *Sequencer) rejectAppend(from Origin, turnToken string) {
+	s.config.Counters.RejectionCount++
+	s.replyAfterConfirmation(from, AppendResult{Status: AppendServerAhead, HeadSeq: s.proposedHead.Seq, Turn: turnToken})
+}
+
+func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest, records []eventlog.Record) {
+	if request.BaseSeq > s.head.Seq {
+		s.reply(from, AppendResult{Status: AppendBaseUnknown})
+		return
+	}
+	if !s.reserveSize(len(request.Records)) {
+		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+		return
+	}
+	link, items, scope := s.links.getLink(now, records[0].ClientID), make([]*item, len(records)), eventlog.Scope{}
+	isStale := false
+	for index, record := range records {
+		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq}
+		isStale = isStale || s.history.hasConflict(record.ConflictKeys, request.BaseSeq, noChain)
+		if !scope.IsWholeStore() {
+			if scope = append(scope, record.ConflictKeys...); record.ConflictKeys.IsWholeStore() {
+				scope = nil
+			}
+		}
+	}
+	held := s.findGrantedTurn(request.Turn, link)
+	isBlocked, isDependent := false, false
+	if held == nil {
+		isBlocked, isDependent = s.findQueueConflicts(scope, nil)
+	}
+	switch {
+	case isStale && held != nil:
+		s.rejectAppend(from, held.token)
+	case (isStale || isDependent) && request.WaitForTurn:
+		s.requestTurn(from, link, records[0].ID)
+	case isStale || isDependent:
+		s.rejectAppend(from, "")
+	case isBlocked:
+		// Its events depend on nothing, but they may not pass a whole-store entry.
+		c := s.startChain(now, from, link, 0)
+		c.isAppend = true
+		s.addItems(c, items)
+	case !s.canPropose() && held == nil:
+		s.unproposedSize += len(request.Records)
+		s.deferred = append(s.deferred, deferredAppend{from, request})
+	default:
+		s.proposeAppend(from, items)
+		link.recordProgress()
+		if held != nil {
+			s.endTurn(held, scope)
+		}
+	}
+}
+
+func (s *Sequencer) proposeAppend(from Origin, items []*item) {
+	firstSeq := s.proposedHead.Seq + 1
+	for _, appended := range items {
+		s.supersedeItem(appended.record.Key())
+		s.proposeItem(appended, noChain)
+	}
+	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: firstSeq, HeadSeq: s.proposedHead.Seq})
+}
+
+func (s *Sequencer) retryDeferredAppends(now time.Time) {
+	for len(s.deferred) > 0 && s.canPropose() {
+		retried := s.deferred[0]
+		s.deferred = slices.Delete(s.deferred, 0, 1)
+		s.unproposedSize -= len(retried.request.Records)
+		s.Append(now, retried.from, retried.request)
+	}
+}
+
+// withdrawAppends forgets the requests from matching origins that wait for an answer.
+func (s *Sequencer) withdrawAppends(isMatch func(Origin) bool) {
+	s.deferred = slices.DeleteFunc(s.deferred, func(waiting deferredAppend) bool {
+		if isMatch(waiting.from) {
+			s.unproposedSize -= len(waiting.request.Records)
+		}
+		return isMatch(waiting.from)
+	})
+	for _, requested := range slices.Clone(s.turns) {
+		if requested.token == "" && isMatch(requested.origin) {
+			s.removeTurn(requested)
+		}
+	}
+}
+
+// appendImport proposes block as a commit of its own, so that it is stored as it is.
+func (s *Sequencer) appendImport(from Origin, block eventlog.Block, records []eventlog.Record) {
+	isBlocked, _ := s.findQueueConflicts(nil, nil)
+	switch {
+	case block.Start.Seq > s.proposedHead.Seq:
+		s.reply(from, AppendResult{Status: AppendBaseUnknown})
+		return
+	case block.Start != s.proposedHead || isBlocked:
+		s.rejectAppend(from, "")
+		return
+	case !s.reserveSize(block.PlainSize):
+		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+		return
+	}
+	keys := make([]eventlog.EventKey, len(records))
+	for index := range records {
+		keys[index] = records[index].Key()
+		s.supersedeItem(keys[index])
+		s.proposed[keys[index]] = eventlog.Outcome{Seq: records[index].Seq}
+	}
+	s.closeBatch()
+	commit := eventlog.Commit{Block: block}
+	s.batches = append(s.batches, &batch{commit: commit, imported: keys})
+	s.effects.Commits = append(s.effects.Commits, commit)
+	s.proposedHead, s.reorderedSeq = block.End, block.End.Seq
+	s.proposedSize += block.PlainSize
+	s.history.add(block.End.Seq, noChain, nil)
+	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
+}

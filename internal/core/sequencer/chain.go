@@ -1,0 +1,250 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// supersededDelay keeps two clones of a device from superseding each other for ever.
+const supersededDelay = 2 * time.Second
+
+// item is the latest version of a pushed event, or the position of a turn.
+type item struct {
+	record eventlog.Record
+	// scope covers the scope of every version so far, because the decision to
+	// replace or drop an event depends on the scope that it had before.
+	scope     eventlog.Scope
+	chain     *chain
+	turn      *turn
+	waitStart time.Time // see getWaitStart
+
+	// Unless isSpeculative, this version results from a replay on the log up to
+	// baseSeq plus the current versions of the chain's earlier items.
+	baseSeq       uint64
+	isSpeculative bool
+	wasWidened    bool
+	// supersededCount counts the earlier attempts at the event that gave way to a later one.
+	supersededCount int
+
+	// stagedRef is 0 unless the item waits and the devices have its record.
+	stagedRef uint64
+	// ref is the published version, or 0 outside the queue.
+	ref              uint64
+	endsEntry        bool
+	replacementCount int // since it was queued
+	// isValid reports that the author replayed this version on everything ahead.
+	// A replay validates it if it saw minRevision and minSeq.
+	isValid             bool
+	minRevision, minSeq uint64
+	isProposed          bool
+	isRemoved           bool
+	isBlocking          bool // as of the last markBlockingItems
+}
+
+// chain is a sequence of pushes from one connection, each replayed on the ones
+// before it, or the events of one queued append.
+type chain struct {
+	id       uint64 // unique within the Sequencer
+	number   uint64 // as the device counts
+	origin   Origin
+	link     *link
+	isAppend bool
+	isEnded  bool
+
+	// items are the unproposed events, from chain index firstIndex. The first
+	// queuedCount are in the queue and the others wait beyond the window.
+	items                        []*item
+	firstIndex                   uint64
+	queuedCount                  int
+	size, queuedSize, stagedSize int
+
+	offers          []offer // outstanding, oldest first
+	lastOfferNumber uint64
+	lastOfferTime   time.Time
+	needsOffer      bool
+	timeoutFactor   float64   // see getTimeoutFactor
+	entryTime       time.Time // when it last went from no queued items to some
+	// isEvicted keeps the chain out of the queue until it answers.
+	isEvicted bool
+	// isDeferred marks a chain that is too slow to enter now. It gets probes.
+	isDeferred bool
+	// Its part of the last slow group ends before chain index groupEndIndex. It must be
+	// valid groupTimeFactor times the threshold after groupTime.
+	groupEndIndex   uint64
+	groupTime       time.Time
+	groupTimeFactor float64
+
+	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
+	activeTime          time.Time
+}
+
+func (c *chain) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.items)) }
+
+func (s *Sequencer) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
+	if previous := s.chains[origin]; previous != nil {
+		s.endChain(previous)
+	}
+	s.lastChainID++
+	c := &chain{id: s.lastChainID, number: number, origin: origin, link: link, activeTime: now}
+	s.chains[origin] = c
+	return c
+}
+
+// endChain discards the unproposed items of c. The chain stays in s.chains, so
+// that its pipelined pushes are ignored.
+func (s *Sequencer) endChain(c *chain) {
+	c.isEnded = true
+	s.dequeueItems(c, 0)
+	for _, discarded := range c.items {
+		s.unstageItem(discarded)
+		delete(s.unproposed, discarded.record.Key())
+	}
+	s.unproposedSize -= c.size
+	c.items, c.size, c.offers, c.needsOffer = nil, 0, nil, false
+}
+
+// restartChain ends c and tells its author. The message follows the confirmation
+// of everything proposed so far, so restart.MinSeq may be any proposed position.
+func (s *Sequencer) restartChain(c *chain, restart *wire.Restart) {
+	s.endChain(c)
+	if c.isAppend {
+		s.replyAfterConfirmation(c.origin, AppendResult{Status: AppendUnavailable, Message: restart.GetMessage()})
+		return
+	}
+	restart.Chain = c.number
+	s.sendAfterConfirmation(c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
+}
+
+func (s *Sequencer) breakChain(c *chain, format string, arguments ...any) {
+	s.restartChain(c, &wire.Restart{Code: wire.CodeChainBroken, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wire.Push) {
+	c := s.chains[from]
+	if c == nil || push.GetChain() > c.number {
+		c = s.startChain(now, from, link, push.GetChain())
+	}
+	if c.isEnded || c.number != push.GetChain() {
+		return
+	}
+	c.activeTime = now
+	items, size := make([]*item, len(push.GetVersions())), 0
+	for offset, version := range push.GetVersions() {
+		record, scope, err := decodeVersion(version)
+		if expectedIndex := c.getNextIndex() + uint64(offset); err != nil || version.GetIndex() != expectedIndex {
+			s.breakChain(c, "push has chain index %d, expected a valid record at %d", version.GetIndex(), expectedIndex)
+			return
+		}
+		items[offset] = &item{record: record, scope: scope, baseSeq: push.GetBaseSeq(), isSpeculative: push.GetIsSpeculative()}
+		size += len(record.Bytes)
+	}
+	// Look for duplicates before checking the base: a retry has a stale base.
+	if s.rejectDuplicates(c, items) {
+		return
+	}
+	switch {
+	case push.GetBaseSeq() > s.head.Seq:
+		s.breakChain(c, "base_seq %d is beyond this leader's head %d", push.GetBaseSeq(), s.head.Seq)
+	case len(c.items)+len(items) > wire.MaxChainEventCount || c.size+size > 2*wire.MaxChainSize:
+		s.breakChain(c, "chain has %d unresolved events and %d bytes, maximum %d and %d",
+			len(c.items)+len(items), c.size+size, wire.MaxChainEventCount, wire.MaxChainSize)
+	case !s.reserveSize(size):
+		s.restartChain(c, &wire.Restart{Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000})
+	default:
+		s.addItems(c, items)
+	}
+}
+
+const overloadMessage = "the store has too many unconfirmed events"
+
+// reserveSize reports whether the store can hold size more bytes, and counts a refusal if not.
+func (s *Sequencer) reserveSize(size int) bool {
+	hasRoom := s.unproposedSize+s.proposedSize+size <= s.config.MaxSize
+	if !hasRoom {
+		s.config.Counters.RefusalCount++
+	}
+	return hasRoom
+}
+
+func decodeVersion(version *wire.Version) (eventlog.Record, eventlog.Scope, error) {
+	record, err := eventlog.DecodeRecord(version.GetRecord())
+	if original := version.GetOriginalScope(); original != nil {
+		return record, record.ConflictKeys.Union(original.Decode()), err
+	}
+	return record, record.ConflictKeys, err
+}
+
+// rejectDuplicates restarts c if any of items has an outcome or was proposed. The
+// items after it were replayed on a version that the log may not have.
+func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
+	var duplicates []*wire.Duplicate
+	var droppedIDs []string
+	for _, pushed := range items {
+		outcome, isFound, err := s.findOutcome(pushed.record.Key())
+		switch {
+		case err != nil:
+			s.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
+			return true
+		case !isFound:
+		case outcome.IsDropped():
+			droppedIDs = append(droppedIDs, pushed.record.ID)
+		default:
+			duplicates = append(duplicates, &wire.Duplicate{EventId: pushed.record.ID, Seq: outcome.Seq})
+		}
+	}
+	duplicateCount := len(duplicates) + len(droppedIDs)
+	if duplicateCount == 0 {
+		return false
+	}
+	s.config.Counters.DuplicateEventCount += uint64(duplicateCount)
+	if len(droppedIDs) > 0 {
+		s.reportDropped(c.origin, droppedIDs)
+	}
+	s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: s.proposedHead.Seq, Duplicates: duplicates})
+	return true
+}
+
+func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	if outcome, isProposed := s.proposed[key]; isProposed {
+		return outcome, true, nil
+	}
+	if planted.IsActive(planted.NoDeduplicationAfterFailover) && s.term > 2 {
+		return eventlog.Outcome{}, false, nil
+	}
+	return s.index.FindOutcome(key)
+}
+
+func (s *Sequencer) addItems(c *chain, items []*item) {
+	c.items = slices.Grow(c.items, len(items))
+	for _, added := range items {
+		added.chain, added.waitStart = c, c.activeTime
+		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
+			// The event keeps its progress towards a turn, or slow clones would starve each other.
+			added.supersededCount, added.waitStart = earlier.supersededCount+1, earlier.getWaitStart(c.activeTime)
+		}
+		if s.supersedeItem(added.record.Key()); c.isEnded {
+			return // the chain repeated one of its own IDs
+		}
+		s.unproposed[added.record.Key()] = added
+		c.items = append(c.items, added)
+		c.size += len(added.record.Bytes)
+		s.unproposedSize += len(added.record.Bytes)
+	}
+	s.markWaiting(c)
+}
+
+// supersedeItem ends the chain that holds an earlier attempt at key, if any.
+func (s *Sequencer) supersedeItem(key eventlog.EventKey) {
+	if earlier := s.unproposed[key]; earlier != nil {
+		s.config.Counters.SupersededCount++
+		delay := min(time.Duration(earlier.supersededCount+1)*supersededDelay, idleTimeout)
+		s.restartChain(earlier.chain, &wire.Restart{
+			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
+		})
+	}
+}

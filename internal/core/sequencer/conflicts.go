@@ -1,0 +1,130 @@
+package sequencer
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// noChain is the chain ID of events that no later push may count as its own.
+const noChain = 0
+
+// lastWrite holds enough to find the latest event outside any one chain.
+type lastWrite struct {
+	seq, chainID uint64
+	otherSeq     uint64 // the latest event of a chain other than chainID
+}
+
+func (w lastWrite) add(seq, chainID uint64) lastWrite {
+	if chainID != w.chainID {
+		w.otherSeq = w.seq
+	}
+	w.seq, w.chainID = seq, chainID
+	return w
+}
+
+func (w lastWrite) findForeignSeq(chainID uint64) uint64 {
+	if chainID != noChain && chainID == w.chainID {
+		return w.otherSeq
+	}
+	return w.seq
+}
+
+// writeHistory remembers the scopes of recently proposed events. Keys are stored
+// as hashes: a collision costs a needless replay, never a missed conflict.
+type writeHistory struct {
+	anyScope, wholeStore lastWrite
+	current, previous    map[uint64]lastWrite
+	// The keys of events after horizonSeq are known; current began at currentSeq.
+	horizonSeq, currentSeq uint64
+	generationKeyCount     int
+}
+
+func newWriteHistory(headSeq uint64, generationKeyCount int) writeHistory {
+	return writeHistory{anyScope: lastWrite{seq: headSeq}, horizonSeq: headSeq, currentSeq: headSeq, generationKeyCount: generationKeyCount}
+}
+
+func (h *writeHistory) add(seq, chainID uint64, scope eventlog.Scope) {
+	h.anyScope = h.anyScope.add(seq, chainID)
+	if scope.IsWholeStore() {
+		h.wholeStore = h.wholeStore.add(seq, chainID)
+	}
+	for _, key := range scope {
+		if h.current == nil {
+			h.current = map[uint64]lastWrite{}
+		}
+		hash := xxh3.HashString(key)
+		h.current[hash] = h.findWrite(hash).add(seq, chainID)
+	}
+	if len(h.current) >= h.generationKeyCount {
+		h.previous, h.current = h.current, nil
+		h.horizonSeq, h.currentSeq = h.currentSeq, seq
+	}
+}
+
+func (h *writeHistory) findWrite(hash uint64) lastWrite {
+	if write, isFound := h.current[hash]; isFound {
+		return write
+	}
+	return h.previous[hash]
+}
+
+// hasConflict reports whether scope may depend on an event after baseSeq that is
+// not part of the chain chainID.
+func (h *writeHistory) hasConflict(scope eventlog.Scope, baseSeq, chainID uint64) bool {
+	switch {
+	case scope.IsEmpty() || h.anyScope.findForeignSeq(chainID) <= baseSeq:
+		return false
+	case scope.IsWholeStore() || baseSeq < h.horizonSeq || h.wholeStore.findForeignSeq(chainID) > baseSeq:
+		return true
+	}
+	if planted.IsActive(planted.IgnoreConflictKey) {
+		scope = scope[1:]
+	}
+	for _, key := range scope {
+		if h.findWrite(xxh3.HashString(key)).findForeignSeq(chainID) > baseSeq {
+			return true
+		}
+	}
+	return false
+}
+
+// scopeSet is the union of the scopes of some events. The zero value is empty.
+type scopeSet struct {
+	hasAny, hasWholeStore bool
+	keys                  map[string]struct{}
+}
+
+func (s *scopeSet) add(scope eventlog.Scope) {
+	s.hasAny = true
+	s.hasWholeStore = s.hasWholeStore || scope.IsWholeStore()
+	for _, key := range scope {
+		if s.keys == nil {
+			s.keys = map[string]struct{}{}
+		}
+		s.keys[key] = struct{}{}
+	}
+}
+
+// isDependencyOf reports whether scope depends on an event in the set.
+func (s *scopeSet) isDependencyOf(scope eventlog.Scope) bool {
+	switch {
+	case !s.hasAny || scope.IsEmpty():
+		return false
+	case s.hasWholeStore || scope.IsWholeStore():
+		return true
+	}
+	for _, key := range scope {
+		if _, isFound := s.keys[key]; isFound {
+			return true
+		}
+	}
+	return false
+}
+
+// blocks reports whether an event with scope may not pass the events in the set,
+// because it depends on one of them or one of them would depend on it.
+func (s *scopeSet) blocks(scope eventlog.Scope) bool {
+	return s.hasWholeStore || s.isDependencyOf(scope)
+}

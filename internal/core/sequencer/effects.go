@@ -1,0 +1,98 @@
+package sequencer
+
+import (
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// Origin identifies a device connection or an append request in the cluster.
+type Origin struct {
+	// NodeID is the node that holds the connection or the request.
+	NodeID uint64
+	// ID is unique among that node's connections and requests, across restarts too.
+	ID uint64
+}
+
+// Index reads the deduplication state of the applied log.
+type Index interface {
+	// FindOutcome returns the outcome of key, if it has one. It must reflect every
+	// commit for which Sequencer.Confirm was called.
+	FindOutcome(key eventlog.EventKey) (outcome eventlog.Outcome, isFound bool, err error)
+}
+
+// AppendRequest is an atomic push that cannot replay tentative events: an HTTP
+// push or one block of an import. The caller has validated every event.
+type AppendRequest struct {
+	// Records holds the events of a push. It is empty for an import.
+	Records []byte
+	// BaseSeq is the last event that the author of a push replayed.
+	BaseSeq uint64
+	// Import holds the events of an import, usually compressed. They commit only if
+	// Import.Start is the head, counting proposed commits, so blocks can be pipelined.
+	Import *eventlog.Block
+	// WaitForTurn delays a rejection until the request is at the front of the queue.
+	WaitForTurn bool
+	// Turn is the token from such a rejection.
+	Turn string
+}
+
+// AppendStatus is the result code of an AppendRequest.
+type AppendStatus int
+
+// Only AppendCommitted changes the store.
+const (
+	// AppendCommitted means that the events are durable, from AppendResult.FirstSeq.
+	AppendCommitted AppendStatus = iota
+	// AppendDuplicate means that some IDs have outcomes, listed in Duplicates. The
+	// caller compares their content and submits the other events again.
+	AppendDuplicate
+	// AppendServerAhead means that the author must replay on a later head.
+	AppendServerAhead
+	// AppendBaseUnknown means that the base is beyond this leader's head. It is a
+	// history mismatch only if a fresh read of the head agrees.
+	AppendBaseUnknown
+	// AppendInvalid means that the request is malformed; see Message.
+	AppendInvalid
+	// AppendUnavailable means that the store is overloaded or its index is unreadable.
+	AppendUnavailable
+)
+
+// Duplicate is the outcome of event Index of an AppendRequest.
+type Duplicate struct {
+	Index   int
+	Outcome eventlog.Outcome
+}
+
+// AppendResult answers an AppendRequest.
+type AppendResult struct {
+	Status     AppendStatus
+	FirstSeq   uint64
+	HeadSeq    uint64
+	Turn       string
+	Duplicates []Duplicate
+	Message    string
+}
+
+// Message is addressed to one device connection.
+type Message struct {
+	To      Origin
+	Message *wire.ServerMessage
+}
+
+// Reply is addressed to one append request.
+type Reply struct {
+	To     Origin
+	Result AppendResult
+}
+
+// Effects is the output of Sequencer.Flush. Update, Messages and Replies describe
+// confirmed or explicitly tentative state, so the caller sends them at once, in that order.
+type Effects struct {
+	// Commits must be proposed in order. The caller calls Confirm for each one that
+	// is applied, and discards the Sequencer if one is lost.
+	Commits []eventlog.Commit
+	// Update goes to every subscriber of the store. It is nil if nothing changed.
+	Update   *wire.Update
+	Messages []Message
+	Replies  []Reply
+}

@@ -1,0 +1,148 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+)
+
+// getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
+// queued items. A search visits the whole queue, and a device that blocks nobody
+// may stay overdue for its whole catch-up.
+func (s *Sequencer) getNextSearchTime() time.Time {
+	return s.searchTime.Add(time.Duration(len(s.queue)/100) * time.Millisecond)
+}
+
+// getEvictionTime is the earlier of the offer's deadline and the group's. Each change
+// within a group costs the members behind it another slow round trip, so timeouts of
+// single offers would not bound the time for which a group stops the store.
+func (s *Sequencer) getEvictionTime(c *chain) time.Time {
+	offerDeadline, groupDeadline := s.getOfferDeadline(c), c.groupTime.Add(scaleDuration(s.thresholds.peak, c.groupTimeFactor))
+	switch {
+	case c.isEvicted:
+		// The items that were valid at its eviction stayed. They follow once they need a replay too.
+		return c.offers[0].sendTime
+	case c.firstIndex >= c.groupEndIndex || c.firstIndex+uint64(c.findInvalidOffset()) >= c.groupEndIndex:
+		return offerDeadline
+	case c.lastOfferTime.Add(c.link.sample).After(groupDeadline):
+		// Its answer would be late. Leaving now overlaps the replays that this causes with those in progress.
+		return c.lastOfferTime
+	default:
+		return deadline.Earliest(offerDeadline, groupDeadline)
+	}
+}
+
+func (s *Sequencer) getOfferDeadline(c *chain) time.Time {
+	timeout := s.getOfferTimeout(c)
+	// A probe that is still outstanding on admission counts from the admission.
+	if c.offers[0].sendTime.Before(c.entryTime) {
+		return c.entryTime.Add(timeout)
+	}
+	return c.offers[0].sendTime.Add(timeout)
+}
+
+func (s *Sequencer) getOfferTimeout(c *chain) time.Duration {
+	return min(scaleDuration(s.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
+}
+
+func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 }
+
+// evictOverdueChains evicts the overdue chains that another device waits for. If
+// none does, a timeout has no reason to evict.
+func (s *Sequencer) evictOverdueChains(now time.Time) {
+	if len(s.active) == 0 || now.Before(s.getNextSearchTime()) {
+		return
+	}
+	var overdue []*chain
+	s.updateThresholds(now)
+	for _, c := range s.active {
+		if c.canTimeOut() && !s.getEvictionTime(c).After(now) && c.findInvalidOffset() < c.queuedCount {
+			overdue = append(overdue, c)
+		}
+	}
+	if len(overdue) == 0 {
+		return
+	}
+	s.searchTime, s.needsSearch = now, false
+	if !s.isWindowContended() {
+		s.markBlockingItems()
+		overdue = slices.DeleteFunc(overdue, func(c *chain) bool {
+			return !slices.ContainsFunc(c.items[c.findInvalidOffset():c.queuedCount], func(queued *item) bool { return queued.isBlocking })
+		})
+	}
+	for _, c := range overdue {
+		s.config.Counters.EvictionCount++
+		if !c.isEvicted && !s.getOfferDeadline(c).After(now) {
+			c.link.recordMiss(now, s.getOfferTimeout(c))
+		}
+		c.isEvicted, c.groupEndIndex = true, 0
+		s.releaseItems(c, c.findInvalidOffset())
+		s.markWaiting(c)
+	}
+	s.removeReleasedItems()
+}
+
+func (s *Sequencer) isWindowContended() bool { return !s.hasWindowRoom() && len(s.waiting) > 0 }
+
+// scheduleEvictions sets the deadline for the next timeout, and for another search
+// if the queue may have given an overdue chain a device to block.
+func (s *Sequencer) scheduleEvictions(now time.Time) {
+	if len(s.active) == 0 {
+		return
+	}
+	s.updateThresholds(now)
+	needsSearch := s.needsSearch || s.isWindowContended()
+	for _, c := range s.active {
+		if !c.canTimeOut() {
+			continue
+		}
+		evictionTime := s.getEvictionTime(c)
+		if t := &s.thresholds; t.peak > t.usual && evictionTime.After(now) {
+			// The timeout may be shorter by then.
+			s.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))
+		}
+		if evictionTime.After(now) || ((needsSearch || evictionTime.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
+			s.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))
+		}
+	}
+}
+
+// authorSet holds enough to tell whether a set of chains has any but a given one.
+type authorSet struct {
+	first            *chain // nil for a turn
+	hasAny, hasOther bool
+}
+
+func (a authorSet) add(author *chain) authorSet {
+	if !a.hasAny {
+		return authorSet{first: author, hasAny: true}
+	}
+	a.hasOther = a.hasOther || author != a.first
+	return a
+}
+
+func (a authorSet) hasOtherThan(author *chain) bool {
+	return a.hasOther || (a.hasAny && a.first != author)
+}
+
+// markBlockingItems sets isBlocking on the items that another chain's item may not pass.
+func (s *Sequencer) markBlockingItems() {
+	var anyScope, wholeStore authorSet
+	byKey := map[string]authorSet{}
+	for _, queued := range slices.Backward(s.queue) {
+		if queued.isProposed {
+			continue
+		}
+		author := queued.chain
+		queued.isBlocking = wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
+		for _, key := range queued.scope {
+			authors := byKey[key]
+			queued.isBlocking = queued.isBlocking || authors.hasOtherThan(author)
+			byKey[key] = authors.add(author)
+		}
+		if anyScope = anyScope.add(author); queued.scope.IsWholeStore() {
+			wholeStore = wholeStore.add(author)
+		}
+	}
+}

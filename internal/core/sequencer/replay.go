@@ -1,0 +1,134 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// replacement is a new version of the item at offset in its chain.
+type replacement struct {
+	offset int
+	record eventlog.Record
+	scope  eventlog.Scope
+}
+
+func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Replay) {
+	c := s.chains[from]
+	if c == nil || c.isEnded || c.number != replay.GetChain() {
+		return
+	}
+	c.activeTime = now
+	offerIndex := slices.IndexFunc(c.offers, func(sent offer) bool { return sent.message.GetNumber() == replay.GetOfferNumber() })
+	if offerIndex < 0 || replay.GetTerm() != s.term {
+		s.breakChain(c, "offer %d of term %d is not outstanding", replay.GetOfferNumber(), replay.GetTerm())
+		return
+	}
+	answered := c.offers[offerIndex]
+	if replay.GetRevision() < answered.message.GetMinRevision() || replay.GetBaseSeq() < answered.message.GetMinSeq() ||
+		replay.GetBaseSeq() > s.head.Seq || (s.revision > 0 && replay.GetRevision() > s.revision) {
+		s.breakChain(c, "replay at seq %d and revision %d does not match offer %d", replay.GetBaseSeq(), replay.GetRevision(), replay.GetOfferNumber())
+		return
+	}
+	firstIndex := max(answered.message.GetFirstIndex(), c.firstIndex)
+	replacements, isValid := s.decodeReplacements(c, firstIndex, replay.GetVersions())
+	if !isValid {
+		return
+	}
+	c.recordUnreachableTime(now)
+	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
+	c.isEvicted = false
+	c.link.addSample(now, now.Sub(answered.sendTime), s.thresholds.isDelayCommon())
+	s.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
+	s.isQueueDirty = true
+	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {
+		s.requestOffer(c)
+	}
+}
+
+// decodeReplacements breaks c unless versions replace its unproposed items from
+// minIndex on, in order and within the size limit.
+func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, versions []*wire.Version) ([]replacement, bool) {
+	replacements, growth := make([]replacement, 0, len(versions)), 0
+	for _, version := range versions {
+		index := version.GetIndex()
+		record, scope, err := decodeVersion(version)
+		if err != nil || index < minIndex || index >= c.getNextIndex() || record.Key() != c.items[index-c.firstIndex].record.Key() {
+			s.breakChain(c, "replay cannot replace chain index %d", index)
+			return nil, false
+		}
+		offset := int(index - c.firstIndex)
+		replacements = append(replacements, replacement{offset, record, scope})
+		growth += len(record.Bytes) - len(c.items[offset].record.Bytes)
+		minIndex = index + 1
+	}
+	// Growth within the window is bounded too, because it is published at once.
+	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && s.queuedSize+growth > 2*s.config.WindowSize+wire.MaxChainSize) {
+		s.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
+		return nil, false
+	}
+	return replacements, true
+}
+
+// applyReplay installs the versions of a replay that covered the items of c from
+// offset firstOffset, and validates those for which it saw the current state.
+func (s *Sequencer) applyReplay(c *chain, firstOffset int, replay *wire.Replay, replacements []replacement) {
+	previousRevision := s.revision
+	var changed scopeSet
+	for offset := firstOffset; offset < len(c.items); offset++ {
+		replayed := c.items[offset]
+		isAffected := changed.isDependencyOf(replayed.scope)
+		if len(replacements) > 0 && replacements[0].offset == offset {
+			s.replaceItem(replayed, replacements[0])
+			replacements, isAffected = replacements[1:], true
+			changed.add(replayed.scope)
+		}
+		// An item that the changes do not affect keeps what earlier replays proved.
+		replayed.isSpeculative = replayed.isSpeculative || isAffected
+		if replayed.ref != 0 {
+			isCurrent := replay.GetRevision() >= replayed.minRevision && replay.GetBaseSeq() >= replayed.minSeq
+			isCurrent = isCurrent || planted.IsActive(planted.CommitUnderStaleOffer)
+			wasValid := replayed.isValid
+			replayed.isValid = isCurrent || replayed.scope.IsEmpty() || (wasValid && !isAffected)
+			if !replayed.isValid && (wasValid || replayed.minRevision > previousRevision) {
+				s.requestOffer(c)
+			}
+		}
+	}
+	if s.revision != previousRevision {
+		s.invalidateDependents(c, func(queued *item) bool { return queued.ref > previousRevision })
+	}
+}
+
+func (s *Sequencer) replaceItem(replaced *item, version replacement) {
+	s.config.Counters.ReplacementCount++
+	s.unstageItem(replaced)
+	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
+	c.size += growth
+	s.unproposedSize += growth
+	replaced.record = version.record
+	isWidened := !replaced.scope.Covers(version.scope)
+	if isWidened {
+		// Each widening costs another replay, so the second one is made the last.
+		if replaced.scope = replaced.scope.Union(version.scope); replaced.wasWidened {
+			replaced.scope = nil
+		}
+		replaced.wasWidened = true
+	}
+	if replaced.ref == 0 {
+		return
+	}
+	s.window.recordReplacement(replaced)
+	c.queuedSize += growth
+	s.queuedSize += growth
+	ref := s.incrementRevision()
+	s.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
+	replaced.ref = ref
+	if isWidened {
+		// Events in the added scope may have changed or passed it without notice.
+		replaced.minRevision, replaced.minSeq = ref, s.reorderedSeq
+	}
+}

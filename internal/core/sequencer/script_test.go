@@ -1,0 +1,255 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// TestScripts runs the files in testdata. An event is written ID[:SCOPE][=DATA]:
+// the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
+// A connection is named by its client ID, with "#2" for a clone. Commits are
+// confirmed at once, unless the command has the argument "hold".
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, newTestStore().runCommand)
+	})
+}
+
+type testStore struct {
+	sequencer   *Sequencer
+	config      Config
+	now         time.Time
+	head        eventlog.Cursor
+	outcomes    map[eventlog.EventKey]eventlog.Outcome
+	outstanding []eventlog.Commit
+	queue       tentative.Queue
+	names       []string // by Origin.ID
+	offers      map[string]*wire.Offer
+	turn        string
+	output      strings.Builder
+}
+
+func newTestStore() *testStore {
+	s := &testStore{
+		config: DefaultConfig(), now: time.Unix(1000, 0), head: eventlog.StartCursor("store"),
+		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, offers: map[string]*wire.Offer{},
+	}
+	s.config.MaxOfferCount, s.config.OfferInterval = 1, 0
+	s.startTerm(1)
+	return s
+}
+
+func (s *testStore) startTerm(term uint64) {
+	s.sequencer, s.outstanding = New(s.config, term, s.head, s), nil
+	s.queue = tentative.Queue{Term: term, Head: s.head}
+}
+
+func (s *testStore) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
+	outcome, isFound := s.outcomes[key]
+	return outcome, isFound, nil
+}
+
+func (s *testStore) getOrigin(name string) Origin {
+	for index, known := range s.names {
+		if known == name {
+			return Origin{1, uint64(index)}
+		}
+	}
+	s.names = append(s.names, name)
+	return s.getOrigin(name)
+}
+
+func parseEvent(clientID, text string) []byte {
+	text, data, hasData := strings.Cut(text, "=")
+	id, keys, hasKeys := strings.Cut(text, ":")
+	event := eventlog.Event{ClientID: clientID, ID: id, Type: "t", Data: []byte("0")}
+	if hasData {
+		event.Data = []byte(strings.TrimPrefix(data, "drop"))
+	}
+	if keys == "none" {
+		event.ConflictKeys = eventlog.Scope{}
+	} else if hasKeys {
+		event.ConflictKeys = strings.Split(keys, "+")
+	}
+	return eventlog.AppendRecord(nil, &event)
+}
+
+func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) string {
+	var name string
+	var events []string
+	var base, index uint64
+	chainNumber, roundTripMs, revision := uint64(1), 50, s.queue.Revision
+	for key, value := range map[string]any{
+		"client": &name, "events": &events, "base": &base, "index": &index, "chain": &chainNumber, "rtt": &roundTripMs, "revision": &revision,
+	} {
+		command.MaybeScanArgs(t, key, value)
+	}
+	clientID, _, _ := strings.Cut(name, "#")
+	var versions []*wire.Version
+	var records []byte
+	for offset, text := range events {
+		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text)})
+		records = append(records, parseEvent(clientID, text)...)
+	}
+	receive := func(message *wire.ClientMessage) {
+		s.sequencer.Receive(s.now, s.getOrigin(name), clientID, time.Duration(roundTripMs)*time.Millisecond, message)
+	}
+	replay := func(revision uint64) {
+		offer := s.offers[name]
+		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
+			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: s.head.Seq, Revision: revision, Versions: versions,
+		}}})
+	}
+
+	switch command.Cmd {
+	case "push":
+		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative")}
+		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	case "replay":
+		replay(revision)
+	case "answer-probes":
+		// It ends with the answer that admits the chain.
+		start := s.now
+		for c := s.sequencer.chains[s.getOrigin(name)]; c.queuedCount == 0 && s.now.Sub(start) < 10*time.Minute; s.flush(t, true) {
+			s.sleep(t, command)
+			s.output.Reset()
+			replay(s.queue.Revision)
+		}
+		fmt.Fprintf(&s.output, "after %v\n", s.now.Sub(start))
+	case "append":
+		request := AppendRequest{Records: records, BaseSeq: base, WaitForTurn: command.HasArg("wait")}
+		if command.HasArg("turn") {
+			request.Turn = s.turn
+		}
+		s.sequencer.Append(s.now, s.getOrigin(name), request)
+	case "import":
+		block := eventlog.NewBlock(s.sequencer.proposedHead, records, len(events)).Compress()
+		s.sequencer.Append(s.now, s.getOrigin(name), AppendRequest{Import: &block})
+	case "disconnect":
+		s.sequencer.Disconnect(s.getOrigin(name))
+	case "sleep":
+		s.sleep(t, command)
+	case "configure":
+		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
+		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
+		command.MaybeScanArgs(t, "window-size", &s.config.WindowSize)
+		command.MaybeScanArgs(t, "max-lag", &s.config.MaxLagEventCount)
+		s.startTerm(s.sequencer.term)
+	case "fail-over":
+		s.startTerm(s.sequencer.term + 1)
+	case "show-staged":
+		return s.formatStaged(t)
+	case "is-idle":
+		return fmt.Sprint(s.sequencer.IsIdle())
+	case "confirm":
+	default:
+		t.Fatalf("unknown command %q", command.Cmd)
+	}
+	s.flush(t, !command.HasArg("hold"))
+	defer s.output.Reset()
+	return s.output.String() + s.formatQueue()
+}
+
+func (s *testStore) sleep(t *testing.T, command *datadriven.TestData) {
+	var milliseconds int
+	command.ScanArgs(t, "ms", &milliseconds)
+	end := s.now.Add(time.Duration(milliseconds) * time.Millisecond)
+	for deadline := s.sequencer.Deadline(); !deadline.IsZero() && !deadline.After(end); deadline = s.sequencer.Deadline() {
+		s.now = deadline
+		s.flush(t, true)
+	}
+	s.now = end
+}
+
+func (s *testStore) flush(t *testing.T, isConfirming bool) {
+	for {
+		effects := s.sequencer.Flush(s.now)
+		s.printEffects(t, effects)
+		s.outstanding = append(s.outstanding, effects.Commits...)
+		if !isConfirming || len(s.outstanding) == 0 {
+			return
+		}
+		for _, commit := range s.outstanding {
+			require.Equal(t, s.head, commit.Block.Start)
+			records, err := commit.Block.AppendRecords(nil, 0)
+			require.NoError(t, err)
+			for _, record := range records {
+				s.outcomes[record.Key()] = eventlog.Outcome{Seq: record.Seq}
+			}
+			for _, key := range commit.Tombstones {
+				s.outcomes[key] = eventlog.Outcome{}
+			}
+			s.head = commit.Block.End
+			s.sequencer.Confirm()
+		}
+		s.outstanding = nil
+	}
+}
+
+func (s *testStore) printEffects(t *testing.T, effects Effects) {
+	if effects.Update != nil {
+		confirmed, err := s.queue.Apply(effects.Update, nil)
+		require.NoError(t, err)
+		if effects.Update.GetResetTerm() != 0 {
+			fmt.Fprintf(&s.output, "reset head=%d\n", s.queue.Head.Seq)
+		}
+		for _, record := range confirmed {
+			fmt.Fprintf(&s.output, "confirmed %d %s=%s\n", record.Seq, record.ID, record.Data)
+		}
+	}
+	require.Equal(t, s.queue.Snapshot().GetChanges(), s.sequencer.Snapshot().GetChanges())
+	for _, message := range effects.Messages {
+		name := s.names[message.To.ID]
+		if offer := message.Message.GetOffer(); offer != nil {
+			s.offers[name] = offer
+			fmt.Fprintf(&s.output, "%s: offer index=%d min_seq=%d revision=%d\n", name, offer.GetFirstIndex(), offer.GetMinSeq(), offer.GetMinRevision())
+		} else if restart := message.Message.GetRestart(); restart != nil {
+			fmt.Fprintf(&s.output, "%s: restart %s min_seq=%d retry_after_ms=%d", name, restart.GetCode(), restart.GetMinSeq(), restart.GetRetryAfterMs())
+			for _, duplicate := range restart.GetDuplicates() {
+				fmt.Fprintf(&s.output, " %s=%d", duplicate.GetEventId(), duplicate.GetSeq())
+			}
+			s.output.WriteString("\n")
+		} else {
+			fmt.Fprintf(&s.output, "%s: dropped %v\n", name, message.Message.GetDropped().GetEventIds())
+		}
+	}
+	for _, reply := range effects.Replies {
+		result := reply.Result
+		status := []string{"committed", "duplicate", "server_ahead", "base_unknown", "invalid", "unavailable"}[result.Status]
+		fmt.Fprintf(&s.output, "%s: %s first_seq=%d head=%d duplicates=%v has_turn=%t\n",
+			s.names[reply.To.ID], status, result.FirstSeq, result.HeadSeq, result.Duplicates, result.Turn != "")
+		s.turn = cmp.Or(result.Turn, s.turn)
+	}
+}
+
+func (s *testStore) formatQueue() string {
+	var parts []string
+	for _, event := range s.sequencer.Stats().Events {
+		parts = append(parts, cmp.Or(event.ID, event.ClientID)+"/"+event.State)
+	}
+	return fmt.Sprintf("queue %v", parts)
+}
+
+func (s *testStore) formatStaged(t *testing.T) string {
+	var parts []string
+	for _, change := range s.queue.Snapshot().GetChanges() {
+		records, err := eventlog.DecodeRecords(change.GetRecords())
+		require.NoError(t, err)
+		for _, record := range records {
+			if change.GetKind() == wire.ChangeKind_CHANGE_KIND_STAGE {
+				parts = append(parts, fmt.Sprintf("%s=%s", record.ID, record.Data))
+			}
+		}
+	}
+	return fmt.Sprintf("staged %v", parts)
+}

@@ -1,0 +1,93 @@
+package sequencer
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/tentative"
+)
+
+// stagingArea holds the waiting items whose records the devices already have.
+//
+// A slow group has hundreds of events. Sent on admission, they would occupy a slow
+// link for longer than its round trip, just when the store waits for that link.
+// Staged as they arrive, they enter and leave the queue by reference.
+type stagingArea struct {
+	items   map[uint64]*item // by staged ref
+	size    int
+	lastRef uint64
+}
+
+func (a *stagingArea) add(staged *item) {
+	if a.items == nil {
+		a.items = map[uint64]*item{}
+	}
+	a.lastRef++
+	a.items[a.lastRef], staged.stagedRef = staged, a.lastRef
+	a.size += len(staged.record.Bytes)
+	staged.chain.stagedSize += len(staged.record.Bytes)
+}
+
+func (a *stagingArea) remove(staged *item) {
+	delete(a.items, staged.stagedRef)
+	staged.stagedRef = 0
+	a.size -= len(staged.record.Bytes)
+	staged.chain.stagedSize -= len(staged.record.Bytes)
+}
+
+func (a *stagingArea) addSnapshot(changes *tentative.ChangeList) {
+	for _, ref := range slices.Sorted(maps.Keys(a.items)) {
+		changes.AddStage(ref, a.items[ref].record.Bytes)
+	}
+}
+
+func (s *Sequencer) canStage(waiting *item) bool {
+	size := len(waiting.record.Bytes)
+	return waiting.chain.stagedSize+size <= s.config.ChainWindowSize && s.staged.size+size <= s.config.StagingSize
+}
+
+// stageItems publishes the waiting items of c that its next entry can hold, if
+// other devices will have to wait for that entry.
+func (s *Sequencer) stageItems(c *chain) {
+	if !c.hasWaitingWholeStoreItem() {
+		return
+	}
+	for _, waiting := range c.items[c.queuedCount:] {
+		if waiting.stagedRef != 0 {
+			continue
+		}
+		if !s.canStage(waiting) {
+			return
+		}
+		s.staged.add(waiting)
+		s.changes.AddStage(waiting.stagedRef, waiting.record.Bytes)
+	}
+}
+
+// unstageItem must precede a change of waiting.record.
+func (s *Sequencer) unstageItem(waiting *item) {
+	if waiting.stagedRef != 0 {
+		s.changes.AddRemoveStaged(waiting.stagedRef)
+		s.staged.remove(waiting)
+	}
+}
+
+// publishEnqueue announces that added has joined the queue.
+func (s *Sequencer) publishEnqueue(added *item) {
+	if added.stagedRef == 0 {
+		s.changes.AddEnqueue(added.ref, added.record.Bytes)
+		return
+	}
+	s.changes.AddEnqueueStaged(added.stagedRef, added.ref)
+	s.staged.remove(added)
+}
+
+// publishDequeue announces that removed has left the queue.
+func (s *Sequencer) publishDequeue(removed *item) {
+	if removed.chain.isEnded || !s.canStage(removed) {
+		s.changes.AddRemove(removed.ref)
+		return
+	}
+	s.staged.add(removed)
+	s.changes.AddStageQueued(removed.ref, removed.stagedRef)
+}

@@ -1,0 +1,148 @@
+package decoding
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"unique"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// entryOverhead approximates the memory of an entry without its data.
+const entryOverhead = 1 << 10
+
+// minSharedEnvelopeSize excludes most of the envelopes that only one device receives.
+const minSharedEnvelopeSize = 96
+
+// Cache holds decoded envelopes, blocks and frames by a 128-bit hash of everything that their
+// decoding reads. So a device that receives other bytes than the rest gets the result
+// for its own bytes. A Cache is safe for concurrent use.
+type Cache struct {
+	envelopes table[[]*wire.ServerMessage]
+	blocks    table[[]eventlog.Record]
+	frames    table[decodedFrame]
+}
+
+// NewCache returns a Cache that keeps about the given numbers of bytes, and a quarter
+// as many in envelopes.
+func NewCache(maxBlocksSize, maxFramesSize int) *Cache {
+	c := &Cache{}
+	c.blocks.maxSize, c.frames.maxSize, c.envelopes.maxSize = maxBlocksSize, maxFramesSize, (maxBlocksSize+maxFramesSize)/4
+	return c
+}
+
+// estimateSize allows half of plainSize for the decoded records.
+func estimateSize(plainSize int) int { return entryOverhead + plainSize*3/2 }
+
+// computeKey takes up to 6 parameters.
+func computeKey(data []byte, parameters ...uint64) xxh3.Uint128 {
+	var buffer [64]byte
+	dataHash := xxh3.Hash128(data).Bytes()
+	input := append(buffer[:0], dataHash[:]...)
+	for _, parameter := range parameters {
+		input = binary.LittleEndian.AppendUint64(input, parameter)
+	}
+	return xxh3.Hash128(input)
+}
+
+// internClientIDs spares each device a cache miss per event, when it looks for its own.
+func internClientIDs(records []eventlog.Record) {
+	for index := range records {
+		records[index].ClientID = unique.Make(records[index].ClientID).Value()
+	}
+}
+
+// DecodeEnvelope returns the messages in data, which it does not keep. c may be nil.
+func (c *Cache) DecodeEnvelope(data []byte) ([]*wire.ServerMessage, error) {
+	decode := func() ([]*wire.ServerMessage, error) {
+		var envelope wire.ServerEnvelope
+		err := proto.Unmarshal(data, &envelope)
+		return envelope.GetMessages(), err
+	}
+	if c == nil || len(data) < minSharedEnvelopeSize {
+		return decode()
+	}
+	return c.envelopes.getOrCompute(xxh3.Hash128(data), entryOverhead+len(data), decode)
+}
+
+func (c *Cache) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
+	var isCompressed uint64
+	if block.IsCompressed {
+		isCompressed = 1
+	}
+	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), isCompressed)
+	return c.blocks.getOrCompute(key, estimateSize(block.PlainSize), func() ([]eventlog.Record, error) {
+		records, err := decodeBlock(block)
+		internClientIDs(records)
+		return records, err
+	})
+}
+
+type decodedFrame struct {
+	Update
+	// position is nil if the frame is not part of a stream.
+	position *streamPosition
+}
+
+// streamPosition is the state of a zstd stream after frame.
+type streamPosition struct {
+	// key covers all frames of the stream.
+	key      xxh3.Uint128
+	frame    *wire.Frame
+	previous *streamPosition
+	// decoder is in that state. The first device that continues the stream takes it.
+	decoder atomic.Pointer[wire.FrameDecoder]
+}
+
+// takeDecoder decodes the stream again if the decoder is taken. That happens when two
+// nodes' streams begin alike and then differ, or after an eviction.
+func (p *streamPosition) takeDecoder() *wire.FrameDecoder {
+	if p == nil {
+		return &wire.FrameDecoder{}
+	}
+	if decoder := p.decoder.Swap(nil); decoder != nil {
+		return decoder
+	}
+	var frames []*wire.Frame
+	for ; p != nil; p = p.previous {
+		frames = append(frames, p.frame)
+	}
+	decoder := &wire.FrameDecoder{}
+	for _, frame := range slices.Backward(frames) {
+		_, _ = decoder.Decode(frame) // The frame was decoded before.
+	}
+	return decoder
+}
+
+// decodeFrame advances position if frame is part of a stream.
+func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Update, error) {
+	encoding, size := frame.GetEncoding(), estimateSize(max(int(frame.GetPlainSize()), len(frame.GetData())))
+	isStart, isNext := encoding == wire.Encoding_ENCODING_ZSTD_STREAM_START, encoding == wire.Encoding_ENCODING_ZSTD_STREAM_NEXT
+	var previous *streamPosition
+	var previousKey xxh3.Uint128
+	if isNext && *position != nil {
+		previous, previousKey = *position, (*position).key
+	} else if isStart {
+		size += wire.MaxStreamWindowSize
+	}
+	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()))
+	decoded, err := c.frames.getOrCompute(key, size, func() (decodedFrame, error) {
+		decoder := previous.takeDecoder()
+		update, err := decoder.Decode(frame)
+		decoded := decodedFrame{Update: Update{update, &transition{}}}
+		if err == nil && (isStart || isNext) {
+			decoded.position = &streamPosition{key: key, frame: frame, previous: previous}
+			decoded.position.decoder.Store(decoder)
+		}
+		return decoded, err
+	})
+	if decoded.position != nil {
+		*position = decoded.position
+	}
+	return decoded.Update, err
+}

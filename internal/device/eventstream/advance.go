@@ -1,0 +1,209 @@
+// Package eventstream computes the messages that take a stream's consumer from
+// what it holds to a device's current log.
+//
+// A consumer that applies the messages always holds a confirmed prefix followed
+// by pending events. The cursor of each message describes that state completely,
+// so nothing is stored for a consumer. journal/streams.md gives the reasons.
+//
+// The package does no I/O and reads no clock. A Position is not safe for
+// concurrent use.
+package eventstream
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// MaxDropCount is how many of its latest drops a device remembers.
+const MaxDropCount = 4096
+
+// Drop is the stored outcome of an event that was dropped or refused.
+type Drop struct {
+	EventID string
+	Kind    syncstate.OutcomeKind
+	Reason  string
+}
+
+// Device is a device's state at one instant.
+type Device struct {
+	ClientID string
+	Cursor   eventlog.Cursor
+	// Pending holds the versions that follow Cursor in the device's view.
+	Pending []eventlog.Record
+	// Unresolved lists the events whose outcome is not stored yet. A crash can
+	// make any of them pending again.
+	Unresolved IDList
+	// Drops holds the latest MaxDropCount stored drops.
+	Drops []Drop
+}
+
+// Advance yields the messages for confirmed, which must directly follow
+// p.Confirmed, and then, if that reaches device.Cursor, for the device's pending
+// events. A nil device gives a confirmed-only stream. p moves with each message,
+// so the caller may stop at any of them.
+func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter apiwire.Filter) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		s := step{Position: p, device: device, filter: &filter, yield: yield}
+		if !s.prepare(confirmed) {
+			return
+		}
+		for index := range confirmed {
+			if !s.confirm(&confirmed[index]) {
+				return
+			}
+		}
+		if device != nil && p.Confirmed == device.Cursor && !s.showPending() {
+			return
+		}
+		if s.hasSkipped {
+			s.emit(Message{Kind: Progress})
+		}
+	}
+}
+
+// step is one run of Advance. Its methods return false once the consumer stops.
+type step struct {
+	*Position
+	device *Device
+	filter *apiwire.Filter
+	yield  func(Message) bool
+	// hasSkipped reports that the position has moved since the last message.
+	hasSkipped bool
+}
+
+func (s *step) emit(message Message) bool {
+	message.Cursor, s.hasSkipped = s.String(), false
+	return s.yield(message)
+}
+
+// prepare rolls back the shown events that this step cannot identify.
+func (s *step) prepare(confirmed []eventlog.Record) bool {
+	if s.device == nil {
+		s.open = nil
+		return s.rollBack(0)
+	}
+	if len(s.digests) == s.shown.countIDs() {
+		return true
+	}
+	// The token held only the sum of the later digests. If the versions at hand
+	// give that sum, they are the ones that were shown.
+	digestByID := map[string]uint64{}
+	for _, record := range slices.Concat(confirmed, s.device.Pending) {
+		if record.ClientID == s.device.ClientID {
+			digestByID[record.ID] = computeDigest(&record)
+		}
+	}
+	digests := slices.Clone(s.digests)
+	for _, id := range slices.Collect(s.shown.all())[len(digests):] {
+		digests = append(digests, digestByID[id])
+	}
+	if sumDigests(digests) == s.digestSum {
+		s.digests = digests
+	}
+	return s.rollBack(len(s.digests))
+}
+
+func sumDigests(digests []uint64) (sum uint64) {
+	for _, digest := range digests {
+		sum += digest
+	}
+	return sum
+}
+
+// rollBack retracts the shown events after the first keptCount, if there are any.
+func (s *step) rollBack(keptCount int) bool {
+	if keptCount == s.shown.countIDs() {
+		return true
+	}
+	s.digests = s.digests[:keptCount]
+	s.digestSum = sumDigests(s.digests)
+	retractedIDs := s.shown.truncate(keptCount)
+	return planted.IsActive(planted.OmitRollback) || s.emit(Message{Kind: Rollback, EventIDs: retractedIDs})
+}
+
+func (s *step) confirm(record *eventlog.Record) bool {
+	isMatch := s.filter.Matches(&record.Event)
+	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.contains(record.ID)
+	switch {
+	case isOpen && isMatch && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
+		s.shown.Remove(record.ID)
+		s.digestSum -= s.digests[0]
+		s.digests = s.digests[1:]
+	case isMatch || (isOpen && s.shown.contains(record.ID)):
+		if !s.rollBack(0) {
+			return false
+		}
+	}
+	if isOpen {
+		s.open.Remove(record.ID)
+	}
+	s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
+	if !isMatch {
+		s.hasSkipped = true
+		return true
+	}
+	return s.emit(Message{Kind: Confirmed, Event: record.Event})
+}
+
+func (s *step) showPending() bool {
+	pending, keptCount := s.device.Pending, 0
+	for ; len(pending) > 0 && keptCount < len(s.digests); pending = pending[1:] {
+		if s.filter.Matches(&pending[0].Event) {
+			if computeDigest(&pending[0]) != s.digests[keptCount] {
+				break
+			}
+			keptCount++
+		}
+	}
+	if !s.rollBack(keptCount) || !s.reportDrops() {
+		return false
+	}
+	for index := range pending {
+		record := &pending[index]
+		if !s.filter.Matches(&record.Event) {
+			continue
+		}
+		digest := computeDigest(record)
+		s.shown.Append(record.ID)
+		s.digests, s.digestSum = append(s.digests, digest), s.digestSum+digest
+		if !s.open.contains(record.ID) {
+			s.open.Append(record.ID)
+		}
+		if !s.emit(Message{Kind: Pending, Event: record.Event}) {
+			return false
+		}
+	}
+	return true
+}
+
+// reportDrops ends the open events that the device has resolved. The consumer is
+// at the device's cursor, so it has already passed those that were confirmed.
+func (s *step) reportDrops() bool {
+	drops := s.device.Drops
+	for id := range slices.Clone(s.open).all() {
+		if s.device.Unresolved.contains(id) {
+			continue
+		}
+		s.open.Remove(id)
+		message := Message{Kind: Dropped, EventIDs: []string{id}}
+		if index := slices.IndexFunc(drops, func(drop Drop) bool { return drop.EventID == id }); index >= 0 {
+			message.Reason = drops[index].Reason
+			if drops[index].Kind == syncstate.Refused {
+				message.Kind = Refused
+			}
+		} else if len(drops) < MaxDropCount {
+			// No drop was forgotten, so the event belongs to another copy of the device.
+			s.hasSkipped = true
+			continue
+		}
+		if !s.emit(message) {
+			return false
+		}
+	}
+	return true
+}

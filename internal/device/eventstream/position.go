@@ -1,0 +1,100 @@
+package eventstream
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	tokenFormatVersion = 1
+	// tokenDigestCount is how many shown versions a token identifies one by one.
+	tokenDigestCount = 8
+	// maxTokenIDCount bounds the work that a damaged token can cause.
+	maxTokenIDCount = 1 << 24
+)
+
+// Position is what a consumer holds: a confirmed prefix followed by pending
+// events. Advance modifies it in place, so it must not be copied.
+type Position struct {
+	Confirmed eventlog.Cursor
+	// shown lists the pending events that the consumer holds.
+	shown IDList
+	// digests identifies the versions in shown. After ParsePosition it may cover
+	// only the first tokenDigestCount, until Advance restores the others.
+	digests []uint64
+	// digestSum is the sum of the digests of all versions in shown.
+	digestSum uint64
+	// open lists the events that were shown and have had no final message.
+	open IDList
+}
+
+// pendingToken is the part of a token that follows the confirmed cursor and a dot,
+// as JSON in unpadded base64url.
+type pendingToken struct {
+	Version int    `json:"v"`
+	Shown   IDList `json:"s,omitempty"`
+	Open    IDList `json:"o"`
+	// Digests holds big-endian 64-bit values: the sum, then the first digests.
+	Digests []byte `json:"d"`
+}
+
+func computeDigest(record *eventlog.Record) uint64 {
+	return eventlog.Cursor{}.Advance(record.Bytes, 0).Hash
+}
+
+// String returns the token of p. Without open events it is that of p.Confirmed.
+func (p *Position) String() string {
+	if len(p.open) == 0 {
+		return p.Confirmed.String()
+	}
+	token := pendingToken{Version: tokenFormatVersion, Shown: p.shown, Open: p.open}
+	token.Digests = binary.BigEndian.AppendUint64(nil, p.digestSum)
+	for _, digest := range p.digests[:min(len(p.digests), tokenDigestCount)] {
+		token.Digests = binary.BigEndian.AppendUint64(token.Digests, digest)
+	}
+	encoded, _ := json.Marshal(token) // Strings and integers always encode.
+	return p.Confirmed.String() + "." + base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+// ParsePosition parses the result of Position.String.
+func ParsePosition(text string) (*Position, error) {
+	confirmedText, pendingText, hasPending := strings.Cut(text, ".")
+	confirmed, err := eventlog.ParseCursor(confirmedText)
+	if err != nil {
+		return nil, err
+	}
+	position := &Position{Confirmed: confirmed}
+	if !hasPending {
+		return position, nil
+	}
+	var token pendingToken
+	encoded, err := base64.RawURLEncoding.DecodeString(pendingText)
+	if err != nil || json.Unmarshal(encoded, &token) != nil || !token.isValid() {
+		return nil, fmt.Errorf("cursor %.64q is not a version %d stream cursor: %w", text, tokenFormatVersion, eventlog.ErrInvalid)
+	}
+	position.shown, position.open, position.digestSum = token.Shown, token.Open, binary.BigEndian.Uint64(token.Digests)
+	for digest := range slices.Chunk(token.Digests[8:], 8) {
+		position.digests = append(position.digests, binary.BigEndian.Uint64(digest))
+	}
+	return position, nil
+}
+
+func (t *pendingToken) isValid() bool {
+	for _, list := range []IDList{t.Shown, t.Open} {
+		for _, part := range list {
+			if part.First < noCounter || part.Count < 1 || part.Count > maxTokenIDCount || (part.First == noCounter && part.Count > 1) {
+				return false
+			}
+		}
+		if list.countIDs() > maxTokenIDCount {
+			return false
+		}
+	}
+	return t.Version == tokenFormatVersion && len(t.Digests) == 8*(1+min(t.Shown.countIDs(), tokenDigestCount))
+}

@@ -1,0 +1,233 @@
+package syncstate
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	// Pushing pauses at a number of unresolved bytes that starts at minInFlightSize
+	// on each connection and grows with the resolved bytes. An answer to an offer
+	// waits behind an upload, and 256 KiB take 4 s at 0.5 Mbit/s.
+	minInFlightSize = 16 << 10
+	maxInFlightSize = 256 << 10
+	// A chain restarts after pushTimeout without an outcome or an offer, plus the
+	// time that its bytes take at minUploadRate, in bytes per second.
+	pushTimeout   = 15 * time.Second
+	minUploadRate = 8 << 10
+	// The delays between consecutive failed chains double between these bounds.
+	minRetryDelay = 25 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+)
+
+var errPushTimeout = errors.New("push timed out")
+
+// chain is the sequence of pushes that the server holds for this connection. The
+// sent events are a prefix of the unresolved pending events.
+type chain struct {
+	number    uint64
+	nextIndex uint64
+	// eventCount and size describe the sent events that are unresolved.
+	eventCount, size int
+	offer            *wire.Offer // the latest, until it is answered
+	resolvedSize     int         // on this connection
+	// progressTime is when the chain was last known to be alive; zero means now.
+	progressTime time.Time
+
+	// The next chain starts no earlier than at minSeq and retryTime.
+	minSeq       uint64
+	retryTime    time.Time
+	failureCount int
+}
+
+func (c *chain) recordResolution(resolved *pendingEvent) {
+	if resolved.sent != nil {
+		c.eventCount--
+		c.size -= len(resolved.sent.record.Bytes)
+		c.resolvedSize += len(resolved.sent.record.Bytes)
+		resolved.sent = nil
+	}
+	c.progressTime, c.failureCount = time.Time{}, 0
+}
+
+func (c *chain) getInFlightLimit() int { return min(minInFlightSize+c.resolvedSize, maxInFlightSize) }
+
+func (m *Machine) endChain() {
+	for _, pending := range m.pending.events[:m.findUnsentIndex()] {
+		pending.sent = nil
+	}
+	c := &m.connection.chain
+	c.eventCount, c.size, c.offer = 0, 0, nil
+}
+
+// failChain ends the chain and delays the next by at least minDelay.
+func (m *Machine) failChain(now time.Time, minDelay time.Duration) {
+	m.endChain()
+	c := &m.connection.chain
+	if c.failureCount > 0 {
+		minDelay = max(minDelay, min(minRetryDelay<<min(c.failureCount, 10), maxRetryDelay))
+	}
+	c.failureCount++
+	c.retryTime = now.Add(minDelay)
+}
+
+// findUnsentIndex returns the index of the first pending event that needs a push,
+// or the number of pending events.
+func (m *Machine) findUnsentIndex() int {
+	if index := slices.IndexFunc(m.pending.events, func(pending *pendingEvent) bool { return pending.sent == nil && pending.outcome == nil }); index >= 0 {
+		return index
+	}
+	return len(m.pending.events)
+}
+
+func (m *Machine) receiveOffer(offer *wire.Offer) {
+	if c := &m.connection.chain; offer.GetChain() == c.number && c.eventCount > 0 {
+		c.offer, c.progressTime = offer, time.Time{}
+	}
+}
+
+func (m *Machine) receiveRestart(now time.Time, restart *wire.Restart) {
+	m.headSeq = max(m.headSeq, restart.GetMinSeq())
+	for _, duplicate := range restart.GetDuplicates() {
+		// A later event arrives with the log. An earlier one was delivered before it
+		// was pending, as when the app starts from a cursor; the view already has it.
+		if own := m.findUnresolved(m.config.ClientID, duplicate.GetEventId()); own != nil && duplicate.GetSeq() <= m.cursor.Seq {
+			logged := own.original.Event
+			logged.Seq = duplicate.GetSeq()
+			m.resolveConfirmed(own, &logged)
+		}
+	}
+	c := &m.connection.chain
+	if c.eventCount == 0 || (restart.GetChain() != 0 && restart.GetChain() != c.number) {
+		return
+	}
+	c.minSeq = restart.GetMinSeq()
+	delay := time.Duration(restart.GetRetryAfterMs()) * time.Millisecond
+	if code := restart.GetCode(); delay == 0 && code != wire.CodeChainBroken {
+		m.endChain()
+		return
+	}
+	m.pushError = &ServerError{Code: restart.GetCode(), Message: restart.GetMessage(), RetryAfterMs: restart.GetRetryAfterMs()}
+	if restart.GetCode() == wire.CodeServerAhead {
+		c.failureCount = 0 // contention is no failure
+	}
+	m.failChain(now, delay)
+}
+
+func (m *Machine) advanceChain(now time.Time) {
+	c := &m.connection.chain
+	if c.eventCount == 0 {
+		c.offer = nil
+	} else if !c.progressTime.IsZero() && !now.Before(c.getDeadline()) {
+		m.pushError = errPushTimeout
+		m.failChain(now, 0)
+	}
+	hasScratch := m.answerOffer(now)
+	m.pushUnsentEvents(now, hasScratch)
+	if c.eventCount > 0 {
+		if c.progressTime.IsZero() {
+			c.progressTime = now
+		}
+		m.setDeadline(c.getDeadline())
+	} else if now.Before(c.retryTime) {
+		m.setDeadline(c.retryTime)
+	}
+}
+
+func (c *chain) getDeadline() time.Time {
+	return c.progressTime.Add(pushTimeout + time.Duration(c.size/minUploadRate)*time.Second)
+}
+
+// answerOffer replays the chain if the connection has reached the state that the
+// offer names. It reports whether m.scratch then holds the base for new events.
+func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
+	queue, c := &m.connection.queue, &m.connection.chain
+	offer := c.offer
+	if offer == nil || offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
+		return false
+	}
+	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
+	changed, err := m.replayChain(queue.Entries, offer.GetFirstIndex(), hasUnsent)
+	if err != nil {
+		m.pushError = err
+		if errors.Is(err, errCircularWait) {
+			// A replay covers the whole chain, so only a new chain can replace the outdated version.
+			m.endChain()
+		}
+		// Otherwise the offer stays open, and the chain keeps its position, until the queue changes.
+		return false
+	}
+	if c.offer = nil; c.size > wire.MaxChainSize {
+		m.failChain(now, 0)
+		return false
+	}
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
+		Chain: c.number, Term: queue.Term, OfferNumber: offer.GetNumber(), BaseSeq: m.cursor.Seq, Revision: queue.Revision, Versions: changed,
+	}}})
+	return hasUnsent
+}
+
+// selectUnsentEvents returns the events that may be pushed now. During catch-up,
+// those are only the leading ones with keys, which the backlog rarely touches.
+func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
+	c := &m.connection.chain
+	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq {
+		return nil
+	}
+	size := c.size
+	for _, pending := range m.pending.events[m.findUnsentIndex():] {
+		if pending.outcome != nil {
+			continue
+		}
+		if size >= c.getInFlightLimit() || c.eventCount+len(selected) >= wire.MaxChainEventCount ||
+			(!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore()) {
+			break
+		}
+		selected = append(selected, pending)
+		size += len(pending.original.Bytes)
+	}
+	return selected
+}
+
+func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
+	selected := m.selectUnsentEvents(now)
+	if len(selected) == 0 {
+		return
+	}
+	// Replaying on the queue before the first push makes it likely that the version
+	// survives its offer, and a changed version costs everyone behind it a replay.
+	isSpeculative := slices.ContainsFunc(selected, func(pending *pendingEvent) bool { return m.dependsOnQueue(pending.original.ConflictKeys) })
+	if !hasQueueInScratch {
+		var queue []tentative.Entry
+		if isSpeculative {
+			queue = m.connection.queue.Entries
+		}
+		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
+	}
+	c := &m.connection.chain
+	if c.eventCount == 0 {
+		// With nothing in flight, a new chain lets the server forget idle devices.
+		c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
+	}
+	push := &wire.Push{Chain: c.number, BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
+	for _, pending := range selected {
+		if len(push.Versions) > 0 && c.size >= c.getInFlightLimit() {
+			break // replacements are larger than their originals
+		}
+		pending.sent, pending.chainIndex = m.replayStep(pending), c.nextIndex
+		c.nextIndex++
+		c.eventCount++
+		c.size += len(pending.sent.record.Bytes)
+		message := encodeVersion(pending)
+		if message.OriginalScope != nil && (hasQueueInScratch || isSpeculative) {
+			push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(pending.sent.record.ConflictKeys)
+		}
+		push.Versions = append(push.Versions, message)
+	}
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+}

@@ -1,0 +1,156 @@
+// Package syncstate is the sync state machine of a device.
+//
+// It holds a prefix of the confirmed log as a cursor and a view, and the pending
+// events as they were committed. Those are replayed in two ways, each from the
+// original: on the confirmed view for the app, and on the confirmed view plus the
+// rebase queue for the server. The app never sees the second.
+//
+// The package does no I/O and reads no clock. A Machine is not safe for
+// concurrent use.
+package syncstate
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// Machine synchronizes one store on one device.
+type Machine struct {
+	config Config
+
+	cursor, checkpointCursor eventlog.Cursor
+	// confirmed holds the writes since the last checkpoint, on top of the rest.
+	confirmed *layer
+	pending   pendingList
+
+	// local holds the effects of localRecords, the results for the first
+	// localCount pending events.
+	local        layer
+	localRecords []eventlog.Record
+	localCount   int
+	isLocalStale bool
+	scratch      scratchView
+
+	connection connection
+	headSeq    uint64
+	pushError  error
+	deadline   time.Time
+	effects    Effects
+	// lastBatchSize is the capacity that the next Effects.Confirmed starts with.
+	lastBatchSize int
+}
+
+// connection is the state that ends with a connection.
+type connection struct {
+	isWelcomed, isCurrent bool
+	decoder               decoding.Decoder
+	queue                 tentative.Queue
+	// waitStartTime is when the device began to wait for announced data, or zero.
+	waitStartTime time.Time
+	chain         chain
+}
+
+// isInStep reports whether the connection delivers live updates.
+func (c *connection) isInStep() bool { return c.queue.Term != 0 }
+
+// New returns a disconnected Machine. A zero state.Cursor is the start of the log.
+func New(config Config, state State) *Machine {
+	if state.Cursor == (eventlog.Cursor{}) {
+		state.Cursor = eventlog.StartCursor(config.StoreID)
+	}
+	if state.View == nil {
+		state.View = new(keyvalue.Table)
+	}
+	m := &Machine{
+		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
+		confirmed: &layer{stored: state.View},
+	}
+	m.local.base, m.scratch.base = m.confirmed, m.confirmed
+	for _, pending := range state.Pending {
+		m.addPending(pending)
+	}
+	return m
+}
+
+// Commit adds a valid event that is already durable to the pending events.
+func (m *Machine) Commit(event eventlog.Event) { m.addPending(Pending{Event: event}) }
+
+// Connect starts a new connection and queues its Hello.
+func (m *Machine) Connect(_ time.Time, token string) {
+	m.Disconnect()
+	m.connection.decoder.Cache = m.config.DecodeCache
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
+		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: m.cursor.Seq, CursorHash: m.cursor.Hash, Token: token,
+	}}})
+}
+
+// Disconnect forgets the connection. Pending events stay pending.
+func (m *Machine) Disconnect() {
+	m.endChain()
+	m.scratch.reset()
+	m.connection, m.effects.Messages, m.deadline = connection{}, nil, time.Time{}
+}
+
+func (m *Machine) send(message *wire.ClientMessage) {
+	m.effects.Messages = append(m.effects.Messages, message)
+}
+
+// Flush does the work that the inputs since the last call require, once for all of them.
+func (m *Machine) Flush(now time.Time) Effects {
+	m.deadline = time.Time{}
+	m.effects.Checkpoint = m.takeCheckpoint()
+	if m.connection.isWelcomed {
+		m.advanceChain(now)
+		m.checkDelivery(now)
+	}
+	effects := m.effects
+	m.effects, m.lastBatchSize = Effects{}, min(len(effects.Confirmed), 64)
+	return effects
+}
+
+// Deadline returns when Flush must be called without further input, or the zero time.
+func (m *Machine) Deadline() time.Time { return m.deadline }
+
+func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.deadline, at) }
+
+func (m *Machine) takeCheckpoint() *Checkpoint {
+	outcomes, deferred := m.pending.takeOutcomes(m.cursor.Seq)
+	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 {
+		return nil
+	}
+	m.checkpointCursor = m.cursor
+	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
+	changes := m.confirmed.mergeIntoStored()
+	return &Checkpoint{Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred}
+}
+
+// ConfirmedView returns the state at the cursor. It is valid until the next input.
+func (m *Machine) ConfirmedView() View { return m.confirmed }
+
+// View returns the confirmed state plus the effects of PendingEvents. It is
+// valid until the next input.
+func (m *Machine) View() View {
+	m.replayLocally()
+	return &m.local
+}
+
+// PendingEvents returns the pending events as replayed on the confirmed log,
+// without those that the replay drops. The caller must not modify the result.
+func (m *Machine) PendingEvents() []eventlog.Record {
+	m.replayLocally()
+	return m.localRecords[:len(m.localRecords):len(m.localRecords)]
+}
+
+// Status returns the current progress.
+func (m *Machine) Status() Status {
+	return Status{
+		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: m.pushError,
+		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isInStep() && m.connection.isCurrent,
+	}
+}

@@ -1,0 +1,94 @@
+package syncstate
+
+import (
+	"bytes"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// pendingEvent is an event from its commit until its outcome is reported.
+type pendingEvent struct {
+	original eventlog.Record
+	// position counts the events committed before this one, since New.
+	position int
+	// sent is the version that the open chain has at chainIndex, or nil.
+	sent       *version
+	chainIndex uint64
+	// outcome is reported once the cursor has reached outcomeSeq, so that the view
+	// shows the events that caused a drop.
+	outcome    *Outcome
+	outcomeSeq uint64
+}
+
+// pendingList holds the pending events in commit order.
+type pendingList struct {
+	events        []*pendingEvent
+	byID          map[string]*pendingEvent
+	nextPosition  int
+	newlyResolved []*pendingEvent
+}
+
+func (m *Machine) addPending(pending Pending) {
+	list := &m.pending
+	if list.byID[pending.Event.ID] != nil {
+		return
+	}
+	if list.byID == nil {
+		list.byID = map[string]*pendingEvent{}
+	}
+	pending.Event.ClientID, pending.Event.Seq = m.config.ClientID, 0
+	added := &pendingEvent{original: eventlog.NewRecord(&pending.Event), position: list.nextPosition, outcome: pending.Outcome}
+	list.nextPosition++
+	list.events = append(list.events, added)
+	list.byID[added.original.ID] = added
+}
+
+// findUnresolved returns the pending event with this identity, unless it has an outcome.
+func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
+	if clientID != m.config.ClientID {
+		return nil
+	}
+	if found := m.pending.byID[id]; found != nil && found.outcome == nil {
+		return found
+	}
+	return nil
+}
+
+// resolveConfirmed accepts any version in the log as the event's outcome.
+func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Event) {
+	record := eventlog.NewRecord(logged)
+	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: !bytes.Equal(record.Bytes, resolved.original.Bytes)}, record.Seq)
+}
+
+func (m *Machine) resolveDropped(resolved *pendingEvent, seq uint64) {
+	outcome := Outcome{Kind: Dropped, Event: resolved.original.Event, Reason: "an earlier replay dropped the event"}
+	if sent := resolved.sent; sent != nil && sent.record.IsTombstone() {
+		outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
+	}
+	m.resolve(resolved, outcome, seq)
+}
+
+func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
+	resolved.outcome, resolved.outcomeSeq = &outcome, seq
+	m.pending.newlyResolved = append(m.pending.newlyResolved, resolved)
+	m.connection.chain.recordResolution(resolved)
+	m.isLocalStale, m.pushError = true, nil
+}
+
+// takeOutcomes removes the events whose outcomes can be reported in commit order,
+// and lists the new outcomes that must wait.
+func (l *pendingList) takeOutcomes(cursorSeq uint64) (outcomes, deferred []Outcome) {
+	for len(l.events) > 0 && l.events[0].outcome != nil && l.events[0].outcomeSeq <= cursorSeq {
+		outcomes = append(outcomes, *l.events[0].outcome)
+		delete(l.byID, l.events[0].original.ID)
+		l.events[0] = nil
+		l.events = l.events[1:]
+	}
+	for _, resolved := range l.newlyResolved {
+		if l.byID[resolved.original.ID] == resolved {
+			deferred = append(deferred, *resolved.outcome)
+		}
+	}
+	l.newlyResolved = nil
+	return outcomes, deferred
+}

@@ -1,0 +1,163 @@
+package syncstate
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// The times after which a device that knows of newer events pulls them over a new
+// connection. Catch-up may have to wait for admission.
+const (
+	liveDeliveryTimeout    = 10 * time.Second
+	catchUpDeliveryTimeout = 2 * time.Minute
+)
+
+// Receive handles one message. After an error, the caller must close the
+// connection; the state up to the error stays valid.
+func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
+	switch body := message.GetBody().(type) {
+	case *wire.ServerMessage_Welcome:
+		m.connection.isWelcomed, m.connection.isCurrent = true, true
+		m.headSeq = max(m.cursor.Seq, body.Welcome.GetHeadSeq())
+	case *wire.ServerMessage_Block:
+		return m.receiveBlock(body.Block.Decode())
+	case *wire.ServerMessage_Frame:
+		return m.receiveFrame(body.Frame)
+	case *wire.ServerMessage_Offer:
+		m.receiveOffer(body.Offer)
+	case *wire.ServerMessage_Restart:
+		m.receiveRestart(now, body.Restart)
+	case *wire.ServerMessage_Dropped:
+		m.headSeq = max(m.headSeq, body.Dropped.GetSeq())
+		for _, id := range body.Dropped.GetEventIds() {
+			if dropped := m.findUnresolved(m.config.ClientID, id); dropped != nil {
+				m.resolveDropped(dropped, body.Dropped.GetSeq())
+			}
+		}
+	case *wire.ServerMessage_Heartbeat:
+		m.headSeq, m.connection.isCurrent = max(m.headSeq, body.Heartbeat.GetHeadSeq()), body.Heartbeat.GetIsCurrent()
+		if id := body.Heartbeat.GetPingId(); id != 0 {
+			m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})
+		}
+	case *wire.ServerMessage_Error:
+		failure := body.Error
+		return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl()}
+	}
+	return nil
+}
+
+func (m *Machine) receiveBlock(block eventlog.Block) error {
+	m.connection.queue, m.connection.waitStartTime = tentative.Queue{}, time.Time{}
+	if block.End.Seq > m.cursor.Seq {
+		records, err := m.decodeBlock(block)
+		if err != nil {
+			return err
+		}
+		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), block.End); err != nil {
+			return err
+		}
+	}
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Progress{Progress: &wire.Progress{Seq: block.End.Seq}}})
+	return nil
+}
+
+// decodeBlock returns the records that follow the cursor, which precedes block.End.
+func (m *Machine) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
+	if block.Start.Seq > m.cursor.Seq {
+		return nil, fmt.Errorf("block starts after seq %d, but the cursor is at seq %d: %w", block.Start.Seq, m.cursor.Seq, eventlog.ErrInvalid)
+	}
+	records, err := m.connection.decoder.DecodeBlock(block)
+	if err != nil {
+		return nil, fmt.Errorf("read block at cursor seq %d: %w", m.cursor.Seq, err)
+	}
+	start := block.Start
+	for ; start.Seq < m.cursor.Seq; records = records[1:] {
+		start = start.Advance(records[0].Bytes, 1)
+	}
+	if start != m.cursor {
+		return nil, fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", start.Hash, m.cursor.Seq, m.cursor.Hash, eventlog.ErrHistoryMismatch)
+	}
+	return records, nil
+}
+
+func (m *Machine) receiveFrame(frame *wire.Frame) error {
+	update, err := m.connection.decoder.DecodeFrame(frame)
+	if err != nil {
+		return err
+	}
+	if update.GetResetTerm() != 0 && update.Head() != m.cursor {
+		m.connection.queue = tentative.Queue{}
+		return fmt.Errorf("reset has seq %d and hash %016x, expected %d and %016x: %w",
+			update.GetHeadSeq(), update.GetHeadHash(), m.cursor.Seq, m.cursor.Hash, eventlog.ErrCorrupt)
+	}
+	if count := len(m.effects.Confirmed); planted.IsActive(planted.SkipEventAtLiveSwitch) && count > 1 && !m.connection.isInStep() {
+		m.effects.Confirmed = slices.Delete(m.effects.Confirmed, count-2, count-1)
+	}
+	records, err := update.Apply(&m.connection.queue, m.effects.Confirmed, m.lastBatchSize)
+	if err != nil {
+		return err
+	}
+	m.connection.waitStartTime = time.Time{}
+	return m.applyConfirmed(records, update.Head())
+}
+
+// applyConfirmed applies the records that extend Effects.Confirmed. They are
+// verified to lead from the cursor to end.
+func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor) error {
+	firstIndex := len(m.effects.Confirmed)
+	m.headSeq = max(m.headSeq, end.Seq)
+	m.isLocalStale = m.isLocalStale || len(records) > firstIndex
+	for index := firstIndex; index < len(records); index++ {
+		event := &records[index].Event
+		if err := m.reduceForeign(m.confirmed, event); err != nil {
+			for _, applied := range records[firstIndex:index] {
+				m.cursor = m.cursor.Advance(applied.Bytes, 1)
+			}
+			m.effects.Confirmed, m.connection.queue = records[:index:index], tentative.Queue{}
+			return &ReducerError{Seq: event.Seq, Err: err}
+		}
+		m.scratch.confirm(&records[index])
+		if own := m.findUnresolved(event.ClientID, event.ID); own != nil {
+			m.resolveConfirmed(own, event)
+		}
+	}
+	m.cursor, m.effects.Confirmed = end, records
+	return nil
+}
+
+// reduceForeign applies an event that this device can no longer change.
+func (m *Machine) reduceForeign(target *layer, event *eventlog.Event) error {
+	err := target.reduce(m.config.Reduce, event)
+	if err != nil && m.config.SkipEvent != nil && m.config.SkipEvent(event, err) {
+		return nil
+	}
+	return err
+}
+
+// checkDelivery ends a connection that announces data and does not deliver it.
+func (m *Machine) checkDelivery(now time.Time) {
+	c, timeout := &m.connection, catchUpDeliveryTimeout
+	if c.isInStep() {
+		timeout = liveDeliveryTimeout
+	}
+	if m.headSeq <= m.cursor.Seq && c.chain.offer == nil {
+		c.waitStartTime = time.Time{}
+		return
+	}
+	if c.waitStartTime.IsZero() {
+		c.waitStartTime = now
+	}
+	if deadline := c.waitStartTime.Add(timeout); now.Before(deadline) {
+		m.setDeadline(deadline)
+	} else {
+		m.effects.Err = fmt.Errorf("no data for %v at seq %d, head %d: %w", timeout, m.cursor.Seq, m.headSeq, os.ErrDeadlineExceeded)
+	}
+}

@@ -1,0 +1,228 @@
+package syncstate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// errCircularWait reports a reducer failure on another author's event that is behind an
+// outdated version of this device. That author may be waiting for the version's replay.
+var errCircularWait = errors.New("an earlier queued version of this device is outdated")
+
+// version is the result of replaying a pending event: itself, a replacement or a tombstone.
+type version struct {
+	record     eventlog.Record
+	dropKind   OutcomeKind
+	dropReason string
+}
+
+func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) *version {
+	tombstone := eventlog.Event{ClientID: original.ClientID, ID: original.ID, ConflictKeys: original.ConflictKeys}
+	return &version{record: eventlog.NewRecord(&tombstone), dropKind: kind, dropReason: reason}
+}
+
+// replayEvent rebases original on target and applies the result to it.
+func (m *Machine) replayEvent(target *layer, original *eventlog.Record) *version {
+	decision, err := m.callRebase(target, original.Event)
+	if decision.IsDropped {
+		return newTombstone(original, Dropped, decision.Reason)
+	}
+	result := &version{record: *original}
+	if replacement := decision.Replacement; replacement != nil {
+		result.record = eventlog.NewRecord(&eventlog.Event{
+			ClientID: original.ClientID, ID: original.ID, Type: replacement.Type, Data: replacement.Data, ConflictKeys: replacement.ConflictKeys,
+		})
+		err = result.record.Validate()
+	}
+	if err == nil {
+		// An event that its author cannot reduce would stop every device.
+		err = target.reduce(m.config.Reduce, &result.record.Event)
+	}
+	if err != nil {
+		return newTombstone(original, Refused, err.Error())
+	}
+	return result
+}
+
+// callRebase takes event by value, so that the app may edit and return its copy.
+func (m *Machine) callRebase(view View, event eventlog.Event) (decision Decision, err error) {
+	if m.config.Rebase == nil {
+		return Decision{}, nil
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("rebase function panicked: %v", cause)
+		}
+	}()
+	return m.config.Rebase(view, &event), nil
+}
+
+// replayLocally brings the app's view up to date. It runs only when the app
+// reads, so a long backlog costs at most one replay per batch.
+func (m *Machine) replayLocally() {
+	if m.isLocalStale {
+		m.local.clear()
+		m.localRecords, m.localCount, m.isLocalStale = nil, 0, false
+	}
+	for _, pending := range m.pending.events[m.localCount:] {
+		if pending.outcome != nil {
+			continue
+		}
+		if result := m.replayEvent(&m.local, &pending.original); !result.record.IsTombstone() {
+			m.localRecords = append(m.localRecords, result.record)
+		}
+	}
+	m.localCount = len(m.pending.events)
+}
+
+// chainReplay walks the queue and the chain together, on m.scratch.
+type chainReplay struct {
+	machine *Machine
+	// remaining are the pending events that have not been applied.
+	remaining []*pendingEvent
+	// The sent events from firstIndex on are replayed; earlier ones keep their version.
+	firstIndex uint64
+	changes    []versionChange
+	// failures lists the queued events and sent versions so far that the reducer failed on.
+	failures []queueFailure
+	// hasOutdatedVersion is set once a sent version has changed or failed in the reducer.
+	hasOutdatedVersion bool
+	// err is set once an event was replayed without a queued event that it depends on.
+	err error
+}
+
+type versionChange struct {
+	pending  *pendingEvent
+	previous *version
+}
+
+type queueFailure struct {
+	event *eventlog.Event
+	err   error
+	// isCircular marks another author's event that is behind an outdated sent version.
+	isCircular bool
+}
+
+// replayChain applies the sent events, each at its position in queue or else at
+// the end, and returns the versions that changed. If isComplete, m.scratch ends up
+// with all of queue, as new events need it.
+//
+// A queued event that the reducer fails on is passed over: usually it is a version
+// that its author has yet to replay. That is an error, which changes no version,
+// only if a replayed event in queue depends on it. The server accepts no replay as
+// proof for an event that the device did not see in the queue.
+func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, err error) {
+	m.scratch.rewind()
+	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
+	for _, entry := range queue {
+		if len(r.remaining) == 0 && !isComplete {
+			break
+		}
+		if m.scratch.skipStep(entry.Record, false) {
+			continue
+		}
+		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil {
+			// An attempt from another chain is superseded or makes this chain restart.
+			if own.sent != nil {
+				r.applyThrough(own.position)
+				r.checkDependencies(own)
+			}
+			continue
+		}
+		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event); err != nil {
+			r.failures = append(r.failures, queueFailure{&entry.Event, err, r.hasOutdatedVersion})
+			continue
+		}
+		m.scratch.endStep(entry.Record, false)
+	}
+	r.applyThrough(m.pending.nextPosition)
+	m.scratch.hasFailure = len(r.failures) > 0
+	for _, change := range r.changes {
+		if r.err != nil {
+			m.setSentVersion(change.pending, change.previous)
+		} else {
+			changed = append(changed, encodeVersion(change.pending))
+		}
+	}
+	return changed, r.err
+}
+
+func (r *chainReplay) checkDependencies(own *pendingEvent) {
+	if errors.Is(r.err, errCircularWait) {
+		return
+	}
+	for _, failure := range r.failures {
+		failed := failure.event
+		if own.chainIndex >= r.firstIndex && own.original.ConflictKeys.Union(own.sent.record.ConflictKeys).DependsOn(failed.ConflictKeys) {
+			r.err = fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)
+			if failure.isCircular {
+				r.err = fmt.Errorf("%w: %w", errCircularWait, r.err)
+				return
+			}
+		}
+	}
+}
+
+func (m *Machine) setSentVersion(pending *pendingEvent, sent *version) {
+	m.connection.chain.size += len(sent.record.Bytes) - len(pending.sent.record.Bytes)
+	pending.sent = sent
+}
+
+func (r *chainReplay) applyThrough(position int) {
+	m := r.machine
+	for ; len(r.remaining) > 0 && r.remaining[0].position <= position; r.remaining = r.remaining[1:] {
+		pending := r.remaining[0]
+		needsReplay := pending.chainIndex >= r.firstIndex
+		switch {
+		case pending.outcome != nil || m.scratch.skipStep(&pending.sent.record, needsReplay):
+		case !needsReplay:
+			// The version is outdated, or was replayed on queued events that this view lacks.
+			if err := m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event); err != nil {
+				r.hasOutdatedVersion = true
+				r.failures = append(r.failures, queueFailure{&pending.sent.record.Event, err, false})
+			} else {
+				m.scratch.endStep(&pending.sent.record, false)
+			}
+		default:
+			result := m.replayStep(pending)
+			if !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes) {
+				r.hasOutdatedVersion = true
+				r.changes = append(r.changes, versionChange{pending, pending.sent})
+			}
+			m.setSentVersion(pending, result)
+		}
+	}
+}
+
+// replayStep replays pending as the next step of m.scratch.
+func (m *Machine) replayStep(pending *pendingEvent) *version {
+	result := m.replayEvent(m.scratch.beginStep(), &pending.original)
+	m.scratch.endStep(&result.record, true)
+	return result
+}
+
+func encodeVersion(pending *pendingEvent) *wire.Version {
+	message := &wire.Version{Index: pending.chainIndex, Record: pending.sent.record.Bytes}
+	if original := pending.original.ConflictKeys; !original.Equal(pending.sent.record.ConflictKeys) {
+		message.OriginalScope = wire.EncodeScope(original)
+	}
+	return message
+}
+
+// dependsOnQueue reports whether scope depends on a queued event of another author.
+func (m *Machine) dependsOnQueue(scope eventlog.Scope) bool {
+	if scope.IsEmpty() {
+		return false
+	}
+	for _, entry := range m.connection.queue.Entries {
+		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && m.findUnresolved(entry.ClientID, entry.ID) == nil {
+			return true
+		}
+	}
+	return false
+}

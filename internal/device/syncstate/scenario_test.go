@@ -1,0 +1,288 @@
+package syncstate_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// TestScenarios runs the files that the TypeScript SDK runs too.
+func TestScenarios(t *testing.T) {
+	paths, err := filepath.Glob("../../../spec/scenarios/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			s := &scenario{
+				now: time.Unix(1000, 0), server: scriptedServer{queued: map[uint64]eventlog.Record{}},
+				saved: syncstate.State{View: new(keyvalue.Table)}, consumers: map[string]*eventstream.Position{},
+			}
+			s.openDevice(command{})
+			datadriven.RunTest(t, path, s.runStep)
+		})
+	}
+}
+
+type scenario struct {
+	now       time.Time
+	server    scriptedServer
+	machine   *syncstate.Machine
+	saved     syncstate.State
+	unsaved   []*syncstate.Checkpoint
+	drops     []eventstream.Drop
+	consumers map[string]*eventstream.Position
+	output    []string
+}
+
+func (s *scenario) printLine(format string, arguments ...any) {
+	s.output = append(s.output, strings.TrimSpace(fmt.Sprintf(format, arguments...)))
+}
+
+func (s *scenario) printList(title string, elements []string) {
+	s.printLine("%s %s", title, strings.Join(abbreviateList(elements), " "))
+}
+
+func (s *scenario) runStep(t *testing.T, step *datadriven.TestData) string {
+	s.output = nil
+	for line := range strings.Lines(step.Input) {
+		s.runCommand(t, parseCommand(line))
+	}
+	s.flushDevice()
+	status, deadline := s.machine.Status(), s.machine.Deadline()
+	line := fmt.Sprintf("status seq=%d head=%d pending=%d", status.Cursor.Seq, status.HeadSeq, status.PendingCount)
+	if status.IsLive {
+		line += " live"
+	} else if status.IsWelcomed {
+		line += " welcomed"
+	}
+	if !deadline.IsZero() {
+		line += fmt.Sprintf(" deadline=%d", deadline.Sub(s.now).Milliseconds())
+	}
+	if status.PushError != nil {
+		line += " push_error=" + classifyError(status.PushError)
+	}
+	return strings.Join(append(s.output, line), "\n")
+}
+
+func (s *scenario) runCommand(t *testing.T, c command) {
+	switch c.name {
+	case "open":
+		s.openDevice(c)
+	case "commit":
+		for _, record := range parseEvents(c.words) {
+			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event})
+			s.machine.Commit(record.Event)
+		}
+	case "connect":
+		s.machine.Connect(s.now, "")
+	case "disconnect":
+		s.machine.Disconnect()
+	case "wait":
+		s.now = s.now.Add(time.Duration(c.getNumber("ms")) * time.Millisecond)
+	case "save":
+		s.flushDevice()
+		s.saveCheckpoints()
+	case "show":
+		s.flushDevice()
+		s.printList("confirmed_view", formatView(s.machine.ConfirmedView()))
+		s.printList("view", formatView(s.machine.View()))
+		s.printList("pending", formatRecords(s.machine.PendingEvents()))
+	case "stream":
+		s.flushDevice()
+		s.advanceStream(t, c)
+	default:
+		message, err := s.server.runCommand(c)
+		require.NoError(t, err)
+		if err := s.machine.Receive(s.now, message); err != nil {
+			s.printLine("error %s", classifyError(err))
+		}
+	}
+}
+
+func (s *scenario) openDevice(c command) {
+	if seq := c.getNumber("at"); seq > 0 {
+		s.saved.Cursor, s.saved.View = s.server.getCursor(seq), new(keyvalue.Table)
+	}
+	s.unsaved = nil
+	s.machine = syncstate.New(syncstate.Config{
+		StoreID: scenarioStoreID, ClientID: "me", Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
+		SkipEvent: func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
+	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending})
+}
+
+func (s *scenario) saveCheckpoints() {
+	for _, checkpoint := range s.unsaved {
+		s.saved.Cursor = checkpoint.Cursor
+		s.saved.View.Apply(checkpoint.ViewChanges)
+		for _, outcome := range checkpoint.DeferredOutcomes {
+			index := slices.IndexFunc(s.saved.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == outcome.Event.ID })
+			s.saved.Pending[index].Outcome = &outcome
+		}
+		s.saved.Pending = s.saved.Pending[len(checkpoint.Outcomes):]
+		for _, outcome := range checkpoint.Outcomes {
+			if outcome.Kind != syncstate.Confirmed {
+				s.drops = append(s.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
+			}
+		}
+	}
+	s.unsaved = nil
+}
+
+func (s *scenario) flushDevice() {
+	effects := s.machine.Flush(s.now)
+	for _, message := range effects.Messages {
+		s.printMessage(message)
+	}
+	if len(effects.Confirmed) > 0 {
+		s.printList("deliver", formatRecords(effects.Confirmed))
+	}
+	if checkpoint := effects.Checkpoint; checkpoint != nil {
+		s.unsaved = append(s.unsaved, checkpoint)
+		s.printOutcomes("outcome", checkpoint.Outcomes)
+		s.printOutcomes("deferred", checkpoint.DeferredOutcomes)
+	}
+	if effects.Err != nil {
+		s.printLine("error %s", classifyError(effects.Err))
+	}
+}
+
+func (s *scenario) printOutcomes(title string, outcomes []syncstate.Outcome) {
+	var lines []string
+	for _, outcome := range outcomes {
+		line := fmt.Sprintf("%s %s %s%s", title, outcome.Kind, formatEvent(&outcome.Event), formatReason(string(outcome.Kind), outcome.Reason))
+		if outcome.IsReplaced {
+			line += " replaced"
+		}
+		lines = append(lines, line)
+	}
+	s.output = append(s.output, abbreviateList(lines)...)
+}
+
+// formatReason omits the reason of a refusal, whose text is each SDK's own.
+func formatReason(kind, reason string) string {
+	if kind != "dropped" {
+		return ""
+	}
+	return " (" + reason + ")"
+}
+
+func (s *scenario) printMessage(message *wire.ClientMessage) {
+	switch body := message.GetBody().(type) {
+	case *wire.ClientMessage_Hello:
+		s.printLine("send hello seq=%d hash=%016x", body.Hello.GetCursorSeq(), body.Hello.GetCursorHash())
+	case *wire.ClientMessage_Progress:
+		s.printLine("send progress seq=%d", body.Progress.GetSeq())
+	case *wire.ClientMessage_Pong:
+		s.printLine("send pong ping=%d", body.Pong.GetPingId())
+	case *wire.ClientMessage_Push:
+		push := body.Push
+		s.printList(fmt.Sprintf("send push chain=%d base=%d speculative=%t", push.GetChain(), push.GetBaseSeq(), push.GetIsSpeculative()),
+			formatVersions(push.GetVersions()))
+	case *wire.ClientMessage_Replay:
+		replay := body.Replay
+		s.printList(fmt.Sprintf("send replay chain=%d term=%d number=%d base=%d revision=%d",
+			replay.GetChain(), replay.GetTerm(), replay.GetOfferNumber(), replay.GetBaseSeq(), replay.GetRevision()), formatVersions(replay.GetVersions()))
+	}
+}
+
+func (s *scenario) advanceStream(t *testing.T, c command) {
+	position := s.consumers[c.words[0]]
+	if position == nil {
+		position = &eventstream.Position{Confirmed: s.server.getCursor(0)}
+	}
+	if c.getNumber("resume") == 1 {
+		var err error
+		position, err = eventstream.ParsePosition(position.String())
+		require.NoError(t, err)
+	}
+	s.consumers[c.words[0]] = position
+	cursor := s.machine.Status().Cursor
+	device := &eventstream.Device{ClientID: "me", Cursor: cursor, Pending: s.machine.PendingEvents(), Drops: s.drops}
+	for _, pending := range s.saved.Pending {
+		device.Unresolved.Append(pending.Event.ID)
+	}
+	if c.getNumber("confirmed") == 1 {
+		device = nil
+	}
+	var confirmed []eventlog.Record
+	for seq := position.Confirmed.Seq + 1; seq <= cursor.Seq; seq++ {
+		confirmed = append(confirmed, s.server.log[seq-1])
+		confirmed[len(confirmed)-1].Seq = seq
+	}
+	var lines []string
+	for message := range position.Advance(confirmed, device, apiwire.Filter{Types: strings.Fields(c.options["type"])}) {
+		require.Equal(t, position.String(), message.Cursor)
+		subject := strings.Join(abbreviateList(message.EventIDs), " ")
+		if message.Event.ID != "" {
+			subject = formatEvent(&message.Event)
+		}
+		lines = append(lines, strings.TrimSpace(fmt.Sprintf("message %s %s%s", message.Kind, subject, formatReason(string(message.Kind), message.Reason))))
+		if uint64(len(lines)) == c.getNumber("limit") {
+			break
+		}
+	}
+	s.output = append(s.output, abbreviateList(lines)...)
+	s.printLine("cursor %s", position)
+}
+
+func formatRecords(records []eventlog.Record) (texts []string) {
+	for _, record := range records {
+		texts = append(texts, formatEvent(&record.Event))
+	}
+	return texts
+}
+
+func formatVersions(versions []*wire.Version) (texts []string) {
+	for _, version := range versions {
+		record, _ := eventlog.DecodeRecord(version.GetRecord())
+		text := fmt.Sprintf("[%d]%s", version.GetIndex(), formatEvent(&record.Event))
+		if scope := version.GetOriginalScope(); scope != nil {
+			text += "(was" + formatScope(scope.Decode()) + ")"
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func formatView(view syncstate.View) (texts []string) {
+	for key, value := range view.Scan("") {
+		texts = append(texts, key+"="+string(value))
+	}
+	return texts
+}
+
+// classifyError returns the name of err that both SDKs can derive.
+func classifyError(err error) string {
+	if serverErr, isMatch := errors.AsType[*syncstate.ServerError](err); isMatch {
+		return "server:" + serverErr.Code
+	}
+	if reducerErr, isMatch := errors.AsType[*syncstate.ReducerError](err); isMatch {
+		return fmt.Sprintf("reducer:%d", reducerErr.Seq)
+	}
+	switch {
+	case errors.Is(err, eventlog.ErrHistoryMismatch):
+		return "history_mismatch"
+	case errors.Is(err, errConstraint):
+		return "reducer"
+	case errors.Is(err, eventlog.ErrCorrupt) || errors.Is(err, eventlog.ErrInvalid):
+		return "corrupt"
+	case errors.Is(err, os.ErrDeadlineExceeded) || strings.Contains(err.Error(), "timed out"):
+		return "network"
+	}
+	return err.Error()
+}

@@ -1,0 +1,77 @@
+package syncstate
+
+import (
+	"bytes"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// scratchView is the view of the replays for the server. It remembers the events
+// that it has applied, so that the next replay starts at the first difference. In
+// a busy store that is near the end of a queue of about a thousand events.
+type scratchView struct {
+	layer
+	steps deque[step]
+	// nextIndex is the number of steps that the current replay has passed.
+	nextIndex int
+	// hasFailure reports that the current replay passed over an event that the reducer failed on.
+	hasFailure bool
+}
+
+// step is one applied version.
+type step struct {
+	record *eventlog.Record
+	// isReplayed reports that the rebase function produced it on the steps before it.
+	isReplayed bool
+	endWrite   int
+}
+
+// rewind starts a replay on the confirmed view.
+func (s *scratchView) rewind() { s.nextIndex = 0 }
+
+// skipStep passes the next step if it has applied record already.
+func (s *scratchView) skipStep(record *eventlog.Record, needsReplay bool) bool {
+	steps := s.steps.items
+	isSame := s.nextIndex < len(steps) && steps[s.nextIndex].record == record && (steps[s.nextIndex].isReplayed || !needsReplay)
+	if isSame {
+		s.nextIndex++
+	}
+	return isSame
+}
+
+// beginStep rolls back the steps that the current replay has not passed.
+func (s *scratchView) beginStep() *layer {
+	start := s.firstWrite
+	if s.nextIndex > 0 {
+		start = s.steps.items[s.nextIndex-1].endWrite
+	}
+	s.rollBack(start)
+	s.steps.truncate(s.nextIndex)
+	return &s.layer
+}
+
+func (s *scratchView) endStep(record *eventlog.Record, isReplayed bool) {
+	s.steps.push(step{record, isReplayed, s.getNextWrite()})
+	s.nextIndex++
+}
+
+// confirm follows the confirmed view, which has just applied record.
+func (s *scratchView) confirm(record *eventlog.Record) {
+	for len(s.steps.items) > 0 {
+		first := s.steps.items[0]
+		isTombstone := first.record.IsTombstone()
+		if !isTombstone && !bytes.Equal(first.record.Bytes, record.Bytes) {
+			s.reset()
+			return
+		}
+		s.release(first.endWrite)
+		if s.steps.removeFirst(1); !isTombstone {
+			return
+		}
+	}
+}
+
+func (s *scratchView) reset() {
+	s.clear()
+	s.steps.truncate(0)
+}

@@ -1,0 +1,169 @@
+package syncstate
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// View reads the key-value state that a Reducer builds. Callers must not modify
+// the values, or keep the View after the function that received it returns.
+type View interface {
+	// Get returns the value of key.
+	Get(key string) (value []byte, isFound bool)
+	// Scan yields the keys that start with prefix, in ascending order.
+	Scan(prefix string) iter.Seq2[string, []byte]
+}
+
+// Transaction is a View that a Reducer can change.
+type Transaction interface {
+	View
+	// Set stores value, which the caller must not modify afterwards.
+	Set(key string, value []byte)
+	Delete(key string)
+}
+
+// Reducer applies one event to the view. It must be deterministic and have no
+// other effects: it also runs on pending and tentative events, whose Seq is 0,
+// and those runs are rolled back. An error discards its writes for that event.
+type Reducer func(transaction Transaction, event *eventlog.Event) error
+
+// RebaseFunc decides what becomes of a pending event on top of view. It runs
+// before the event is pushed and again whenever earlier events change, each time
+// on the event as it was committed. Only the last result counts, so it must be
+// deterministic and have no other effects.
+type RebaseFunc func(view View, event *eventlog.Event) Decision
+
+// Decision is the result of a RebaseFunc. The zero value keeps the event.
+type Decision struct {
+	// Replacement, if not nil, supplies a new Type, Data and ConflictKeys.
+	Replacement *eventlog.Event
+	// IsDropped withdraws the event, for the given Reason.
+	IsDropped bool
+	Reason    string
+}
+
+// OutcomeKind classifies an Outcome.
+type OutcomeKind string
+
+// The final outcomes of a pending event.
+const (
+	Confirmed OutcomeKind = "confirmed"
+	// Dropped means that the RebaseFunc withdrew the event.
+	Dropped OutcomeKind = "dropped"
+	// Refused means that the RebaseFunc replaced the event with an invalid one, or
+	// that the RebaseFunc or the Reducer failed on it.
+	Refused OutcomeKind = "refused"
+)
+
+// Outcome is the final result of a pending event.
+type Outcome struct {
+	Kind OutcomeKind
+	// Event is the version in the log if Kind is Confirmed, and else the event as
+	// it was committed.
+	Event eventlog.Event
+	// IsReplaced reports that the version in the log differs from the committed one.
+	IsReplaced bool
+	Reason     string
+}
+
+// Pending is a committed event whose outcome has not been reported.
+type Pending struct {
+	// Event is the event as the app committed it.
+	Event eventlog.Event
+	// Outcome is set if it is known but waits for that of an earlier event.
+	Outcome *Outcome
+}
+
+// State is what a device stores.
+type State struct {
+	Cursor eventlog.Cursor
+	// View is the reducer's state at Cursor. The Machine takes ownership of it. It may be nil.
+	View *keyvalue.Table
+	// Pending is in commit order.
+	Pending []Pending
+}
+
+// Checkpoint is a change to State that must be stored atomically. Losing the
+// latest checkpoints is safe: the device receives the same events again.
+type Checkpoint struct {
+	Cursor eventlog.Cursor
+	// ViewChanges lists each changed key once. It must not be modified.
+	ViewChanges []keyvalue.Entry
+	// ViewSize is the bytes of all keys and values after ViewChanges.
+	ViewSize int
+	// Outcomes are final and in commit order. Their events leave State.Pending.
+	Outcomes []Outcome
+	// DeferredOutcomes become the Pending.Outcome of their events. Each appears
+	// again in Outcomes of this or a later checkpoint.
+	DeferredOutcomes []Outcome
+}
+
+// Effects is the output of Machine.Flush.
+type Effects struct {
+	// Messages go to the node in order. They need not wait for the checkpoint.
+	Messages []*wire.ClientMessage
+	// Confirmed lists the newly confirmed events in order. It must not be modified.
+	Confirmed []eventlog.Record
+	// Checkpoint is nil if the stored state is unchanged.
+	Checkpoint *Checkpoint
+	// Err, if not nil, means that the caller must close the connection and reconnect.
+	Err error
+}
+
+// Config configures a Machine.
+type Config struct {
+	StoreID, ClientID string
+	// Reduce may be nil: the view then stays as it is.
+	Reduce Reducer
+	// Rebase may be nil: every event is then kept.
+	Rebase RebaseFunc
+	// SkipEvent, if not nil, is asked whether to pass a confirmed event that Reduce
+	// failed on. Otherwise the cursor stops before that event.
+	SkipEvent func(event *eventlog.Event, err error) bool
+	// DecodeCache may be nil.
+	DecodeCache *decoding.Cache
+}
+
+// Status describes the progress of a Machine.
+type Status struct {
+	Cursor eventlog.Cursor
+	// HeadSeq is the highest confirmed sequence number that a node has reported.
+	HeadSeq      uint64
+	PendingCount int
+	// IsWelcomed reports that a node accepted the current connection.
+	IsWelcomed bool
+	// IsLive reports that catch-up has ended and that the node is in contact with
+	// a majority of the replicas.
+	IsLive bool
+	// PushError is the reason why the last push was delayed, until an event is resolved.
+	PushError error
+}
+
+// ServerError is an Error or Restart message from a node.
+type ServerError struct {
+	Code, Message string
+	RetryAfterMs  uint32
+	RedirectURL   string
+}
+
+func (e *ServerError) Error() string { return fmt.Sprintf("server error %s: %s", e.Code, e.Message) }
+
+// Is makes errors.Is match eventlog.ErrHistoryMismatch.
+func (e *ServerError) Is(target error) bool {
+	return target == eventlog.ErrHistoryMismatch && e.Code == wire.CodeHistoryMismatch
+}
+
+// ReducerError reports the confirmed event that the Reducer failed on.
+type ReducerError struct {
+	Seq uint64
+	Err error
+}
+
+func (e *ReducerError) Error() string { return fmt.Sprintf("reduce event seq %d: %v", e.Seq, e.Err) }
+
+func (e *ReducerError) Unwrap() error { return e.Err }

@@ -1,0 +1,164 @@
+package syncstate
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// maxRetainedWriteCount is the size above which a cleared layer releases its
+// memory, because clearing costs time in proportion to a map's capacity.
+const maxRetainedWriteCount = 256
+
+// layer holds writes on top of a base layer or, at the bottom, of stored values.
+type layer struct {
+	base *layer
+	// stored is set if base is nil.
+	stored *keyvalue.Table
+	values map[string]slot
+	// mergedCount is the number of keys in the last merge, and so the likely size of values.
+	mergedCount int
+	// undo lists the writes that can be rolled back. The first has the number
+	// firstWrite, and the others follow consecutively.
+	undo       deque[undoRecord]
+	firstWrite int
+}
+
+type slot struct {
+	value []byte // nil hides the key of the layers below
+	write int
+}
+
+type undoRecord struct {
+	key      string
+	previous slot
+	isFound  bool
+}
+
+func (l *layer) Get(key string) ([]byte, bool) {
+	for ; ; l = l.base {
+		if found, isFound := l.values[key]; isFound {
+			return found.value, found.value != nil
+		}
+		if l.base == nil {
+			return l.stored.Get(key)
+		}
+	}
+}
+
+func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var keys []string
+		for current := l; current != nil; current = current.base {
+			keys = current.appendKeys(keys, prefix)
+		}
+		slices.Sort(keys)
+		for _, key := range slices.Compact(keys) {
+			if value, isFound := l.Get(key); isFound && !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+func (l *layer) appendKeys(keys []string, prefix string) []string {
+	for key := range l.values {
+		if strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	if l.base == nil {
+		return l.stored.AppendKeys(keys, prefix)
+	}
+	return keys
+}
+
+func (l *layer) Set(key string, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	l.write(key, value)
+}
+
+func (l *layer) Delete(key string) { l.write(key, nil) }
+
+func (l *layer) write(key string, value []byte) {
+	if l.values == nil {
+		l.values = make(map[string]slot, l.mergedCount)
+		l.undo.items = slices.Grow(l.undo.items, l.mergedCount)
+	}
+	previous, isFound := l.values[key]
+	l.values[key] = slot{value, l.getNextWrite()}
+	l.undo.push(undoRecord{key, previous, isFound})
+}
+
+func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
+
+func (l *layer) clear() {
+	if len(l.undo.items) > maxRetainedWriteCount {
+		l.values, l.undo = nil, deque[undoRecord]{}
+	}
+	clear(l.values)
+	l.undo.truncate(0)
+}
+
+// reduce applies event, or leaves l unchanged if the reducer fails.
+func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
+	if reducer == nil || event.IsTombstone() {
+		return nil
+	}
+	start := l.getNextWrite()
+	defer func() {
+		// An event that panics the reducer must not stop the app at every start.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("reducer panicked: %v", cause)
+		}
+		if err != nil {
+			l.rollBack(start)
+		}
+	}()
+	return reducer(l, event)
+}
+
+// rollBack undoes the writes from number start on.
+func (l *layer) rollBack(start int) {
+	for _, record := range slices.Backward(l.undo.items[start-l.firstWrite:]) {
+		if record.isFound && record.previous.write >= l.firstWrite {
+			l.values[record.key] = record.previous
+		} else {
+			delete(l.values, record.key)
+		}
+	}
+	l.undo.truncate(start - l.firstWrite)
+}
+
+// release forgets the writes before number end, whose event the base now has.
+func (l *layer) release(end int) {
+	for _, record := range l.undo.items[:end-l.firstWrite] {
+		if l.values[record.key].write < end {
+			delete(l.values, record.key)
+		}
+	}
+	l.undo.removeFirst(end - l.firstWrite)
+	l.firstWrite = end
+}
+
+// mergeIntoStored moves the writes of the bottom layer to its stored values, and returns them.
+func (l *layer) mergeIntoStored() []keyvalue.Entry {
+	if len(l.values) == 0 {
+		return nil
+	}
+	changes := make([]keyvalue.Entry, 0, len(l.values))
+	for key, written := range l.values {
+		// A key or value that is part of an event would keep its whole block in memory.
+		changes = append(changes, keyvalue.Entry{Key: key, Value: written.value}.Clone())
+	}
+	l.stored.Apply(changes)
+	l.clear()
+	l.mergedCount = len(changes)
+	return changes
+}

@@ -1,0 +1,179 @@
+// Package apiclient is the Go client of the HTTP API.
+//
+// Every operation is idempotent, so after a temporary failure it continues on the
+// next address, from its cursor. A Client is safe for concurrent use.
+package apiclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+)
+
+const (
+	defaultRetryTimeout   = 30 * time.Second
+	defaultSilenceTimeout = 3 * apiwire.KeepAliveInterval
+	maxErrorBodySize      = 64 << 10
+)
+
+// Config configures a Client. Only URLs is required.
+type Config struct {
+	// URLs holds the base URLs of any nodes of one cluster.
+	URLs []string
+	// HTTPClient must have no Timeout, which would end streams.
+	HTTPClient *http.Client
+	// GetToken is called before each request. If a node refuses a token and the next
+	// call returns another, the request is retried.
+	GetToken func(ctx context.Context) (string, error)
+	// RetryTimeout is the time without progress after which an operation fails. The
+	// default is 30 s; a negative value retries until the context ends.
+	RetryTimeout time.Duration
+	// SilenceTimeout ends an attempt that transfers no byte. The default is 15 s.
+	SilenceTimeout time.Duration
+	// OnRetry is called with the cause of each retry.
+	OnRetry func(err error)
+}
+
+// Client sends requests to a cluster.
+type Client struct {
+	config Config
+	// urlIndex selects the address in use. It advances when that address fails.
+	urlIndex atomic.Uint64
+}
+
+// New returns a Client. It opens no connection.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no node URL is configured")
+	}
+	var baseURLs []string
+	for _, address := range config.URLs {
+		parsed, err := url.Parse(strings.TrimSpace(address))
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || parsed.RawQuery != "" {
+			return nil, fmt.Errorf("node URL %q is not of the form http[s]://host[:port]", address)
+		}
+		baseURLs = append(baseURLs, strings.TrimRight(parsed.String(), "/"))
+	}
+	config.URLs = baseURLs
+	config.HTTPClient = cmp.Or(config.HTTPClient, http.DefaultClient)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
+	return &Client{config: config}, nil
+}
+
+// FormatStorePath returns the URL path of a store's resource, such as "events".
+func FormatStorePath(storeID, resource string) string {
+	return "/v1/stores/" + EscapeStoreID(storeID) + "/" + resource
+}
+
+// EscapeStoreID returns storeID as one segment of a URL path.
+func EscapeStoreID(storeID string) string {
+	if storeID == "." || storeID == ".." {
+		return strings.ReplaceAll(storeID, ".", "%2E")
+	}
+	return url.PathEscape(storeID)
+}
+
+// call describes one HTTP request.
+type call struct {
+	method, path string
+	parameters   url.Values
+	contentType  string
+	body         []byte
+	// holdDuration is how long the node may withhold its response on purpose.
+	holdDuration time.Duration
+}
+
+// CallJSON sends body, unless it is nil, and decodes the response into result, unless
+// it is nil. The request must be idempotent. path may include a query string.
+func (c *Client) CallJSON(ctx context.Context, method, path string, body, result any) error {
+	request := call{method: method, path: path}
+	if body != nil {
+		var err error
+		if request.body, err = json.Marshal(body); err != nil {
+			return fmt.Errorf("encode body of %s %s: %w", method, path, err)
+		}
+		request.contentType = "application/json"
+	}
+	return c.fetchJSON(ctx, request, result)
+}
+
+func (c *Client) fetchJSON(ctx context.Context, request call, result any) error {
+	return c.retry(ctx, func(current *attempt) error {
+		response, err := current.send(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err != nil || result == nil {
+			return err
+		}
+		if err := json.Unmarshal(body, result); err != nil {
+			return permanentError{fmt.Errorf("decode response to %s %s: %w", request.method, request.path, err)}
+		}
+		return nil
+	})
+}
+
+// send returns a successful response, or an *apiwire.Error for an error status.
+func (a *attempt) send(ctx context.Context, request call) (*http.Response, error) {
+	address := a.baseURL + request.path
+	if len(request.parameters) > 0 {
+		address += "?" + request.parameters.Encode()
+	}
+	ctx, watchdog := startWatchdog(ctx, a.config.SilenceTimeout+request.holdDuration)
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, address, nil)
+	if err != nil {
+		watchdog.stop()
+		return nil, permanentError{err}
+	}
+	if len(request.body) > 0 {
+		httpRequest.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(uploadReader{bytes.NewReader(request.body), watchdog}), nil
+		}
+		httpRequest.Body, _ = httpRequest.GetBody()
+		httpRequest.ContentLength = int64(len(request.body))
+		httpRequest.Header.Set("Content-Type", request.contentType)
+	}
+	if a.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+a.token)
+	}
+	response, err := a.config.HTTPClient.Do(httpRequest)
+	if err != nil {
+		watchdog.stop()
+		return nil, err
+	}
+	watchdog.disarm()
+	response.Body = downloadReader{response.Body, watchdog}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		defer response.Body.Close()
+		return nil, decodeError(response)
+	}
+	return response, nil
+}
+
+func decodeError(response *http.Response) *apiwire.Error {
+	var body apiwire.ErrorResponse
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&body); err != nil || body.Error == nil {
+		// A proxy answered, or a server that is not a node.
+		body.Error = &apiwire.Error{Code: "http_error", Message: fmt.Sprintf("%s from %s", response.Status, response.Request.URL.Host)}
+	}
+	body.Error.Status = response.StatusCode
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		body.Error.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return body.Error
+}

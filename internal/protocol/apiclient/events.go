@@ -1,0 +1,144 @@
+package apiclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// Push commits the events of push. A rejection is an *apiwire.Error.
+func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([]apiwire.PushResult, error) {
+	request := call{method: http.MethodPost, path: FormatStorePath(storeID, "events"), contentType: "application/json", body: push.EncodeBody()}
+	if push.WaitForTurn {
+		request.parameters, request.holdDuration = url.Values{"wait_for_turn": {"true"}}, apiwire.MaxTurnWait
+	}
+	var response apiwire.PushResponse
+	if err := c.fetchJSON(ctx, request, &response); err != nil {
+		return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
+	}
+	return response.Results, nil
+}
+
+// ReadHead returns a position that includes every event acknowledged before the call.
+func (c *Client) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+	var position apiwire.Position
+	if err := c.fetchJSON(ctx, call{method: http.MethodGet, path: FormatStorePath(storeID, "head")}, &position); err != nil {
+		return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
+	}
+	return position.Cursor, nil
+}
+
+// ReadPage returns one page of confirmed events, each with its cursor.
+func (c *Client) ReadPage(ctx context.Context, storeID string, query apiwire.Query) (apiwire.Page, error) {
+	query.HasEventCursors = true
+	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "events"), parameters: query.Encode(), holdDuration: query.Wait}
+	var page apiwire.Page
+	if err := c.fetchJSON(ctx, request, &page); err != nil {
+		return apiwire.Page{}, fmt.Errorf("read page of store %q: %w", storeID, err)
+	}
+	return page, nil
+}
+
+// resumableRead is the position of a read that spans connections.
+type resumableRead struct {
+	query   apiwire.Query
+	headSeq uint64
+	isOpen  bool
+}
+
+// open sends the request, and fixes the bounds of the read that were relative to the head.
+func (r *resumableRead) open(ctx context.Context, current *attempt, path string) (*http.Response, error) {
+	response, err := current.send(ctx, call{method: http.MethodGet, path: path, parameters: r.query.Encode()})
+	if err != nil {
+		return nil, err
+	}
+	start, cursorError := eventlog.ParseCursor(response.Header.Get(apiwire.StartCursorHeader))
+	headSeq, headError := strconv.ParseUint(response.Header.Get(apiwire.HeadSeqHeader), 10, 64)
+	if err := errors.Join(cursorError, headError); err != nil {
+		response.Body.Close()
+		return nil, permanentError{fmt.Errorf("response headers of %s: %w", path, err)}
+	}
+	r.query, r.headSeq, r.isOpen = r.query.ResumeAt(start), max(r.headSeq, headSeq), true
+	if r.query.IsUntilHead {
+		r.query.UntilSeq, r.query.IsUntilHead = &headSeq, false
+	}
+	return response, nil
+}
+
+func (r *resumableRead) isComplete() bool {
+	return r.query.UntilSeq != nil && r.query.Cursor.Seq >= *r.query.UntilSeq
+}
+
+// Stream yields the confirmed events that query selects, each exactly once, until
+// query's end or else for ever. The first message is a KindProgress with the start
+// position. A lost connection yields a KindStale. An error is the last item.
+func (c *Client) Stream(ctx context.Context, storeID string, query apiwire.Query) iter.Seq2[apiwire.Message, error] {
+	query.HasSignals = true
+	return func(yield func(apiwire.Message, error) bool) {
+		stream := &eventStream{resumableRead: resumableRead{query: query}, yield: yield}
+		err := c.retry(ctx, func(current *attempt) error {
+			err := stream.follow(ctx, current, FormatStorePath(storeID, "stream"))
+			if err != nil && ctx.Err() == nil && stream.isOpen && !stream.isStale {
+				if !stream.deliver(apiwire.Message{Kind: apiwire.KindStale, Cursor: *stream.query.Cursor}) {
+					return nil
+				}
+			}
+			return err
+		})
+		if err != nil {
+			yield(apiwire.Message{}, fmt.Errorf("stream store %q: %w", storeID, err))
+		}
+	}
+}
+
+type eventStream struct {
+	resumableRead
+	yield   func(apiwire.Message, error) bool
+	isStale bool
+}
+
+// follow reads one connection. It returns nil if the stream or its consumer has finished.
+func (s *eventStream) follow(ctx context.Context, current *attempt, path string) error {
+	wasOpen := s.isOpen
+	response, err := s.open(ctx, current, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if !wasOpen && !s.deliver(apiwire.Message{Kind: apiwire.KindProgress, Cursor: *s.query.Cursor}) {
+		return nil
+	}
+	for reader := apiwire.NewStreamReader(response.Body); !s.isComplete(); {
+		message, err := reader.ReadMessage()
+		switch {
+		case err != nil:
+			return fmt.Errorf("connection to %s ended at seq %d: %w", current.baseURL, s.query.Cursor.Seq, err)
+		case message.Kind == apiwire.KindStale:
+			// Another node may still reach a majority.
+			return fmt.Errorf("%s has no contact with a majority of the replicas", current.baseURL)
+		case message.Kind == apiwire.KindProgress && message.Cursor == *s.query.Cursor:
+			continue
+		}
+		current.hasProgressed = true
+		if !s.deliver(message) {
+			return nil
+		}
+	}
+	return nil
+}
+
+func (s *eventStream) deliver(message apiwire.Message) bool {
+	*s.query.Cursor, s.headSeq = message.Cursor, max(s.headSeq, message.HeadSeq, message.Cursor.Seq)
+	if message.Kind == apiwire.KindStale || message.Kind == apiwire.KindCaughtUp {
+		s.isStale = message.Kind == apiwire.KindStale
+	}
+	message.HeadSeq = s.headSeq
+	return s.yield(message, nil)
+}

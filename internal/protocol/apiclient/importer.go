@@ -1,0 +1,192 @@
+package apiclient
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// importBatchSize is the size of the records in one request. An Importer holds three
+// batches: one each that it fills, compresses and sends.
+const importBatchSize = 16 << 20
+
+// Importer appends events in bulk, with their original client IDs. It compares the
+// events that the store already has by hash instead of sending them, so repeating an
+// interrupted import resumes it. It is not safe for concurrent use.
+type Importer struct {
+	client  *Client
+	storeID string
+	// existingHead is the store's head when the import began.
+	existingHead eventlog.Cursor
+	// cursor is the position before records, which holds recordCount events.
+	cursor      eventlog.Cursor
+	records     []byte
+	recordCount int
+	batch       []eventlog.Block
+	batchSize   int
+
+	batches chan []eventlog.Block
+	stages  *errgroup.Group
+	// stageContext ends when a stage fails.
+	stageContext context.Context
+	confirmedSeq atomic.Uint64
+	err          error
+}
+
+// NewImporter starts an import whose first event follows event afterSeq. The caller
+// must call Close.
+func (c *Client) NewImporter(ctx context.Context, storeID string, afterSeq uint64) (*Importer, error) {
+	head, err := c.ReadHead(ctx, storeID)
+	if err != nil {
+		return nil, err
+	}
+	importer := &Importer{client: c, storeID: storeID, existingHead: head, cursor: head, batches: make(chan []eventlog.Block)}
+	if afterSeq != head.Seq {
+		page, err := c.ReadPage(ctx, storeID, apiwire.Query{AfterSeq: &afterSeq, UntilSeq: &afterSeq})
+		if err != nil {
+			return nil, err
+		}
+		importer.cursor = page.Cursor
+	}
+	importer.confirmedSeq.Store(afterSeq)
+	importer.stages, importer.stageContext = errgroup.WithContext(ctx)
+	requests := make(chan importRequest)
+	importer.stages.Go(func() error { return importer.compressBatches(requests) })
+	importer.stages.Go(func() error { return importer.sendRequests(requests) })
+	return importer, nil
+}
+
+// Add queues event, which the node validates.
+func (i *Importer) Add(event *eventlog.Event) error {
+	if i.err == nil {
+		i.records = eventlog.AppendRecord(i.records, event)
+		i.countRecord()
+	}
+	return i.err
+}
+
+// AddRecords queues a copy of eventCount encoded events.
+func (i *Importer) AddRecords(records []byte, eventCount int) error {
+	reader := eventlog.NewReader(records)
+	for index := 0; index < eventCount && i.err == nil; index++ {
+		if !reader.Next() {
+			i.err = fmt.Errorf("records hold %d events, expected %d: %w", index, eventCount, eventlog.ErrInvalid)
+			break
+		}
+		i.records = append(i.records, reader.Record.Bytes...)
+		i.countRecord()
+	}
+	return i.err
+}
+
+// ConfirmedSeq returns the last event that is known to be in the store. It may be
+// called concurrently.
+func (i *Importer) ConfirmedSeq() uint64 { return i.confirmedSeq.Load() }
+
+// SkippedSeq returns the last event that the store had before the import.
+func (i *Importer) SkippedSeq() uint64 { return i.existingHead.Seq }
+
+// Close waits until every queued event is durable, and returns the position after them.
+func (i *Importer) Close() (eventlog.Cursor, error) {
+	if i.err == nil && i.recordCount > 0 {
+		i.sealBlock()
+	}
+	if i.err == nil && len(i.batch) > 0 {
+		i.submitBatch()
+	}
+	if i.err == nil && i.cursor.Seq < i.existingHead.Seq {
+		i.verifyPrefix()
+	}
+	close(i.batches)
+	if err := i.stages.Wait(); err != nil {
+		i.err = err
+	}
+	return i.cursor, i.err
+}
+
+func (i *Importer) countRecord() {
+	i.recordCount++
+	if len(i.records) >= eventlog.TargetBlockSize || i.cursor.Seq+uint64(i.recordCount) == i.existingHead.Seq {
+		i.sealBlock()
+	}
+}
+
+func (i *Importer) sealBlock() {
+	block := eventlog.NewBlock(i.cursor, i.records, i.recordCount)
+	i.cursor, i.records, i.recordCount = block.End, make([]byte, 0, eventlog.TargetBlockSize+eventlog.TargetBlockSize/16), 0
+	switch {
+	case block.End.Seq > i.existingHead.Seq:
+		if i.batch, i.batchSize = append(i.batch, block), i.batchSize+block.PlainSize; i.batchSize >= importBatchSize {
+			i.submitBatch()
+		}
+	case block.End == i.existingHead:
+		i.confirmedSeq.Store(block.End.Seq)
+	case block.End.Seq == i.existingHead.Seq:
+		i.err = fmt.Errorf("store %q has events up to seq %d that differ from the input: %w", i.storeID, block.End.Seq, eventlog.ErrHistoryMismatch)
+	}
+}
+
+// verifyPrefix checks an input that ends before the store does.
+func (i *Importer) verifyPrefix() {
+	if _, i.err = i.client.ReadPage(i.stageContext, i.storeID, apiwire.Query{Cursor: &i.cursor, UntilSeq: &i.cursor.Seq}); i.err == nil {
+		i.confirmedSeq.Store(i.cursor.Seq)
+	}
+}
+
+func (i *Importer) submitBatch() {
+	select {
+	case i.batches <- i.batch:
+	case <-i.stageContext.Done():
+		i.err = context.Cause(i.stageContext)
+	}
+	i.batch, i.batchSize = nil, 0
+}
+
+// importRequest holds the events startSeq+1 to endSeq.
+type importRequest struct {
+	body             []byte
+	startSeq, endSeq uint64
+}
+
+func (i *Importer) compressBatches(requests chan<- importRequest) error {
+	defer close(requests)
+	for batch := range i.batches {
+		var compressors errgroup.Group
+		compressors.SetLimit(runtime.GOMAXPROCS(0))
+		for index := range batch {
+			compressors.Go(func() error {
+				batch[index] = batch[index].Compress()
+				return nil
+			})
+		}
+		_ = compressors.Wait() // Compression cannot fail.
+		request := importRequest{startSeq: batch[0].Start.Seq, endSeq: batch[len(batch)-1].End.Seq}
+		for _, block := range batch {
+			request.body = apiwire.AppendBlock(request.body, block)
+		}
+		select {
+		case requests <- request:
+		case <-i.stageContext.Done():
+			return context.Cause(i.stageContext)
+		}
+	}
+	return nil
+}
+
+func (i *Importer) sendRequests(requests <-chan importRequest) error {
+	for request := range requests {
+		upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
+		if err := i.client.fetchJSON(i.stageContext, upload, nil); err != nil {
+			return fmt.Errorf("import events %d to %d into store %q: %w", request.startSeq+1, request.endSeq, i.storeID, err)
+		}
+		i.confirmedSeq.Store(request.endSeq)
+	}
+	return nil
+}

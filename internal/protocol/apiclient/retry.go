@@ -1,0 +1,103 @@
+package apiclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+)
+
+const (
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = 2 * time.Second
+)
+
+// permanentError marks an error that a retry would repeat.
+type permanentError struct{ error }
+
+// attempt is one try of an operation, on one address with one token.
+type attempt struct {
+	config  *Config
+	baseURL string
+	token   string
+	// hasProgressed restarts the backoff and the retry timeout.
+	hasProgressed bool
+}
+
+// retry calls operation until it succeeds, fails permanently, or has made no
+// progress for Config.RetryTimeout.
+func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
+	var firstFailureTime time.Time
+	var failureCount int
+	var refusal *tokenRefusal
+	for {
+		urlIndex := c.urlIndex.Load()
+		current := &attempt{config: &c.config, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
+		err := current.run(ctx, refusal, operation)
+		if err == nil {
+			return nil
+		}
+		if permanent, isMatch := errors.AsType[permanentError](err); isMatch {
+			return permanent.error
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if failureCount++; failureCount == 1 || current.hasProgressed {
+			firstFailureTime, failureCount = time.Now(), 1
+		}
+		delay := min(minBackoff<<min((failureCount-1)/len(c.config.URLs), 16), maxBackoff)
+		delay, refusal = delay/2+rand.N(delay/2), nil
+
+		response, isResponse := errors.AsType[*apiwire.Error](err)
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		switch {
+		case isResponse && response.Status == http.StatusUnauthorized:
+			refusal = &tokenRefusal{current.token, err}
+		case isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || (isResponse && !response.IsTemporary()):
+			return err
+		case isResponse && response.Status == http.StatusTooManyRequests:
+			// Moving to another node would evade the rate limit.
+			delay += response.RetryAfter
+		default:
+			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
+			if isResponse && failureCount%len(c.config.URLs) == 0 {
+				delay += response.RetryAfter
+			}
+		}
+		if timeout := c.config.RetryTimeout; timeout > 0 && time.Since(firstFailureTime)+delay > timeout {
+			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
+		}
+		if c.config.OnRetry != nil && refusal == nil {
+			c.config.OnRetry(err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
+		}
+	}
+}
+
+// tokenRefusal remembers a 401, which is final unless the token changes.
+type tokenRefusal struct {
+	token string
+	err   error
+}
+
+func (a *attempt) run(ctx context.Context, refusal *tokenRefusal, operation func(*attempt) error) (err error) {
+	if a.config.GetToken != nil {
+		if a.token, err = a.config.GetToken(ctx); err != nil {
+			return fmt.Errorf("get token: %w", err)
+		}
+	}
+	if refusal != nil && refusal.token == a.token {
+		return permanentError{refusal.err}
+	}
+	return operation(a)
+}

@@ -1,0 +1,265 @@
+package apiwire
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// MaxFilterValueCount bounds the values of each kind in a Filter.
+	MaxFilterValueCount = 64
+	// MaxWait bounds Query.Wait.
+	MaxWait = time.Minute
+	// tokenParameter is read by the authenticator, for every endpoint.
+	tokenParameter = "access_token"
+)
+
+// The query parameters of each endpoint.
+var (
+	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until"}
+	filterParameters = []string{"type", "client_id", "conflict_key"}
+
+	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
+	StreamParameters = slices.Concat(rangeParameters, filterParameters, []string{"signals"})
+	BlockParameters  = slices.Concat(rangeParameters, []string{"local"})
+	HeadParameters   = []string{"cursor", "after_seq", "local"}
+	PushParameters   = []string{"wait_for_turn"}
+)
+
+// Filter selects events. An event must match one value of every non-empty list.
+type Filter struct {
+	Types, ClientIDs []string
+	// ConflictKeys matches the events that name a key, so never a whole-store event.
+	ConflictKeys []string
+}
+
+// IsEmpty reports whether f matches every event.
+func (f *Filter) IsEmpty() bool { return len(f.Types)+len(f.ClientIDs)+len(f.ConflictKeys) == 0 }
+
+// Matches reports whether f selects event.
+func (f *Filter) Matches(event *eventlog.Event) bool {
+	isNamed := func(key string) bool { return slices.Contains(event.ConflictKeys, key) }
+	return (len(f.Types) == 0 || slices.Contains(f.Types, event.Type)) &&
+		(len(f.ClientIDs) == 0 || slices.Contains(f.ClientIDs, event.ClientID)) &&
+		(len(f.ConflictKeys) == 0 || slices.ContainsFunc(f.ConflictKeys, isNamed))
+}
+
+func (f *Filter) getListsByParameter() map[string]*[]string {
+	return map[string]*[]string{"type": &f.Types, "client_id": &f.ClientIDs, "conflict_key": &f.ConflictKeys}
+}
+
+// Query holds the parameters of a read.
+type Query struct {
+	// At most one of Cursor, AfterSeq and IsFromHead sets the start position. The
+	// default is the start of the log, or its head for a backward read.
+	Cursor     *eventlog.Cursor
+	AfterSeq   *uint64
+	IsFromHead bool
+	// UntilSeq is the position at which the read ends. IsUntilHead sets it to the
+	// head at the time of the request.
+	UntilSeq    *uint64
+	IsUntilHead bool
+	// IsBackward pages through the events before the start position, newest first.
+	IsBackward bool
+	// Limit bounds the events of a page; 0 selects the server's default.
+	Limit int
+	// Wait holds a page that would be empty until an event matches.
+	Wait   time.Duration
+	Filter Filter
+	// IsLocal reads the node's own replica, which may lag.
+	IsLocal bool
+	// HasEventCursors adds its cursor to each event of a page.
+	HasEventCursors bool
+	// HasSignals turns the signals of a stream from comments into named events.
+	HasSignals bool
+}
+
+// ResumeAt returns q with cursor as its start position.
+func (q Query) ResumeAt(cursor eventlog.Cursor) Query {
+	q.Cursor, q.AfterSeq, q.IsFromHead = &cursor, nil, false
+	return q
+}
+
+// Encode returns q as URL parameters.
+func (q Query) Encode() url.Values {
+	values := url.Values{}
+	setIf := func(condition bool, name, value string) {
+		if condition {
+			values.Set(name, value)
+		}
+	}
+	if q.Cursor != nil {
+		values.Set("cursor", q.Cursor.String())
+	}
+	if q.AfterSeq != nil {
+		values.Set("after_seq", strconv.FormatUint(*q.AfterSeq, 10))
+	}
+	if q.UntilSeq != nil {
+		values.Set("until_seq", strconv.FormatUint(*q.UntilSeq, 10))
+	}
+	setIf(q.IsFromHead, "from", "head")
+	setIf(q.IsUntilHead, "until", "head")
+	setIf(q.IsBackward, "direction", "backward")
+	setIf(q.Limit != 0, "limit", strconv.Itoa(q.Limit))
+	setIf(q.Wait > 0, "wait_ms", strconv.FormatInt(q.Wait.Milliseconds(), 10))
+	setIf(q.IsLocal, "local", "true")
+	setIf(q.HasEventCursors, "event_cursors", "true")
+	setIf(q.HasSignals, "signals", "true")
+	for name, list := range q.Filter.getListsByParameter() {
+		if len(*list) > 0 {
+			values[name] = *list
+		}
+	}
+	return values
+}
+
+// ParseQuery decodes and validates the query string of an endpoint that takes parameterNames.
+func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
+	parser := newParameterParser(rawQuery)
+	parser.refuseUnknown(parameterNames)
+	query := Query{
+		AfterSeq:        parser.parseNumber("after_seq"),
+		IsFromHead:      parser.parseChoice("from", "start", "head"),
+		UntilSeq:        parser.parseNumber("until_seq"),
+		IsUntilHead:     parser.parseChoice("until", "never", "head"),
+		IsBackward:      parser.parseChoice("direction", "forward", "backward"),
+		IsLocal:         parser.parseFlag("local"),
+		HasEventCursors: parser.parseFlag("event_cursors"),
+		HasSignals:      parser.parseFlag("signals"),
+	}
+	if token, isPresent := parser.getValue("cursor"); isPresent {
+		query.Cursor = new(eventlog.Cursor)
+		parser.recordError(query.Cursor.UnmarshalText([]byte(token)))
+	}
+	if limit := parser.parseNumber("limit"); limit != nil {
+		if query.Limit = int(min(*limit, math.MaxInt32)); query.Limit == 0 {
+			parser.recordError(newInvalidError("limit is 0, minimum 1"))
+		}
+	}
+	if wait := parser.parseNumber("wait_ms"); wait != nil {
+		query.Wait = time.Duration(min(*wait, uint64(MaxWait.Milliseconds()))) * time.Millisecond
+	}
+	for name, list := range query.Filter.getListsByParameter() {
+		*list = parser.parseNames(name)
+	}
+	parser.refuseCombination("cursor", "after_seq", "from")
+	parser.refuseCombination("until_seq", "until")
+	if query.Wait > 0 && (query.IsBackward || query.IsLocal) {
+		parser.recordError(newInvalidError("wait_ms applies neither to direction=backward nor to local=true"))
+	}
+	if query.IsBackward && (query.IsUntilHead || parser.values.Get("from") == "start") {
+		parser.recordError(newInvalidError("from=start and until=head do not apply to direction=backward"))
+	}
+	return query, parser.err
+}
+
+// ParseWaitForTurn decodes the query string of a push.
+func ParseWaitForTurn(rawQuery string) (bool, error) {
+	parser := newParameterParser(rawQuery)
+	waitsForTurn := parser.parseFlag("wait_for_turn")
+	return waitsForTurn, parser.err
+}
+
+// parameterParser keeps its first error.
+type parameterParser struct {
+	values url.Values
+	err    error
+}
+
+func newParameterParser(rawQuery string) *parameterParser {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		// Skipping a malformed pair would silently change the start or the filter.
+		err = newInvalidError("query string: %v", err)
+	}
+	return &parameterParser{values, err}
+}
+
+func (p *parameterParser) recordError(err error) { p.err = cmp.Or(p.err, err) }
+
+func (p *parameterParser) getValue(name string) (value string, isPresent bool) {
+	if valueCount := len(p.values[name]); valueCount > 1 {
+		p.recordError(newInvalidError("parameter %s is given %d times", name, valueCount))
+	}
+	return p.values.Get(name), p.values.Has(name)
+}
+
+func (p *parameterParser) parseNumber(name string) *uint64 {
+	value, isPresent := p.getValue(name)
+	if !isPresent {
+		return nil
+	}
+	number, err := strconv.ParseUint(value, 10, 64)
+	if err != nil {
+		p.recordError(newInvalidError("%s is %.64q, expected a non-negative integer", name, value))
+	}
+	return &number
+}
+
+func (p *parameterParser) parseChoice(name, falseValue, trueValue string) bool {
+	value, isPresent := p.getValue(name)
+	if isPresent && value != falseValue && value != trueValue {
+		p.recordError(newInvalidError("%s is %.64q, expected %s or %s", name, value, falseValue, trueValue))
+	}
+	return value == trueValue
+}
+
+func (p *parameterParser) parseFlag(name string) bool { return p.parseChoice(name, "false", "true") }
+
+func (p *parameterParser) parseNames(name string) []string {
+	names := p.values[name]
+	if len(names) > MaxFilterValueCount {
+		p.recordError(fmt.Errorf("%s has %d values, maximum %d: %w", name, len(names), MaxFilterValueCount, eventlog.ErrTooLarge))
+	}
+	for _, value := range names {
+		p.recordError(eventlog.ValidateName(name, value))
+	}
+	return names
+}
+
+// refuseUnknown keeps a misspelled start position or filter from selecting the whole log.
+func (p *parameterParser) refuseUnknown(knownNames []string) {
+	for _, name := range slices.Sorted(maps.Keys(p.values)) {
+		if name != tokenParameter && !slices.Contains(knownNames, name) {
+			p.recordError(newInvalidError("unknown parameter %.64q; this endpoint takes %s", name, cmp.Or(strings.Join(knownNames, ", "), "none")))
+		}
+	}
+}
+
+func (p *parameterParser) refuseCombination(names ...string) {
+	names = slices.DeleteFunc(names, func(name string) bool { return !p.values.Has(name) })
+	if len(names) > 1 {
+		p.recordError(newInvalidError("parameters %s and %s exclude each other", names[0], names[1]))
+	}
+}
+
+// Page is the response to a read of events.
+type Page struct {
+	Events []Event `json:"events"`
+	PageEnd
+}
+
+// PageEnd tells the reader of a page how to continue.
+type PageEnd struct {
+	// Cursor is past every event that the page returned or its filter skipped.
+	Cursor  eventlog.Cursor `json:"cursor"`
+	HeadSeq uint64          `json:"head_seq"`
+	// HasMore reports whether confirmed events remain between Cursor and the end of the read.
+	HasMore bool `json:"has_more"`
+}
+
+// Position describes a reader's position. It is also the response to a read of the
+// head and to an import.
+type Position struct {
+	Cursor  eventlog.Cursor `json:"cursor"`
+	HeadSeq uint64          `json:"head_seq"`
+}

@@ -1,0 +1,193 @@
+package jsonlines
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wistera/lineal/internal/base/atomicfile"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// CheckpointSuffix is appended to the path of an export to name its checkpoint.
+	CheckpointSuffix   = ".checkpoint"
+	checkpointVersion  = 1
+	checkpointInterval = 100 * time.Millisecond
+	// checksumSize is the end of the file by which a checkpoint recognizes it.
+	checksumSize = 4 << 10
+)
+
+// ErrNotResumable marks an existing file that an export must not continue.
+var ErrNotResumable = errors.New("file cannot be resumed")
+
+// checkpoint states that the first Size bytes of the file are durable and hold the
+// selected events up to Cursor.
+type checkpoint struct {
+	Version   int             `json:"version"`
+	Selection string          `json:"selection"`
+	Cursor    eventlog.Cursor `json:"cursor"`
+	Size      int64           `json:"size"`
+	Checksum  uint32          `json:"checksum"`
+}
+
+// ExportFile is an output file that can be resumed after a crash at any instant.
+// Its checkpoint is replaced atomically, and only after the data that it covers is
+// durable; bytes beyond the checkpoint are discarded and written again.
+type ExportFile struct {
+	file *os.File
+	// saved belongs to the goroutine that saves checkpoints, once Start has been called.
+	saved     checkpoint
+	isResumed bool
+	stop      chan struct{}
+	saver     sync.WaitGroup
+
+	mutex     sync.Mutex
+	written   checkpoint
+	saveError error
+}
+
+// OpenExportFile locks the file at path and changes nothing in it. selection
+// identifies the events to export, and must equal that of a resumed export. With
+// overwrites, or if the file is missing or empty, the export starts anew.
+func OpenExportFile(path, selection string, overwrites bool) (*ExportFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	export := &ExportFile{file: file, saved: checkpoint{Version: checkpointVersion, Selection: selection}, stop: make(chan struct{})}
+	if err := export.loadCheckpoint(overwrites); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %q: %w", path, err), file.Close())
+	}
+	return export, nil
+}
+
+func (f *ExportFile) loadCheckpoint(overwrites bool) error {
+	if err := unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another export has locked the file: %w", err)
+	}
+	info, err := f.file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return errors.New("not a regular file; redirect the standard output instead")
+	case overwrites:
+		return nil
+	}
+	var loaded checkpoint
+	content, err := os.ReadFile(f.file.Name() + CheckpointSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	isLoaded := err == nil && json.Unmarshal(content, &loaded) == nil && loaded.Version == checkpointVersion && loaded.Size >= 0
+	// An empty file with a matching checkpoint is an export that has matched nothing yet.
+	if info.Size() == 0 && (!isLoaded || loaded.Size > 0 || loaded.Selection != f.saved.Selection) {
+		return nil
+	}
+	switch {
+	case !isLoaded:
+		return fmt.Errorf("it has %d bytes and no version %d %s file: %w", info.Size(), checkpointVersion, CheckpointSuffix, ErrNotResumable)
+	case loaded.Selection != f.saved.Selection:
+		return fmt.Errorf("it exports %s, not %s: %w", loaded.Selection, f.saved.Selection, ErrNotResumable)
+	case info.Size() < loaded.Size:
+		return fmt.Errorf("it has %d bytes, its checkpoint %d: %w", info.Size(), loaded.Size, ErrNotResumable)
+	}
+	checksum, err := f.computeChecksum(loaded.Size)
+	if err == nil && checksum != loaded.Checksum {
+		err = fmt.Errorf("it was modified after its checkpoint: %w", ErrNotResumable)
+	}
+	f.saved, f.isResumed = loaded, true
+	return err
+}
+
+func (f *ExportFile) computeChecksum(size int64) (uint32, error) {
+	end := make([]byte, min(size, checksumSize))
+	_, err := f.file.ReadAt(end, size-int64(len(end)))
+	return crc32.ChecksumIEEE(end), err
+}
+
+// GetResumeCursor returns the position at which the export continues, if it does.
+// It must be called before Start.
+func (f *ExportFile) GetResumeCursor() (cursor eventlog.Cursor, isResumed bool) {
+	return f.saved.Cursor, f.isResumed
+}
+
+// Start discards the bytes beyond the checkpoint. The caller has verified cursor,
+// which is the resume cursor if there is one.
+func (f *ExportFile) Start(cursor eventlog.Cursor) error {
+	f.written = f.saved
+	f.written.Cursor = cursor
+	if err := f.saveCheckpoint(f.written); err != nil {
+		return err
+	}
+	if err := f.file.Truncate(f.written.Size); err != nil {
+		return err
+	}
+	f.saver.Go(f.saveCheckpointsUntilStopped)
+	return nil
+}
+
+// WriteLines appends text, which holds the selected events up to cursor.
+func (f *ExportFile) WriteLines(text []byte, cursor eventlog.Cursor) error {
+	if _, err := f.file.WriteAt(text, f.written.Size); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.written.Size, f.written.Cursor = f.written.Size+int64(len(text)), cursor
+	return f.saveError
+}
+
+// Close makes the written lines durable and releases the file.
+func (f *ExportFile) Close() error {
+	close(f.stop)
+	f.saver.Wait()
+	return errors.Join(f.saveError, f.file.Close())
+}
+
+// saveCheckpointsUntilStopped keeps fsync off the writer's path. It ends at the
+// first error, because a later fsync could succeed without the lost pages.
+func (f *ExportFile) saveCheckpointsUntilStopped() {
+	for isStopped := false; !isStopped; {
+		select {
+		case <-time.After(checkpointInterval):
+		case <-f.stop:
+			isStopped = true
+		}
+		f.mutex.Lock()
+		next := f.written
+		f.mutex.Unlock()
+		if next.Cursor == f.saved.Cursor {
+			continue
+		}
+		if err := f.saveCheckpoint(next); err != nil {
+			f.mutex.Lock()
+			f.saveError = fmt.Errorf("save checkpoint at seq %d: %w", next.Cursor.Seq, err)
+			f.mutex.Unlock()
+			return
+		}
+	}
+}
+
+func (f *ExportFile) saveCheckpoint(next checkpoint) (err error) {
+	if next.Checksum, err = f.computeChecksum(next.Size); err != nil {
+		return err
+	}
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	content, _ := json.Marshal(next) // Its fields cannot fail.
+	if err := atomicfile.Replace(f.file.Name()+CheckpointSuffix, append(content, '\n')); err != nil {
+		return err
+	}
+	f.saved = next
+	return nil
+}

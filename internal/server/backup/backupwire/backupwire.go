@@ -1,0 +1,64 @@
+// Package backupwire holds the messages of backups, generated from
+// proto/lineal/backup/v1, and the constants that nodes and commands share.
+package backupwire
+
+import (
+	"bufio"
+	"bytes"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// The endpoints. Each needs the admin right on all stores.
+const (
+	// SourcePath answers a GET with a Source in JSON.
+	SourcePath = "/v1/admin/backup"
+	// PagePath answers the POST of a PageRequest with a Page.
+	PagePath = "/v1/admin/backup/page"
+	// RestorePath answers the POST of a Page, with one fragment for each store, with a RestoreResult.
+	RestorePath = "/v1/admin/restore"
+	// ContentType is the media type of those messages.
+	ContentType = "application/vnd.lineal.backup.v1"
+)
+
+// MaxPageSize bounds an encoded Page, in bytes. It fits an ordinary page and one
+// more block of the maximum size.
+const MaxPageSize = eventlog.MaxPlainSize + 4<<20
+
+// TombstoneCost is the size that a tombstone counts as in a page or a request. It
+// exceeds the encoding, because each one costs a restore a lookup on disk.
+const TombstoneCost = 1 << 10
+
+// Source identifies the cluster that a backup reads.
+type Source struct {
+	ClusterID      string `json:"cluster_id"`
+	PartitionCount int    `json:"partition_count"`
+}
+
+// End returns the store's cursor after f.
+func (f *Fragment) End() eventlog.Cursor {
+	return eventlog.Cursor{Seq: f.GetEndSeq(), Hash: f.GetEndHash()}
+}
+
+// GetBlockCost returns the size that the blocks of f count as in a page or a request.
+// It bounds the work for events that compress very well.
+func (f *Fragment) GetBlockCost() int {
+	const maxCountedCompressionRatio = 8
+	return max(len(f.GetBlocks()), int(f.GetPlainSize()/maxCountedCompressionRatio))
+}
+
+// NewBlockReader returns the input for apiwire.ReadBlock.
+func (f *Fragment) NewBlockReader() *bufio.Reader {
+	// The buffer is minimal, because most fragments are tiny and large reads bypass it.
+	return bufio.NewReaderSize(bytes.NewReader(f.GetBlocks()), 0)
+}
+
+// EncodeEventKey converts key.
+func EncodeEventKey(key eventlog.EventKey) *EventKey {
+	return &EventKey{ClientId: key.ClientID, Id: key.ID}
+}
+
+// Decode is the inverse of EncodeEventKey.
+func (k *EventKey) Decode() eventlog.EventKey {
+	return eventlog.EventKey{ClientID: k.GetClientId(), ID: k.GetId()}
+}

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/base/parallel"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+)
+
+const (
+	// A request is sent once it has targetRequestSize bytes or maxRequestStoreCount stores.
+	// It must be answered within the client's silence timeout, also on a slow cluster.
+	targetRequestSize    = 2 << 20
+	maxRequestStoreCount = 1024
+	// maxListedStoreCount bounds each list of a Report.
+	maxListedStoreCount = 100
+)
+
+// Report describes the stores that a restore left as they were. Its lists hold examples.
+type Report struct {
+	// SkippedStoreCount counts the stores that are deleted in the cluster but not in the backup.
+	SkippedStoreCount int      `json:"skipped_store_count"`
+	SkippedStoreIDs   []string `json:"skipped_store_ids"`
+	// ConflictCount counts the stores whose content in the cluster contradicts the backup.
+	ConflictCount int        `json:"conflict_count"`
+	Conflicts     []Conflict `json:"conflicts"`
+}
+
+// Conflict says why a store is not restored in full.
+type Conflict struct {
+	StoreID string `json:"store_id"`
+	Message string `json:"message"`
+}
+
+type restoration struct {
+	Options
+	client *apiclient.Client
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// Restore loads a backup, which should have passed Verify, into a cluster. It never
+// replaces what a store has, and skips what is present, so it can be repeated.
+func Restore(ctx context.Context, client *apiclient.Client, directory string, manifest *Manifest, options Options) (Report, error) {
+	job := &restoration{Options: options, client: client, report: Report{SkippedStoreIDs: []string{}, Conflicts: []Conflict{}}}
+	// A file is sequential, so the largest ones start first.
+	files := slices.SortedFunc(slices.Values(manifest.Files), func(a, b File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
+	err := options.runTasks(ctx, len(files), func(ctx context.Context, index int) error {
+		if err := job.restoreFile(ctx, directory, files[index]); err != nil {
+			return fmt.Errorf("restore backup file %s: %w", filepath.Join(directory, files[index].Name), err)
+		}
+		return nil
+	})
+	return job.report, err
+}
+
+// fileRestoration collects the fragments of one file into requests.
+type fileRestoration struct {
+	*restoration
+	batch                 []*backupwire.Fragment
+	batchSize, eventCount int
+	// previous is the latest fragment. abandonedStoreID is the latest store that the cluster refused.
+	previous         *backupwire.Fragment
+	abandonedStoreID string
+}
+
+func (r *restoration) restoreFile(ctx context.Context, directory string, file File) error {
+	current := &fileRestoration{restoration: r}
+	// The next page is read while a request is outstanding.
+	for page, err := range parallel.Map(ctx, readPages(directory, file), 1, func(page *backupwire.Page) (*backupwire.Page, error) { return page, nil }) {
+		if err != nil {
+			return err
+		}
+		for _, fragment := range page.GetFragments() {
+			if err := current.addFragment(ctx, fragment); err != nil {
+				return err
+			}
+		}
+	}
+	return current.sendBatch(ctx)
+}
+
+func (r *fileRestoration) addFragment(ctx context.Context, fragment *backupwire.Fragment) error {
+	size := max(proto.Size(fragment), fragment.GetBlockCost()+len(fragment.GetTombstones())*backupwire.TombstoneCost)
+	if r.batchSize >= targetRequestSize || r.batchSize+size > eventlog.MaxPlainSize || len(r.batch) >= maxRequestStoreCount {
+		if err := r.sendBatch(ctx); err != nil {
+			return err
+		}
+	}
+	isContinuation, eventCount := r.previous.GetHasMore(), fragment.GetEndSeq()
+	if isContinuation {
+		eventCount -= r.previous.GetEndSeq()
+	}
+	r.previous, r.eventCount = fragment, r.eventCount+int(eventCount)
+	if fragment.GetStoreId() == r.abandonedStoreID {
+		return nil
+	}
+	if r.batchSize += size; !isContinuation || len(r.batch) == 0 {
+		r.batch = append(r.batch, fragment)
+		return nil
+	}
+	last := r.batch[len(r.batch)-1]
+	last.Blocks, last.Tombstones = append(last.Blocks, fragment.GetBlocks()...), append(last.Tombstones, fragment.GetTombstones()...)
+	last.EndSeq, last.EndHash = fragment.GetEndSeq(), fragment.GetEndHash()
+	return nil
+}
+
+func (r *fileRestoration) sendBatch(ctx context.Context) error {
+	if len(r.batch) > 0 {
+		result := &backupwire.RestoreResult{}
+		if err := r.client.CallMessage(ctx, backupwire.RestorePath, backupwire.ContentType, &backupwire.Page{Fragments: r.batch}, result); err != nil {
+			return err
+		}
+		r.recordResult(result)
+	}
+	r.EventCounter.Add(uint64(r.eventCount))
+	r.batch, r.batchSize, r.eventCount = nil, 0, 0
+	return nil
+}
+
+// recordResult relies on the ascending order of stores: only the greatest can have more fragments.
+func (r *fileRestoration) recordResult(result *backupwire.RestoreResult) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := &r.report
+	for _, storeID := range result.GetDeletedStoreIds() {
+		r.abandonedStoreID = max(r.abandonedStoreID, storeID)
+		if report.SkippedStoreCount++; report.SkippedStoreCount <= maxListedStoreCount {
+			report.SkippedStoreIDs = append(report.SkippedStoreIDs, storeID)
+		}
+	}
+	for _, conflict := range result.GetConflicts() {
+		r.abandonedStoreID = max(r.abandonedStoreID, conflict.GetStoreId())
+		if report.ConflictCount++; report.ConflictCount <= maxListedStoreCount {
+			report.Conflicts = append(report.Conflicts, Conflict{conflict.GetStoreId(), conflict.GetMessage()})
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+const (
+	// readRetryInterval is also the interval at which a catch-up checks the memory budget.
+	readRetryInterval = 200 * time.Millisecond
+	// readFailureTimeout is how long reads may fail before the device should try another node.
+	readFailureTimeout = 15 * time.Second
+
+	// Events that are confirmed while a device is connected, or shortly before, are
+	// live traffic even if blocks carry them. In the lane, a busy store could outrun
+	// its lagging devices for as long as the node is saturated.
+	maxShortBacklogCount = 8192
+	// The allowance for such blocks, in bytes per second and bytes, keeps an import in the lane.
+	urgentRate      = 1 << 20
+	urgentBurstSize = 2 << 20
+)
+
+// catchUp sends blocks to a lagging connection until it is live.
+type catchUp struct {
+	connection *connection
+	cancel     context.CancelFunc
+	// wakeUp signals that the window may have opened or the socket's queue has emptied.
+	wakeUp    chan struct{}
+	allowance *rate.Limiter
+
+	mutex  sync.Mutex
+	window delivery.Window
+}
+
+func (c *connection) startCatchUp(cursor eventlog.Cursor) {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
+	c.catchUp.Store(started)
+	metrics, start := c.gateway.metrics, time.Now()
+	metrics.catchUps.Inc()
+	go func() {
+		defer metrics.catchUps.Dec()
+		defer cancel()
+		// The connection may lag again, and start another catch-up, before this one has ended.
+		defer c.catchUp.CompareAndSwap(started, nil)
+		if err := started.run(ctx, cursor); err == nil {
+			metrics.catchUpDuration.Observe(time.Since(start).Seconds())
+		} else if ctx.Err() == nil {
+			c.fail(err)
+		}
+	}()
+}
+
+func (c *connection) wakeCatchUp() {
+	if current := c.catchUp.Load(); current != nil {
+		select {
+		case current.wakeUp <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *connection) recordProgress(now time.Time, seq uint64) {
+	if current := c.catchUp.Load(); current != nil {
+		current.mutex.Lock()
+		current.window.RecordProgress(now, seq)
+		current.mutex.Unlock()
+		c.wakeCatchUp()
+	}
+}
+
+func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
+	c, f := u.connection, u.connection.feed
+	for {
+		if err := u.waitForCapacity(ctx); err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		action, block := f.state.Resume(c.id, cursor)
+		headSeq := f.state.Head().Seq
+		var flushed <-chan struct{}
+		if action == delivery.ActionWait {
+			flushed = f.getFlushSignal()
+		}
+		f.mutex.Unlock()
+
+		switch action {
+		case delivery.ActionLive:
+			return nil
+		case delivery.ActionWait:
+			select {
+			case <-flushed:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		case delivery.ActionReadLog:
+			err := u.checkMove(cursor.Seq, headSeq)
+			if err != nil {
+				return err
+			}
+			if block, err = u.readBlock(ctx, cursor.Seq); err != nil {
+				return err
+			}
+		}
+		block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
+		prefix, data := delivery.EncodeBlock(block)
+		u.mutex.Lock()
+		u.window.RecordSend(time.Now(), block.End.Seq, len(data))
+		u.mutex.Unlock()
+		c.Send(prefix, data)
+		c.gateway.metrics.catchUpBytes.Add(float64(len(data)))
+		cursor = block.End
+	}
+}
+
+// waitForCapacity keeps at most one block of a connection in this process.
+func (u *catchUp) waitForCapacity(ctx context.Context) error {
+	c := u.connection
+	for {
+		u.mutex.Lock()
+		isOpen := u.window.IsOpen(time.Duration(c.minRoundTrip.Load())) || c.gateway.config.Tuning.DisableWindow
+		u.mutex.Unlock()
+		var retry <-chan time.Time
+		if isOpen && c.socket.queuedSize.Load() == 0 {
+			if !c.gateway.isOutboundFull() {
+				return ctx.Err()
+			}
+			retry = time.After(readRetryInterval)
+		}
+		select {
+		case <-u.wakeUp:
+		case <-retry:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkMove returns a redirect if another replica would serve the rest of a long backlog sooner.
+func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
+	c, g := u.connection, u.connection.gateway
+	// On the next node, the events since this connection began would wait in the lane too.
+	isWorthwhile := afterSeq+max(maxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
+	if !c.isSteerable || !isWorthwhile || g.config.Tuning.DisableMoves {
+		return nil
+	}
+	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.lane.GetDelay()); url != "" {
+		return &refusal{code: wire.CodeRedirect, reason: "another replica has more capacity for catch-up", redirectURL: url}
+	}
+	return nil
+}
+
+// readBlock retries, so that a connection survives the loss of a replica.
+func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
+	g, storeID := u.connection.gateway, u.connection.feed.storeID
+	read, isUrgent := g.log.ReadAfter, afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
+	if isUrgent {
+		read = g.log.ReadUrgently
+	}
+	var deadline time.Time
+	for {
+		block, err := read(ctx, storeID, afterSeq)
+		if isUrgent {
+			u.allowance.ReserveN(time.Now(), min(len(block.Data), urgentBurstSize))
+		}
+		switch {
+		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):
+			return block, err
+		case deadline.IsZero():
+			deadline = time.Now().Add(readFailureTimeout)
+		case time.Now().After(deadline):
+			g.config.Logger.Warn("catch-up failed", "store_id", storeID, "error", err)
+			return block, fmt.Errorf("%w: %w", err, backend.ErrUnavailable)
+		}
+		_ = sleep(ctx, readRetryInterval) // the next read reports the end of ctx
+	}
+}
+
+func (g *Gateway) isOutboundFull() bool {
+	return g.queuedSize.Load() > g.config.MemoryBudget/outboundDivisor
+}

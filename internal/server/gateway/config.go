@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wistera/lineal/internal/server/auth"
+)
+
+// Defaults of Config.
+const (
+	DefaultMemoryBudget    = 2 << 30
+	DefaultClientEventRate = 10_000
+	DefaultStoreEventRate  = 200_000
+)
+
+// Steering chooses nodes for the devices that accept a redirect. Its methods return
+// "" for this node, and must not block.
+type Steering interface {
+	// FindReplicaURL returns the node that should serve a connecting device.
+	FindReplicaURL(storeID string) string
+	// FindCatchUpURL returns the node from which a device should read the rest of its
+	// backlog, if its next block would wait for laneDelay here.
+	FindCatchUpURL(storeID string, laneDelay time.Duration) string
+}
+
+// Config configures a Gateway. The zero value of each field selects its default.
+type Config struct {
+	// Authenticator checks the tokens of devices. By default none is needed.
+	Authenticator *auth.Authenticator
+	// Steering redirects devices. By default none is redirected.
+	Steering Steering
+	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
+	// must not block. Without it, catch-up yields only to the demand for processors.
+	GetNetworkDelay func() time.Duration
+	// GetPeerCount returns the number of nodes for which file descriptors are reserved.
+	GetPeerCount func() int
+	Registerer   prometheus.Registerer
+	Logger       *slog.Logger
+
+	// MemoryBudget is the whole node's, in bytes. The gateway's caches, buffers and
+	// connections are limited to shares of it.
+	MemoryBudget int64
+	// MaxConnectionCount limits the connected devices. By default it follows from
+	// MemoryBudget and the limit on file descriptors.
+	MaxConnectionCount int
+	// ClientEventRate and StoreEventRate limit the events per second that this node
+	// accepts from one client and for one store.
+	ClientEventRate, StoreEventRate float64
+
+	Tuning Tuning
+}
+
+// Tuning holds switches for experiments. Each turns off a mechanism to measure
+// its gain, which journal/catch-up.md and journal/fan-out.md report. Leave them
+// off in production.
+type Tuning struct {
+	// DisableLane serves history as fast as it is requested. Catch-up ends sooner
+	// on a saturated node, at the cost of live latency.
+	DisableLane bool
+	// DisableWindow sends blocks until the socket is full, so heartbeats and offers
+	// wait behind them. It gains only on links faster than the window can grow.
+	DisableWindow bool
+	// DisableShedding accepts connection attempts at any rate, which saves their retries.
+	DisableShedding bool
+	// DisableBlockCache reads every block from storage, which saves its memory.
+	DisableBlockCache bool
+	// DisableUploadMetering forwards the pending events of returning devices at once.
+	// They commit sooner, and live pushes wait behind them when a storm starts.
+	DisableUploadMetering bool
+	// DisableMoves keeps a device on its node for the whole catch-up, which saves
+	// reconnecting but lets the busiest node decide when a storm ends.
+	DisableMoves bool
+	// DisableFlushBudget flushes every store at its own interval however many there
+	// are. That lowers their latency until the node is saturated.
+	DisableFlushBudget bool
+	// DisableStreams compresses every frame by itself, which saves the memory of
+	// encoders and decoders but sends more bytes.
+	DisableStreams bool
+	// FlushInterval replaces the adaptive flush policy.
+	FlushInterval time.Duration
+}
+
+// The shares of Config.MemoryBudget, as divisors. They leave room for storage,
+// replication and the garbage collector.
+const (
+	blockCacheDivisor  = 16
+	inboundDivisor     = 16
+	outboundDivisor    = 16
+	streamDivisor      = 16
+	connectionsDivisor = 2
+	// borrowedCacheDivisor is the block cache's share of the memory that connections do not use.
+	borrowedCacheDivisor = 8
+
+	// The memory of an idle connection and of a delivery.Stream, in bytes.
+	connectionSize = 16 << 10
+	streamSize     = 2 << 20
+)
+
+func (c Config) applyDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
+	c.ClientEventRate = cmp.Or(c.ClientEventRate, DefaultClientEventRate)
+	c.StoreEventRate = cmp.Or(c.StoreEventRate, DefaultStoreEventRate)
+	// The remaining sockets are for HTTP requests, health checks and refusals.
+	maxSocketCount := getMaxSocketCount()
+	limit := maxSocketCount - min(maxSocketCount/8, 1024)
+	c.MaxConnectionCount = min(cmp.Or(c.MaxConnectionCount, int(c.MemoryBudget/connectionsDivisor/connectionSize)), limit)
+	return c
+}
+
+// getBlockCacheSize returns the size of the block cache, in bytes, beside connectionCount
+// connections. A block that misses it is allocated twice, and the garbage collections
+// of a storm delay live work: journal/storm-garbage.md.
+func (c Config) getBlockCacheSize(connectionCount int) int {
+	if c.Tuning.DisableBlockCache {
+		return 0
+	}
+	unusedSize := max(c.MemoryBudget/connectionsDivisor-int64(connectionCount)*connectionSize, 0)
+	return int(c.MemoryBudget/blockCacheDivisor + unusedSize/borrowedCacheDivisor)
+}

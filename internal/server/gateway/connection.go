@@ -1,0 +1,235 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/lxzan/gws"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+const (
+	// maxLiveQueuedSize is the unsent data at which a connection falls back to its cursor.
+	maxLiveQueuedSize = 128 << 10
+	// forbiddenRetryAfter is when a device with a read-only token may push again.
+	forbiddenRetryAfter = 5 * time.Second
+	// messageInterval limits a connection's messages, which include those that no
+	// push limit covers. Beyond messageBurstDuration, the reader pauses.
+	messageInterval      = 50 * time.Microsecond
+	messageBurstDuration = time.Second
+	// tokenMessageCount is the cost of verifying a token, in messages.
+	tokenMessageCount = 1000
+
+	closeStatusNormal = 1000
+)
+
+// errDisconnected ends a connection to which no Error can be sent.
+var errDisconnected = errors.New("disconnected")
+
+// connection is one device. It implements delivery.Sink. Fields that are not
+// atomic belong to the reader, or do not change after the handshake.
+type connection struct {
+	gateway   *Gateway
+	socket    socket
+	websocket *gws.Conn
+	isFailed  atomic.Bool
+	// cancelHandshake is set during the handshake.
+	cancelHandshake atomic.Pointer[context.CancelFunc]
+
+	id       uint64
+	clientID string
+	feed     *feed
+	catchUp  atomic.Pointer[catchUp]
+	// backlogEndSeq is the last event that the connection must read through the lane.
+	backlogEndSeq uint64
+	// isSteerable means that the device may be redirected.
+	isSteerable bool
+
+	// writeErr is why the token does not allow pushes, or nil.
+	writeErr    error
+	expiryTimer *time.Timer
+	// hasForwarded means that the leader may hold state for the connection.
+	hasForwarded bool
+	// refusedChain is the latest chain that the gateway has ended itself.
+	refusedChain uint64
+	busyUntil    time.Time
+	readDeadline time.Time
+	roundTrip    time.Duration
+	minRoundTrip atomic.Int64
+}
+
+// Send implements delivery.Sink.
+func (c *connection) Send(prefix, suffix []byte) {
+	c.socket.sendFrame(binaryFrame, prefix, suffix)
+	c.gateway.metrics.sentEnvelopes.Inc()
+	c.gateway.metrics.sentBytes.Add(float64(len(prefix) + len(suffix)))
+}
+
+// IsCongested implements delivery.Sink.
+func (c *connection) IsCongested() bool {
+	queuedSize := c.socket.queuedSize.Load()
+	return queuedSize > maxLiveQueuedSize || queuedSize > 0 && c.gateway.isOutboundFull()
+}
+
+// OnLag implements delivery.Sink.
+func (c *connection) OnLag(cursor eventlog.Cursor) {
+	c.gateway.metrics.lags.Inc()
+	c.startCatchUp(cursor)
+}
+
+func (c *connection) sendMessage(message *wire.ServerMessage) {
+	c.Send(delivery.AppendMessage(nil, message), nil)
+}
+
+// fail sends an Error and starts the closing handshake. It does not block.
+func (c *connection) fail(err error) {
+	if c.isFailed.Swap(true) {
+		return
+	}
+	if !errors.Is(err, errDisconnected) {
+		message := encodeError(err)
+		c.gateway.metrics.refusals.WithLabelValues(message.GetCode()).Inc()
+		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Error{Error: message}})
+		c.socket.sendFrame(closeFrame, binary.BigEndian.AppendUint16(nil, closeStatusNormal), nil)
+		time.AfterFunc(closeTimeout, c.socket.abort)
+	}
+	if cancel := c.cancelHandshake.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+func (c *connection) runReader() {
+	var err error
+	for err == nil {
+		err = c.readEnvelope(wire.MaxClientEnvelopeSize, idleTimeout, c.handleMessage)
+	}
+	c.finish(err)
+}
+
+// finish releases the connection. Only the reader calls it.
+func (c *connection) finish(err error) {
+	c.fail(err)
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
+	if f := c.feed; f != nil {
+		f.mutex.Lock()
+		f.state.Remove(c.id)
+		f.mutex.Unlock()
+		if current := c.catchUp.Load(); current != nil {
+			current.cancel()
+		}
+		c.releaseLeaderState()
+		c.gateway.releaseFeed(f)
+	}
+	// Closing a socket with unread data resets it, which could discard the Error.
+	for isOpen := !errors.Is(err, errDisconnected); isOpen; {
+		_, _, readErr := c.websocket.NextReader()
+		isOpen = readErr == nil
+	}
+	c.socket.Close()
+	c.gateway.removeConnection(c)
+}
+
+func (c *connection) releaseLeaderState() {
+	if c.hasForwarded {
+		c.hasForwarded = false
+		c.gateway.backend.Disconnect(c.feed.storeID, c.id)
+	}
+}
+
+func (c *connection) handleMessage(message *wire.ClientMessage, size int) error {
+	if c.isFailed.Load() {
+		return nil
+	}
+	now := time.Now()
+	c.throttle(now, 1+size/admission.BytesPerEvent)
+	switch body := message.GetBody().(type) {
+	case *wire.ClientMessage_Push:
+		return c.forward(message, body.Push.GetChain(), size)
+	case *wire.ClientMessage_Replay:
+		return c.forward(message, body.Replay.GetChain(), size)
+	case *wire.ClientMessage_Pong:
+		c.recordPong(now, body.Pong.GetPingId())
+	case *wire.ClientMessage_Progress:
+		c.recordProgress(now, body.Progress.GetSeq())
+	case *wire.ClientMessage_RefreshToken:
+		c.throttle(now, tokenMessageCount)
+		return c.refreshToken(body.RefreshToken.GetToken())
+	case *wire.ClientMessage_Hello:
+		return fmt.Errorf("received a second hello: %w", eventlog.ErrInvalid)
+	default:
+		return fmt.Errorf("message has no known body: %w", eventlog.ErrInvalid)
+	}
+	return nil
+}
+
+func (c *connection) throttle(now time.Time, messageCount int) {
+	debt := max(c.busyUntil.Sub(now), 0) + time.Duration(messageCount)*messageInterval
+	c.busyUntil = now.Add(debt)
+	if debt > messageBurstDuration {
+		time.Sleep(debt - messageBurstDuration)
+	}
+}
+
+// forward sends a Push or Replay of chain to the leader.
+func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int) error {
+	if chain != 0 && chain <= c.refusedChain {
+		return nil
+	}
+	if c.writeErr != nil {
+		c.gateway.metrics.refusals.WithLabelValues(wire.CodeForbidden).Inc()
+		c.refuseChain(chain, wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
+		return nil
+	}
+	if err := wire.ValidateMessage(c.clientID, message); err != nil {
+		return err
+	}
+	if push := message.GetPush(); push != nil {
+		if retryAfter := c.gateway.AdmitPush(c.feed.storeID, c.clientID, len(push.GetVersions()), size); retryAfter > 0 {
+			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
+			return nil
+		}
+		if !c.waitForUploadTurn(len(push.GetVersions())) {
+			c.gateway.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
+			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
+			return nil
+		}
+	}
+	c.hasForwarded = true
+	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
+		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
+	}, message)
+	return nil
+}
+
+// refuseChain ends chain, on the leader too, where its events would wait for replays.
+func (c *connection) refuseChain(chain uint64, code, reason string, retryAfter time.Duration) {
+	c.refusedChain = chain
+	c.releaseLeaderState()
+	restart := &wire.Restart{Chain: chain, Code: code, Message: reason, RetryAfterMs: uint32(retryAfter.Milliseconds())}
+	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
+}
+
+func (c *connection) recordPong(now time.Time, pingID uint64) {
+	roundTrip, isValid := delivery.MeasureRoundTrip(now, pingID)
+	if !isValid {
+		return
+	}
+	if c.roundTrip == 0 || int64(roundTrip) < c.minRoundTrip.Load() {
+		c.minRoundTrip.Store(int64(roundTrip))
+	}
+	c.roundTrip = roundTrip
+	// The minimum excludes queueing, which coalescing would only make worse.
+	c.feed.recordRoundTrip(time.Duration(c.minRoundTrip.Load()))
+	c.gateway.metrics.roundTripSeconds.Observe(roundTrip.Seconds())
+}

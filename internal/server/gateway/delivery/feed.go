@@ -1,0 +1,314 @@
+// Package delivery decides what each connection of one store receives next.
+//
+// A session is either live or lagging. All live sessions have been sent the log
+// up to the feed's head and a copy of its queue, so they share every frame. A
+// lagging session is only a cursor: its owner sends it blocks until Feed.Resume
+// makes it live. No session is sent a frame that does not follow from what it was
+// sent before.
+//
+// The package does no I/O and reads no clock. Its types are not safe for
+// concurrent use.
+package delivery
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	// maxMergedSize is the size of the records at which merging starts a new frame.
+	maxMergedSize = 1 << 20
+	// maxResumeSize bounds the records that Resume compresses itself, because its
+	// caller holds up the live sessions meanwhile.
+	maxResumeSize = 32 << 10
+	// A typical update fits these, and so needs no allocation besides its frame.
+	updateBufferSize   = 32 << 10
+	typicalRecordCount = 8
+)
+
+var updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
+
+// Sink is a connection as its feed sees it. Its methods must not block or call the feed.
+type Sink interface {
+	// Send transmits the concatenation of prefix and suffix, an encoded
+	// wire.ServerEnvelope. It may retain both but must not modify them.
+	Send(prefix, suffix []byte)
+	// IsCongested reports whether the connection has too much unsent data for a frame.
+	IsCongested() bool
+	// OnLag reports that the session stopped being live after it was sent the log up to cursor.
+	OnLag(cursor eventlog.Cursor)
+}
+
+// Message is a sequencer's message for one connection.
+type Message struct {
+	ConnectionID uint64
+	Message      *wire.ServerMessage
+}
+
+// Input is what a backend.Listener has received since the previous flush.
+type Input struct {
+	Updates  []*wire.Update
+	Messages []Message
+	// IsStale is true while the leader has no recent contact with a majority.
+	IsStale bool
+	// IsOverloaded is true while the node's flushes exceed their budget, and heartbeats are a notable part of them.
+	IsOverloaded bool
+}
+
+type session struct {
+	sink   Sink
+	index  int // in Feed.sessions
+	isLive bool
+	// direct holds the messages for this session alone during a flush.
+	direct []byte
+}
+
+// Feed is one node's copy of a store's live state, and the sessions that follow it.
+type Feed struct {
+	queue     tentative.Queue
+	isStale   bool
+	tail      tail
+	heartbeat heartbeatSchedule
+	encoder   frameEncoder
+
+	sessions      []*session
+	sessionsByID  map[uint64]*session
+	liveCount     int
+	followerCount int
+}
+
+// NewFeed returns a feed that waits for its first reset. streams may be nil, in
+// which case every frame is compressed by itself.
+func NewFeed(now time.Time, streams StreamPool) *Feed {
+	return &Feed{heartbeat: newHeartbeatSchedule(now), encoder: frameEncoder{pool: streams}, sessionsByID: map[uint64]*session{}}
+}
+
+// IsReady reports whether the feed has a head.
+func (f *Feed) IsReady() bool { return f.queue.Term != 0 }
+
+// IsStale returns Input.IsStale of the latest flush.
+func (f *Feed) IsStale() bool { return f.isStale }
+
+// Head returns the latest confirmed position that the feed has flushed.
+func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
+
+// LiveCount returns the number of live sessions.
+func (f *Feed) LiveCount() int { return f.liveCount }
+
+// Deadline returns the time at which Flush is due even without input.
+func (f *Feed) Deadline() time.Time { return f.heartbeat.getDeadline() }
+
+// Close releases the feed's compression stream and removes all sessions. It returns their sinks.
+func (f *Feed) Close() []Sink {
+	f.encoder.releaseStream()
+	sinks := make([]Sink, len(f.sessions))
+	for index, removed := range f.sessions {
+		sinks[index] = removed.sink
+	}
+	f.sessions, f.liveCount = nil, 0
+	clear(f.sessionsByID)
+	return sinks
+}
+
+// Add sends Welcome to a connection whose cursor has been verified, and makes it
+// a lagging session. The feed must be ready.
+func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, tokenLifetime time.Duration) {
+	added := &session{sink: sink, index: len(f.sessions)}
+	f.sessions = append(f.sessions, added)
+	f.sessionsByID[connectionID] = added
+
+	heartbeat := f.heartbeat.describe(max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
+	heartbeat.PingId = encodePingID(now)
+	welcome := &wire.Welcome{
+		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
+		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()),
+	}
+	sink.Send(AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}), appendHeartbeat(nil, heartbeat))
+}
+
+// Remove ends the session of connectionID, if it has one.
+func (f *Feed) Remove(connectionID uint64) {
+	removed := f.sessionsByID[connectionID]
+	if removed == nil {
+		return
+	}
+	delete(f.sessionsByID, connectionID)
+	lastIndex := len(f.sessions) - 1
+	f.sessions[removed.index] = f.sessions[lastIndex]
+	f.sessions[removed.index].index = removed.index
+	f.sessions[lastIndex] = nil
+	f.sessions = f.sessions[:lastIndex]
+	if removed.isLive {
+		f.liveCount--
+	}
+}
+
+// AddFollower registers a caller of Read that has no session, so that the feed
+// retains recent events for it.
+func (f *Feed) AddFollower() { f.followerCount++ }
+
+// RemoveFollower undoes AddFollower.
+func (f *Feed) RemoveFollower() { f.followerCount-- }
+
+// Action is what a reader that is not live does next.
+type Action int
+
+const (
+	// ActionWait means that the reader retries after the next flush.
+	ActionWait Action = iota
+	// ActionReadLog means that the next event is confirmed, but only in the stored log.
+	ActionReadLog
+	// ActionSendBlock means that the returned block holds the next event.
+	ActionSendBlock
+	// ActionLive means that the session now receives frames.
+	ActionLive
+)
+
+// Read returns the next step for a reader at cursor. A block is uncompressed and
+// may start before cursor.
+func (f *Feed) Read(cursor eventlog.Cursor) (Action, eventlog.Block) {
+	if !f.IsReady() || cursor.Seq >= f.queue.Head.Seq {
+		return ActionWait, eventlog.Block{}
+	}
+	if block, isFound := f.tail.readAfter(cursor.Seq); isFound {
+		return ActionSendBlock, block
+	}
+	return ActionReadLog, eventlog.Block{}
+}
+
+// Resume makes a lagging session live if it has been sent the log up to cursor
+// and little or nothing is missing. Otherwise it is like Read.
+func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, eventlog.Block) {
+	resumed := f.sessionsByID[connectionID]
+	action, block := f.Read(cursor)
+	var envelope []byte
+	switch {
+	case resumed == nil || !f.IsReady():
+		return ActionWait, eventlog.Block{}
+	case action == ActionSendBlock && block.End == f.queue.Head && block.PlainSize <= maxResumeSize:
+		prefix, data := EncodeBlock(block)
+		envelope = append(prefix, data...)
+	case cursor.Seq != f.queue.Head.Seq:
+		return action, block
+	}
+	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
+	resumed.isLive = true
+	f.liveCount++
+	f.encoder.restartStream()
+	return ActionLive, eventlog.Block{}
+}
+
+// Flush applies input and sends each session at most one envelope. After an
+// error, the feed must be discarded together with its sessions.
+func (f *Feed) Flush(now time.Time, input Input) error {
+	var frames []byte
+	liveHead, isDeliverable, hasReset := f.queue.Head, true, false
+	for updates := input.Updates; len(updates) > 0; {
+		var update *wire.Update
+		update, updates = mergeUpdates(updates)
+		previousHead := f.queue.Head
+		if err := f.apply(now, update); err != nil {
+			return fmt.Errorf("feed at seq %d: %w", previousHead.Seq, err)
+		}
+		if update.GetResetTerm() != 0 {
+			hasReset = true
+			// A reset that moves the head skips events, which only the log holds.
+			isDeliverable = isDeliverable && f.queue.Head == previousHead
+		}
+		if isDeliverable && f.liveCount > 0 {
+			buffer := updateBuffers.Get().(*[updateBufferSize]byte)
+			plain := marshalUpdate(buffer[:], update)
+			if isDeliverable = len(plain) <= eventlog.MaxPlainSize; isDeliverable {
+				frames = appendFrame(frames, f.encoder.encode(now, plain, f.liveCount))
+			}
+			updateBuffers.Put(buffer)
+		}
+	}
+
+	for _, message := range input.Messages {
+		if recipient := f.sessionsByID[message.ConnectionID]; recipient != nil {
+			recipient.direct = AppendMessage(recipient.direct, message.Message)
+		}
+	}
+	var notices []byte
+	if hasReset {
+		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
+	}
+	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0, input.IsOverloaded); isDue || input.IsStale != f.isStale {
+		f.isStale = input.IsStale
+		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
+		heartbeat.PingId = f.heartbeat.takePingID(now)
+		notices = appendHeartbeat(notices, heartbeat)
+		f.encoder.releaseIdleStream(now)
+	}
+	f.fanOut(frames, notices, liveHead, isDeliverable)
+	f.tail.trim(now)
+	return nil
+}
+
+func (f *Feed) apply(now time.Time, update *wire.Update) error {
+	start := f.queue.Head
+	confirmed, err := f.queue.Apply(update, make([]eventlog.Record, 0, typicalRecordCount))
+	switch {
+	case err != nil:
+		return err
+	case update.GetResetTerm() != 0 && f.queue.Head != start, f.followerCount == 0 && f.liveCount == len(f.sessions):
+		f.tail = tail{}
+	case len(confirmed) > 0:
+		f.tail.add(now, start, f.queue.Head, confirmed)
+	}
+	return nil
+}
+
+// fanOut sends frames to the live sessions, which are at liveHead, and notices to all.
+func (f *Feed) fanOut(frames, notices []byte, liveHead eventlog.Cursor, isDeliverable bool) {
+	liveEnvelope := append(frames, notices...)
+	for _, recipient := range f.sessions {
+		if recipient.isLive && (!isDeliverable || len(frames) > 0 && recipient.sink.IsCongested()) {
+			recipient.isLive = false
+			f.liveCount--
+			recipient.sink.OnLag(liveHead)
+		}
+		shared := notices
+		if recipient.isLive {
+			shared = liveEnvelope
+		}
+		if len(shared)+len(recipient.direct) > 0 {
+			recipient.sink.Send(shared, recipient.direct)
+			recipient.direct = nil
+		}
+	}
+}
+
+// mergeUpdates merges a prefix of updates, without modifying them. A reset is
+// never merged, because its head is the position before any later change.
+func mergeUpdates(updates []*wire.Update) (merged *wire.Update, rest []*wire.Update) {
+	if len(updates) == 1 || updates[0].GetResetTerm() != 0 {
+		return updates[0], updates[1:]
+	}
+	const confirmRecords = wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS
+	merged = &wire.Update{}
+	var run *wire.Change // the last change, if it confirms records
+	for size := 0; len(updates) > 0 && updates[0].GetResetTerm() == 0 && size < maxMergedSize; updates = updates[1:] {
+		update := updates[0]
+		for _, change := range update.GetChanges() {
+			size += len(change.GetRecords())
+			if change.GetKind() != confirmRecords {
+				merged.Changes, run = append(merged.Changes, change), nil
+				continue
+			}
+			if run == nil {
+				run = &wire.Change{Kind: confirmRecords}
+				merged.Changes = append(merged.Changes, run)
+			}
+			run.Records = append(run.Records, change.GetRecords()...)
+		}
+		merged.HeadSeq, merged.HeadHash, merged.Revision = update.GetHeadSeq(), update.GetHeadHash(), update.GetRevision()
+	}
+	return merged, updates
+}

@@ -1,0 +1,106 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	minHeartbeatInterval = 500 * time.Millisecond
+	// activeHeartbeatInterval holds for activeDuration after an update, because a
+	// device that has missed one must not take most of a minute to notice.
+	activeHeartbeatInterval = 5 * time.Second
+	activeDuration          = 2 * time.Minute
+	// overloadedHeartbeatInterval replaces it on a node that has too many writes. For a
+	// quiet store, heartbeats are otherwise a fifth of them.
+	overloadedHeartbeatInterval = 15 * time.Second
+	// MaxHeartbeatInterval is the interval of an idle store.
+	MaxHeartbeatInterval = 20 * time.Second
+	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
+	flushesPerHeartbeat = 10
+	// heartbeatsPerPing and minPingInterval limit the pongs, each of which wakes the node for a read.
+	heartbeatsPerPing = 3
+	minPingInterval   = 2500 * time.Millisecond
+	// MaxPingInterval is the longest time for which a healthy device is silent.
+	MaxPingInterval = heartbeatsPerPing * MaxHeartbeatInterval
+	// activePingInterval limits them where frames bring the heartbeats forward.
+	activePingInterval = 2 * MaxHeartbeatInterval
+	// deadlineGranularity makes the heartbeats of many idle stores share a wake-up.
+	deadlineGranularity = 100 * time.Millisecond
+)
+
+// heartbeatSchedule shortens the interval while a store is busy, where a half-open
+// connection misses many events and a heartbeat shares the write of a frame.
+type heartbeatSchedule struct {
+	sentAt, updatedAt, pingedAt time.Time
+	interval                    time.Duration
+	flushCount, heartbeatCount  int
+}
+
+func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
+	return heartbeatSchedule{sentAt: now, updatedAt: now, pingedAt: now, interval: activeHeartbeatInterval}
+}
+
+func (h *heartbeatSchedule) getDeadline() time.Time {
+	deadline := h.sentAt.Add(h.interval)
+	// Truncate would drop the reading of the monotonic clock.
+	return deadline.Add(-(time.Duration(deadline.UnixNano()) % deadlineGranularity))
+}
+
+// advance records a flush and reports whether it must carry a heartbeat.
+func (h *heartbeatSchedule) advance(now time.Time, hasUpdates, isOverloaded bool) bool {
+	if hasUpdates {
+		h.flushCount++
+		h.updatedAt = now
+	}
+	elapsed, maxInterval := now.Sub(h.sentAt), MaxHeartbeatInterval
+	if now.Sub(h.updatedAt) < activeDuration {
+		if maxInterval = activeHeartbeatInterval; isOverloaded {
+			maxInterval = overloadedHeartbeatInterval
+		}
+	}
+	switch {
+	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
+		h.interval = min(elapsed.Truncate(minHeartbeatInterval)+minHeartbeatInterval, maxInterval)
+	case hasUpdates && (h.interval > maxInterval || elapsed >= activeHeartbeatInterval/2):
+		h.interval = maxInterval // sharing this write saves one of its own
+	case !now.Before(h.getDeadline()):
+		h.interval = min(3*h.interval, maxInterval)
+	default:
+		return false
+	}
+	h.sentAt, h.flushCount = now, 0
+	return true
+}
+
+func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heartbeat {
+	return &wire.Heartbeat{HeadSeq: headSeq, IsCurrent: isCurrent, HeartbeatIntervalMs: uint32(h.interval.Milliseconds())}
+}
+
+// takePingID returns 0 if no ping is due.
+func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {
+	h.heartbeatCount++
+	pingInterval := minPingInterval
+	if h.interval >= activeHeartbeatInterval {
+		pingInterval = activePingInterval
+	}
+	if h.heartbeatCount < heartbeatsPerPing || now.Sub(h.pingedAt) < pingInterval {
+		return 0
+	}
+	h.heartbeatCount, h.pingedAt = 0, now
+	return encodePingID(now)
+}
+
+// encodePingID uses the send time, so that a ping needs no state per connection.
+func encodePingID(now time.Time) uint64 { return uint64(now.UnixMicro()) }
+
+// MeasureRoundTrip returns the round trip of the ping that a Pong at time now
+// answers. It returns false if pingID is implausible, as after a step of the clock.
+func MeasureRoundTrip(now time.Time, pingID uint64) (roundTrip time.Duration, isValid bool) {
+	elapsed := encodePingID(now) - pingID
+	if elapsed > uint64(time.Minute.Microseconds()) {
+		return 0, false
+	}
+	return time.Duration(elapsed+1) * time.Microsecond, true
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lxzan/gws"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+const (
+	// smallEnvelopeSize is the size up to which an envelope needs no share of the
+	// memory budget.
+	smallEnvelopeSize = 16 << 10
+	// idleTimeout ends a connection that has not answered a ping.
+	idleTimeout = delivery.MaxPingInterval + 30*time.Second
+	// minUploadRate, in bytes per second, limits how long an envelope holds memory.
+	minUploadRate = 8 << 10
+	// maxFieldCount bounds the fields of one message's body, because decoding
+	// allocates far more for an empty version than its two bytes.
+	maxFieldCount = eventlog.MaxPushEventCount + 16
+
+	envelopeMessagesField = 1
+)
+
+var envelopeBuffers = sync.Pool{New: func() any { return new([smallEnvelopeSize + 1]byte) }}
+
+// readEnvelope waits up to timeout for an envelope of at most maxSize bytes, and
+// passes each of its messages to handle, with its encoded size.
+func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle func(message *wire.ClientMessage, size int) error) error {
+	// Moving the deadline is not free, and it need not be exact.
+	if deadline := time.Now().Add(timeout); deadline.Sub(c.readDeadline).Abs() > time.Second {
+		c.setReadDeadline(deadline)
+	}
+	opcode, reader, err := c.websocket.NextReader()
+	if err != nil {
+		return errDisconnected
+	}
+	if opcode != gws.OpcodeBinary {
+		return fmt.Errorf("received a text message, expected a binary one: %w", eventlog.ErrInvalid)
+	}
+	buffer := envelopeBuffers.Get().(*[smallEnvelopeSize + 1]byte)
+	defer envelopeBuffers.Put(buffer)
+	envelope, reservedSize := buffer[:0], 0
+	defer func() {
+		if reservedSize > 0 {
+			c.gateway.inbound.Release(int64(reservedSize))
+		}
+	}()
+	for {
+		size, err := reader.Read(envelope[len(envelope):cap(envelope)])
+		envelope = envelope[:len(envelope)+size]
+		switch {
+		case len(envelope) > maxSize:
+			return fmt.Errorf("message has more than %d bytes: %w", maxSize, eventlog.ErrTooLarge)
+		case errors.Is(err, io.EOF):
+			return decodeEnvelope(envelope, handle)
+		case err != nil:
+			return errDisconnected
+		case len(envelope) == cap(envelope):
+			growth := min(len(envelope), maxSize+1-len(envelope))
+			if !c.gateway.inbound.TryAcquire(int64(growth)) {
+				return &refusal{code: wire.CodeOverloaded, reason: "the node is receiving too many large messages", retryAfter: time.Second}
+			}
+			reservedSize += growth
+			envelope = slices.Grow(envelope, growth)[: len(envelope) : len(envelope)+growth]
+			c.setReadDeadline(time.Now().Add(timeout + time.Duration(growth/minUploadRate)*time.Second))
+		}
+	}
+}
+
+func (c *connection) setReadDeadline(deadline time.Time) {
+	c.readDeadline = deadline
+	_ = c.socket.SetReadDeadline(deadline) // the next read reports a closed socket
+}
+
+// decodeEnvelope decodes one message at a time, to bound the memory.
+func decodeEnvelope(envelope []byte, handle func(message *wire.ClientMessage, size int) error) error {
+	return visitFields(envelope, func(field protowire.Number, encoded []byte) error {
+		if field != envelopeMessagesField {
+			return nil
+		}
+		if err := checkFieldCount(encoded); err != nil {
+			return err
+		}
+		message := &wire.ClientMessage{}
+		if err := message.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("decode message (%w): %w", err, eventlog.ErrInvalid)
+		}
+		return handle(message, len(encoded))
+	})
+}
+
+func checkFieldCount(message []byte) error {
+	if len(message) <= 2*maxFieldCount {
+		return nil
+	}
+	fieldCount := 0
+	return visitFields(message, func(_ protowire.Number, body []byte) error {
+		return visitFields(body, func(protowire.Number, []byte) error {
+			if fieldCount++; fieldCount > maxFieldCount {
+				return fmt.Errorf("push has more than %d events: %w", eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
+			}
+			return nil
+		})
+	})
+}
+
+// visitFields calls visit for each length-delimited field of an encoded protobuf message.
+func visitFields(message []byte, visit func(field protowire.Number, value []byte) error) error {
+	for len(message) > 0 {
+		field, wireType, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return fmt.Errorf("decode envelope (%w): %w", protowire.ParseError(size), eventlog.ErrInvalid)
+		}
+		if wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(message)
+			value, _ := protowire.ConsumeBytes(message[tagSize:])
+			if err := visit(field, value); err != nil {
+				return err
+			}
+		}
+		message = message[size:]
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
+)
+
+var errDraining = fmt.Errorf("the node is shutting down: %w", backend.ErrUnavailable)
+
+// refusal is an error that already has its code.
+type refusal struct {
+	code        string
+	reason      string
+	retryAfter  time.Duration
+	redirectURL string
+}
+
+func (r *refusal) Error() string { return r.reason }
+
+// encodeError returns the message that ends a connection because of err.
+func encodeError(err error) *wire.Error {
+	message := &wire.Error{Message: strings.ToValidUTF8(err.Error(), "?")}
+	var refused *refusal
+	switch {
+	case errors.As(err, &refused):
+		message.Code, message.RetryAfterMs, message.RedirectUrl = refused.code, uint32(refused.retryAfter.Milliseconds()), refused.redirectURL
+	case errors.Is(err, auth.ErrUnauthenticated):
+		message.Code = wire.CodeUnauthenticated
+	case errors.Is(err, auth.ErrForbidden):
+		message.Code = wire.CodeForbidden
+	case errors.Is(err, backend.ErrStoreDeleted):
+		message.Code = wire.CodeStoreDeleted
+	case errors.Is(err, backend.ErrUnavailable):
+		message.Code = wire.CodeUnavailable
+	case errors.Is(err, eventlog.ErrHistoryMismatch):
+		message.Code = wire.CodeHistoryMismatch
+	case errors.Is(err, eventlog.ErrTooLarge):
+		message.Code = wire.CodeTooLarge
+	case errors.Is(err, eventlog.ErrInvalid):
+		message.Code = wire.CodeInvalidRequest
+	default:
+		message.Code = wire.CodeUnavailable
+	}
+	return message
+}

@@ -1,0 +1,282 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/cadence"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+// maxInboxCount bounds the input of one flush. Only a starved process reaches it.
+const maxInboxCount = 1 << 18
+
+// feed runs a delivery.Feed. It is the backend.Listener of its store.
+type feed struct {
+	gateway *Gateway
+	storeID string
+	// referenceCount and unsubscribe are guarded by Gateway.mutex.
+	referenceCount int
+	unsubscribe    func()
+	// roundTrip is the moving average over the feed's connections, in nanoseconds.
+	roundTrip atomic.Int64
+	// interval is the latest choice of policy, in nanoseconds.
+	interval atomic.Int64
+
+	// inbox has its own mutex, so that the backend never waits for a flush.
+	inbox struct {
+		mutex sync.Mutex
+		input delivery.Input
+		err   error
+		// headSeq is the head after the latest update. hasCommit means that input moves it.
+		headSeq   uint64
+		hasCommit bool
+		// isFlushing means that a flush will look at the inbox without further action.
+		isFlushing bool
+		schedule   delivery.FlushSchedule
+		timer      *time.Timer
+		timerDue   time.Time
+	}
+
+	mutex  sync.Mutex
+	state  *delivery.Feed
+	policy delivery.FlushPolicy
+	// err is set once the feed has ended.
+	err error
+	// flushed is closed by the next flush. It is nil while nobody waits.
+	flushed chan struct{}
+}
+
+// acquireFeed returns the feed of storeID. releaseFeed must follow.
+func (g *Gateway) acquireFeed(storeID string) *feed {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	f := g.feeds[storeID]
+	if f == nil {
+		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), g.streams)}
+		g.feeds[storeID] = f
+		f.unsubscribe = g.backend.Subscribe(storeID, f)
+	}
+	f.referenceCount++
+	return f
+}
+
+func (g *Gateway) releaseFeed(f *feed) {
+	g.mutex.Lock()
+	f.referenceCount--
+	isUnused := f.referenceCount == 0
+	if isUnused {
+		g.detachFeed(f)
+	}
+	g.mutex.Unlock()
+	if isUnused {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.fail(backend.ErrUnavailable)
+	}
+}
+
+// detachFeed makes room for a new feed of the same store. It requires g.mutex.
+func (g *Gateway) detachFeed(f *feed) {
+	if g.feeds[f.storeID] == f {
+		delete(g.feeds, f.storeID)
+		f.unsubscribe()
+	}
+}
+
+func (g *Gateway) countFeeds() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.feeds)
+}
+
+// OnUpdate implements backend.Listener.
+func (f *feed) OnUpdate(update *wire.Update) {
+	f.inbox.mutex.Lock()
+	defer f.inbox.mutex.Unlock()
+	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
+	if update.GetHeadSeq() != f.inbox.headSeq {
+		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
+	}
+	f.scheduleFlush()
+}
+
+// OnMessage implements backend.Listener.
+func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
+	f.inbox.mutex.Lock()
+	defer f.inbox.mutex.Unlock()
+	f.inbox.input.Messages = append(f.inbox.input.Messages, delivery.Message{ConnectionID: connectionID, Message: message})
+	f.scheduleFlush()
+}
+
+// OnStatus implements backend.Listener.
+func (f *feed) OnStatus(err error) {
+	f.inbox.mutex.Lock()
+	defer f.inbox.mutex.Unlock()
+	f.inbox.input.IsStale = err != nil
+	if errors.Is(err, backend.ErrStoreDeleted) {
+		f.inbox.err = fmt.Errorf("store %q: %w", f.storeID, err)
+	}
+	f.scheduleFlush()
+}
+
+// scheduleFlush requires f.inbox.mutex.
+func (f *feed) scheduleFlush() {
+	inbox := &f.inbox
+	if len(inbox.input.Updates)+len(inbox.input.Messages) > maxInboxCount {
+		inbox.input, inbox.err = delivery.Input{}, &refusal{code: wire.CodeOverloaded, reason: "the node fell behind the store's updates"}
+	}
+	if !inbox.isFlushing && f.claimDueInput() {
+		f.gateway.flushes.addFeed(f)
+	}
+}
+
+// claimDueInput reports whether the caller must flush now, and otherwise sets the
+// timer. It requires f.inbox.mutex.
+func (f *feed) claimDueInput() bool {
+	inbox := &f.inbox
+	dueTime := inbox.schedule.GetDueTime(inbox.hasCommit)
+	if inbox.isFlushing = time.Until(dueTime) <= 0; !inbox.isFlushing {
+		f.setTimer(dueTime)
+	}
+	return inbox.isFlushing
+}
+
+// setTimer requires f.inbox.mutex.
+func (f *feed) setTimer(due time.Time) {
+	if f.inbox.timer == nil {
+		f.inbox.timer = time.AfterFunc(time.Until(due), f.flush)
+	} else if due != f.inbox.timerDue {
+		f.inbox.timer.Reset(time.Until(due))
+	}
+	f.inbox.timerDue = due
+}
+
+func (f *feed) flush() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err == nil && f.flushOnce() {
+		f.gateway.flushes.addFeed(f)
+	}
+}
+
+// flushOnce reports whether the next flush is due already.
+func (f *feed) flushOnce() (isDue bool) {
+	inbox := &f.inbox
+	inbox.mutex.Lock()
+	input, err := inbox.input, inbox.err
+	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
+	inbox.mutex.Unlock()
+
+	input.IsOverloaded = f.gateway.budget.ShouldReduceHeartbeats()
+	start, startSeq := time.Now(), f.state.Head().Seq
+	if err == nil {
+		if err = f.state.Flush(start, input); err != nil {
+			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
+			err = fmt.Errorf("%w: %w", err, backend.ErrUnavailable)
+		}
+	}
+	if err != nil {
+		f.fail(err)
+		return false
+	}
+	f.notifyWaiters()
+	duration := time.Since(start)
+	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
+	var interval time.Duration
+	if len(input.Updates) > 0 {
+		f.policy.RecordFlush(start, duration, int(f.state.Head().Seq-startSeq))
+		interval = f.chooseInterval(start, duration)
+	}
+
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	if len(input.Updates) > 0 {
+		f.interval.Store(int64(interval))
+		inbox.schedule.RecordFlush(start, interval)
+	}
+	if len(inbox.input.Updates)+len(inbox.input.Messages) > 0 || inbox.input.IsStale != input.IsStale || inbox.err != nil {
+		return f.claimDueInput()
+	}
+	inbox.isFlushing = false
+	f.setTimer(f.state.Deadline())
+	return false
+}
+
+// chooseInterval returns the least time from the start of a flush to the next.
+func (f *feed) chooseInterval(start time.Time, duration time.Duration) time.Duration {
+	tuning, batchSize := &f.gateway.config.Tuning, 1.0
+	if tuning.FlushInterval > 0 {
+		return tuning.FlushInterval
+	}
+	if !tuning.DisableFlushBudget {
+		batchSize = f.gateway.budget.Charge(start, duration)
+	}
+	return f.policy.ChooseInterval(time.Duration(f.roundTrip.Load()), batchSize)
+}
+
+// fail ends the feed and its connections. It requires f.mutex.
+func (f *feed) fail(err error) {
+	if f.err != nil {
+		return
+	}
+	f.err = err
+	f.gateway.mutex.Lock()
+	f.gateway.detachFeed(f)
+	f.gateway.mutex.Unlock()
+	f.inbox.mutex.Lock()
+	if f.inbox.timer != nil {
+		f.inbox.timer.Stop()
+	}
+	f.inbox.mutex.Unlock()
+	for _, sink := range f.state.Close() {
+		sink.(*connection).fail(err)
+	}
+	f.notifyWaiters()
+}
+
+func (f *feed) notifyWaiters() {
+	if f.flushed != nil {
+		close(f.flushed)
+		f.flushed = nil
+	}
+}
+
+// getFlushSignal returns a channel that the next flush closes. It requires f.mutex.
+func (f *feed) getFlushSignal() <-chan struct{} {
+	if f.flushed == nil {
+		f.flushed = make(chan struct{})
+	}
+	return f.flushed
+}
+
+// waitForHead waits until the subscription has delivered a head.
+func (f *feed) waitForHead(ctx context.Context) (eventlog.Cursor, error) {
+	for {
+		f.mutex.Lock()
+		if f.err != nil || f.state.IsReady() {
+			defer f.mutex.Unlock()
+			return f.state.Head(), f.err
+		}
+		flushed := f.getFlushSignal()
+		f.mutex.Unlock()
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+			return eventlog.Cursor{}, fmt.Errorf("store %q has no reachable leader: %w", f.storeID, backend.ErrUnavailable)
+		}
+	}
+}
+
+// recordRoundTrip may lose a concurrent sample, which an average tolerates.
+func (f *feed) recordRoundTrip(roundTrip time.Duration) {
+	average := f.roundTrip.Load()
+	f.roundTrip.Store(average + (int64(min(roundTrip, cadence.MaxTypicalRoundTrip))-average)/32)
+}

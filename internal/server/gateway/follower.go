@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+// Batch is one step of a Follower.
+type Batch struct {
+	// Block is uncompressed and starts at the follower's cursor. It has no events if
+	// only IsCaughtUp or IsStale has changed.
+	Block eventlog.Block
+	// HeadSeq is the latest confirmed event that the node knows.
+	HeadSeq uint64
+	// IsCaughtUp means that Block ends at the head and that the node is not stale.
+	IsCaughtUp bool
+	// IsStale means that the node has no recent contact with a majority of the replicas.
+	IsStale bool
+}
+
+// Follower reads a store's confirmed events through the feed that its devices
+// use. It holds only a cursor, however slowly it is read, and is not safe for
+// concurrent use.
+type Follower struct {
+	feed                *feed
+	cursor              eventlog.Cursor
+	isCaughtUp, isStale bool
+}
+
+// Follow starts after cursor, which the caller has verified. Close must follow.
+func (g *Gateway) Follow(storeID string, cursor eventlog.Cursor) (*Follower, error) {
+	g.mutex.Lock()
+	isDraining := g.isDraining
+	g.mutex.Unlock()
+	if isDraining {
+		return nil, errDraining
+	}
+	followed := g.acquireFeed(storeID)
+	followed.mutex.Lock()
+	defer followed.mutex.Unlock()
+	followed.state.AddFollower()
+	return &Follower{feed: followed, cursor: cursor}, nil
+}
+
+// Close releases the follower.
+func (f *Follower) Close() {
+	f.feed.mutex.Lock()
+	f.feed.state.RemoveFollower()
+	f.feed.mutex.Unlock()
+	f.feed.gateway.releaseFeed(f.feed)
+}
+
+// Next waits for events or a change of status. After an error the cursor is
+// unchanged, so Next may be called again if ctx has ended.
+func (f *Follower) Next(ctx context.Context) (Batch, error) {
+	for {
+		f.feed.mutex.Lock()
+		state, err := f.feed.state, f.feed.err
+		action, block := state.Read(f.cursor)
+		headSeq, isStale, isReady, flushed := state.Head().Seq, state.IsStale(), state.IsReady(), f.feed.getFlushSignal()
+		f.feed.mutex.Unlock()
+
+		if err == nil && action == delivery.ActionReadLog {
+			block, err = f.feed.gateway.log.ReadAfter(ctx, f.feed.storeID, f.cursor.Seq)
+		}
+		if action == delivery.ActionWait {
+			block = eventlog.Block{Start: f.cursor, End: f.cursor}
+		} else if err == nil && (block.IsCompressed || block.Start != f.cursor) {
+			block, err = block.SliceAfter(f.cursor.Seq)
+		}
+		if err != nil {
+			return Batch{}, err
+		}
+		isCaughtUp := isReady && !isStale && block.End.Seq >= headSeq
+		if block.EventCount() > 0 || isCaughtUp != f.isCaughtUp || isStale != f.isStale {
+			f.cursor, f.isCaughtUp, f.isStale = block.End, isCaughtUp, isStale
+			return Batch{Block: block, HeadSeq: max(headSeq, block.End.Seq), IsCaughtUp: isCaughtUp, IsStale: isStale}, nil
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+			return Batch{}, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,263 @@
+// Package gateway serves devices over WebSocket and fans out the events of
+// their stores.
+//
+// Each store with a client on this node has one feed, which holds the node's
+// only subscription to it. A feed has no goroutine between flushes, and a live
+// connection has only its reader. A flush never waits for a socket: a connection
+// that cannot keep up falls back to its cursor and reads blocks.
+//
+// Locks are taken in the order feed.mutex, Gateway.mutex, feed.inbox.mutex, and
+// those of a connection and its socket last. A Gateway is safe for concurrent use.
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lxzan/gws"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/rawsocket"
+)
+
+const (
+	// readBufferSize is held by every idle connection. It fits a typical push.
+	readBufferSize = 1 << 10
+	// helloRatePerCore lets connection attempts use about a quarter of the processors.
+	helloRatePerCore  = 500
+	helloBurstPerCore = 100
+	// maxUpgradeRetryAfterS spreads the return of devices that were refused before the upgrade.
+	maxUpgradeRetryAfterS = 5
+)
+
+// Gateway is the http.Handler for wire.Path. It must be mounted behind an auth.OriginPolicy.
+type Gateway struct {
+	backend  backend.Backend
+	config   Config
+	metrics  *metrics
+	upgrader *gws.Upgrader
+	log      *logread.Reader
+	lane     *admission.Lane
+	gate     *admission.Gate
+	budget   *admission.FlushBudget
+	limiter  *admission.PushLimiter
+	streams  delivery.StreamPool
+	flushes  flushQueue
+	// inbound holds the bytes of large messages that are being received.
+	inbound *semaphore.Weighted
+	// queuedSize is the sum of the sockets' queues.
+	queuedSize atomic.Int64
+
+	mutex       sync.Mutex
+	feeds       map[string]*feed
+	connections map[*connection]struct{}
+	isDraining  bool
+	readers     sync.WaitGroup
+}
+
+// New returns a gateway to the stores of cluster.
+func New(cluster backend.Backend, config Config) *Gateway {
+	config = config.applyDefaults()
+	coreCount := runtime.GOMAXPROCS(0)
+	g := &Gateway{
+		backend: cluster, config: config, feeds: map[string]*feed{}, connections: map[*connection]struct{}{},
+		upgrader: gws.NewUpgrader(gws.BuiltinEventHandler{}, &gws.ServerOption{
+			SubProtocols: []string{wire.Subprotocol}, ReadBufferSize: readBufferSize,
+			// readEnvelope applies the limit, so that the device learns the reason.
+			ReadMaxPayloadSize: math.MaxInt32,
+		}),
+		lane:    admission.NewLane(config.GetNetworkDelay),
+		gate:    admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
+		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
+		inbound: semaphore.NewWeighted(max(config.MemoryBudget/inboundDivisor, 2*wire.MaxClientEnvelopeSize)),
+	}
+	g.flushes.maxWorkerCount = coreCount
+	g.budget = admission.NewFlushBudget(g.lane)
+	var lane logread.Lane
+	if !config.Tuning.DisableLane {
+		lane = g.lane
+	}
+	g.log = logread.New(cluster, lane, config.getBlockCacheSize(0))
+	if !config.Tuning.DisableStreams {
+		g.streams = &streamPool{slots: semaphore.NewWeighted(config.MemoryBudget / streamDivisor / streamSize)}
+	}
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// Log returns the node's reader of confirmed events.
+func (g *Gateway) Log() *logread.Reader { return g.log }
+
+// GetLaneDelay estimates how long a read of history waits on this node.
+func (g *Gateway) GetLaneDelay() time.Duration { return g.lane.GetDelay() }
+
+// AdmitPush charges a push of eventCount events and size bytes to the rate limits
+// of its client and store. It returns 0, or the delay after which to try again.
+func (g *Gateway) AdmitPush(storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
+	if retryAfter = g.limiter.Admit(time.Now(), storeID, clientID, eventCount, size); retryAfter > 0 {
+		g.metrics.refusals.WithLabelValues(wire.CodeRateLimited).Inc()
+	}
+	return retryAfter
+}
+
+// ConnectionCount returns the number of connected devices.
+func (g *Gateway) ConnectionCount() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.connections)
+}
+
+// ServeHTTP upgrades request to the device protocol. It returns without waiting
+// for the connection to end, which frees the HTTP server's buffers.
+func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if !isUpgrade(request) {
+		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "expected a WebSocket upgrade with the subprotocol "+wire.Subprotocol)
+		return
+	}
+	accepted := &connection{gateway: g}
+	if code, reason := g.addConnection(accepted); code != "" {
+		response.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxUpgradeRetryAfterS)))
+		g.refuseUpgrade(response, http.StatusServiceUnavailable, code, reason)
+		return
+	}
+	conn, _, err := http.NewResponseController(response).Hijack()
+	if err != nil {
+		g.removeConnection(accepted)
+		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "WebSocket requires HTTP/1.1")
+		return
+	}
+	accepted.socket.open(conn, accepted)
+	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize), request); err != nil {
+		g.removeConnection(accepted)
+		return
+	}
+	go accepted.runHandshake()
+}
+
+func isUpgrade(request *http.Request) bool {
+	isSupported := func(subprotocol string) bool { return strings.TrimSpace(subprotocol) == wire.Subprotocol }
+	return strings.EqualFold(request.Header.Get("Upgrade"), "websocket") &&
+		slices.ContainsFunc(strings.Split(request.Header.Get("Sec-WebSocket-Protocol"), ","), isSupported)
+}
+
+func (g *Gateway) refuseUpgrade(response http.ResponseWriter, status int, code, reason string) {
+	g.metrics.refusals.WithLabelValues(code).Inc()
+	response.Header().Set("Connection", "close")
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(status)
+	_ = json.NewEncoder(response).Encode(apiwire.ErrorResponse{Error: &apiwire.Error{Code: code, Message: reason}})
+}
+
+// addConnection returns an error code and its reason if there is no room for added.
+func (g *Gateway) addConnection(added *connection) (code, reason string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case g.isDraining:
+		return wire.CodeUnavailable, errDraining.Error()
+	case len(g.connections) >= g.config.MaxConnectionCount:
+		return wire.CodeOverloaded, "the node is at its limit of " + strconv.Itoa(g.config.MaxConnectionCount) + " connections"
+	}
+	g.connections[added] = struct{}{}
+	g.applyConnectionCount()
+	g.readers.Add(1)
+	return "", ""
+}
+
+func (g *Gateway) removeConnection(removed *connection) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.connections, removed)
+	g.applyConnectionCount()
+	g.readers.Done()
+}
+
+// applyConnectionCount requires g.mutex.
+func (g *Gateway) applyConnectionCount() {
+	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
+	g.budget.SetConnectionCount(len(g.connections))
+}
+
+func (g *Gateway) startDrain() []*connection {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isDraining = true
+	return slices.Collect(maps.Keys(g.connections))
+}
+
+// Drain refuses new devices and asks the connected ones to reconnect elsewhere,
+// evenly over period. Once ctx ends, it asks all the remaining ones.
+func (g *Gateway) Drain(ctx context.Context, period time.Duration) {
+	connections, start := g.startDrain(), time.Now()
+	for index, drained := range connections {
+		if delay := time.Until(start.Add(period / time.Duration(len(connections)) * time.Duration(index))); delay > 0 {
+			_ = sleep(ctx, delay)
+		}
+		drained.fail(errDraining)
+	}
+}
+
+// Close ends all connections and followers. It returns when no connection uses the backend.
+func (g *Gateway) Close() {
+	for _, closed := range g.startDrain() {
+		closed.fail(errDraining)
+		closed.socket.abort()
+	}
+	g.readers.Wait()
+	g.mutex.Lock()
+	feeds := slices.Collect(maps.Values(g.feeds))
+	g.mutex.Unlock()
+	for _, closed := range feeds {
+		closed.mutex.Lock()
+		closed.fail(errDraining)
+		closed.mutex.Unlock()
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// streamPool implements delivery.StreamPool.
+type streamPool struct {
+	slots *semaphore.Weighted
+	idle  sync.Pool
+}
+
+func (p *streamPool) Acquire() *delivery.Stream {
+	if !p.slots.TryAcquire(1) {
+		return nil
+	}
+	if stream, isFound := p.idle.Get().(*delivery.Stream); isFound {
+		return stream
+	}
+	return delivery.NewStream()
+}
+
+func (p *streamPool) Release(stream *delivery.Stream) {
+	p.idle.Put(stream)
+	p.slots.Release(1)
+}

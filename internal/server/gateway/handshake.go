@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
+)
+
+const (
+	// helloTimeout is how long a device may take to send Hello.
+	helloTimeout = 15 * time.Second
+	// maxHelloSize bounds the first envelope, which nothing has authenticated yet.
+	maxHelloSize = auth.MaxTokenSize + smallEnvelopeSize
+	// verifyTimeout bounds the check of a cursor. It covers an election.
+	verifyTimeout = 8 * time.Second
+)
+
+var (
+	errNoHello      = fmt.Errorf("the first envelope does not start with a hello: %w", eventlog.ErrInvalid)
+	errTokenExpired = fmt.Errorf("token has expired: %w", auth.ErrUnauthenticated)
+)
+
+// runHandshake hands over to a new goroutine, whose stack has not grown.
+func (c *connection) runHandshake() {
+	err := c.readEnvelope(maxHelloSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
+		if c.feed != nil {
+			return c.handleMessage(message, size)
+		}
+		return c.handleHello(message.GetHello())
+	})
+	if err == nil && c.feed == nil {
+		err = errNoHello
+	}
+	if err != nil {
+		c.finish(err)
+		return
+	}
+	go c.runReader()
+}
+
+// handleHello does its checks in the order of their cost.
+func (c *connection) handleHello(hello *wire.Hello) error {
+	if hello == nil {
+		return errNoHello
+	}
+	g, storeID := c.gateway, hello.GetStoreId()
+	if err := errors.Join(eventlog.ValidateName("store_id", storeID), eventlog.ValidateName("client_id", hello.GetClientId())); err != nil {
+		return err
+	}
+	if !g.config.Tuning.DisableShedding {
+		if retryAfter := g.gate.Admit(time.Now()); retryAfter > 0 {
+			return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
+		}
+	}
+
+	c.clientID = hello.GetClientId()
+	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
+	if err != nil {
+		return err
+	}
+	if c.isSteerable = hello.GetAcceptsRedirect() && g.config.Steering != nil; c.isSteerable {
+		if url := g.config.Steering.FindReplicaURL(storeID); url != "" {
+			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	c.cancelHandshake.Store(&cancel)
+	defer c.cancelHandshake.Store(nil)
+	c.id, c.feed = g.backend.NewConnectionID(), g.acquireFeed(storeID)
+	head, err := c.feed.waitForHead(ctx)
+	if err != nil {
+		return err
+	}
+	cursor := eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}
+	if cursor == (eventlog.Cursor{}) {
+		cursor = eventlog.StartCursor(storeID)
+	}
+	if err := g.log.Verify(ctx, storeID, cursor, head); err != nil {
+		return err
+	}
+	return c.joinFeed(cursor, tokenLifetime)
+}
+
+func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duration) error {
+	f := c.feed
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err != nil {
+		return f.err
+	}
+	f.state.Add(time.Now(), c.id, c, cursor, tokenLifetime)
+	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
+		c.backlogEndSeq = headSeq
+	}
+	if cursor == f.state.Head() {
+		f.state.Resume(c.id, cursor)
+	} else {
+		c.startCatchUp(cursor)
+	}
+	return nil
+}
+
+func (c *connection) refreshToken(token string) error {
+	lifetime, err := c.acceptToken(token, c.feed.storeID)
+	if err != nil {
+		return err
+	}
+	accepted := &wire.TokenAccepted{TokenLifetimeMs: uint64(lifetime.Milliseconds())}
+	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_TokenAccepted{TokenAccepted: accepted}})
+	return nil
+}
+
+// acceptToken replaces the connection's rights. lifetime is 0 if they do not expire.
+func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration, err error) {
+	grant, err := c.gateway.config.Authenticator.Authenticate(token)
+	if err == nil {
+		err = grant.CheckStore(auth.Read, storeID)
+	}
+	if err != nil {
+		return 0, err
+	}
+	c.writeErr = grant.CheckWrite(storeID, c.clientID)
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
+	if grant.ExpiresAt.IsZero() {
+		return 0, nil
+	}
+	lifetime = max(time.Until(grant.ExpiresAt), time.Millisecond)
+	c.expiryTimer = time.AfterFunc(lifetime, func() { c.fail(errTokenExpired) })
+	return lifetime, nil
+}

@@ -1,0 +1,207 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+)
+
+const (
+	maxPageRequestSize = 4 << 10
+	// maxConcurrentStoreCount bounds the stores of one request that are restored at a time.
+	maxConcurrentStoreCount = 1024
+	// maxTombstoneCount bounds one append, whose index lookups run on the leader's loop.
+	maxTombstoneCount   = 128
+	releasePollInterval = 10 * time.Millisecond
+)
+
+// NewBackupHandler serves backupwire.PagePath. The caller must require the admin right.
+func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.PageRequest) ([]byte, error)) http.Handler {
+	return s.newMessageHandler(maxPageRequestSize, func(ctx context.Context, body []byte) ([]byte, error) {
+		request := &backupwire.PageRequest{}
+		if err := decodeMessage(body, request); err != nil {
+			return nil, err
+		}
+		return readPage(ctx, request)
+	})
+}
+
+// RestoreTarget is what a restore needs from its node besides the Backend.
+type RestoreTarget struct {
+	DeleteStore func(ctx context.Context, storeID string) error
+	// IsReleaseBehind reports that the recently written stores hold too much memory.
+	IsReleaseBehind func() bool
+}
+
+// NewRestoreHandler serves backupwire.RestorePath. The caller must require the admin
+// right. A request is idempotent, and never replaces what a store already has.
+func (s *Server) NewRestoreHandler(target RestoreTarget) http.Handler {
+	return s.newMessageHandler(backupwire.MaxPageSize, func(ctx context.Context, body []byte) ([]byte, error) {
+		page := &backupwire.Page{}
+		if err := decodeMessage(body, page); err != nil {
+			return nil, err
+		}
+		if err := s.waitForRelease(ctx, target); err != nil {
+			return nil, err
+		}
+		job := &pageRestore{Server: s, deleteStore: target.DeleteStore}
+		stores, ctx := errgroup.WithContext(ctx)
+		stores.SetLimit(maxConcurrentStoreCount)
+		for _, fragment := range page.GetFragments() {
+			stores.Go(func() error { return job.recordOutcome(fragment.GetStoreId(), job.restoreFragment(ctx, fragment)) })
+		}
+		if err := stores.Wait(); err != nil {
+			return nil, err
+		}
+		return proto.Marshal(&job.result)
+	})
+}
+
+// waitForRelease paces a restore of small stores, which activates them faster than a node
+// releases them. Stores spread evenly, so this node stands for the others.
+func (s *Server) waitForRelease(ctx context.Context, target RestoreTarget) error {
+	for deadline := time.Now().Add(s.config.BackendTimeout); target.IsReleaseBehind(); {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("recently written stores have exceeded their share of the memory budget for %v: %w", s.config.BackendTimeout, backend.ErrUnavailable)
+		}
+		select {
+		case <-time.After(releasePollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func decodeMessage(body []byte, message proto.Message) error {
+	if err := proto.Unmarshal(body, message); err != nil {
+		return fmt.Errorf("decode the request body (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return nil
+}
+
+// newMessageHandler counts both bodies against the memory budget.
+func (s *Server) newMessageHandler(maxBodySize int, handle func(ctx context.Context, body []byte) ([]byte, error)) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		current := &exchange{response: response, request: request}
+		current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
+		defer current.requestMemory.release()
+		body, err := readBody(request, maxBodySize, &current.requestMemory)
+		if err == nil {
+			body, err = handle(request.Context(), body)
+		}
+		if err == nil {
+			setContentHeaders(response, backupwire.ContentType)
+			// An empty message is valid, so a client must be able to detect a truncated one.
+			response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			err = current.writeBody(body)
+		}
+		if err != nil && !current.hasResponded {
+			response.Header().Del("Content-Length")
+			WriteError(response, err)
+		}
+	})
+}
+
+type pageRestore struct {
+	*Server
+	deleteStore func(ctx context.Context, storeID string) error
+
+	mutex  sync.Mutex
+	result backupwire.RestoreResult
+}
+
+// recordOutcome returns the errors that concern the whole request.
+func (r *pageRestore) recordOutcome(storeID string, err error) error {
+	if err == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch failure := classifyError(err); failure.Status {
+	case http.StatusGone:
+		r.result.DeletedStoreIds = append(r.result.DeletedStoreIds, storeID)
+	case http.StatusConflict:
+		r.result.Conflicts = append(r.result.Conflicts, &backupwire.Conflict{StoreId: storeID, Message: failure.Message})
+	default:
+		return fmt.Errorf("restore store %.256q: %w", storeID, err)
+	}
+	return nil
+}
+
+func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.Fragment) error {
+	storeID, end := fragment.GetStoreId(), fragment.End()
+	if err := eventlog.ValidateName("store ID", storeID); err != nil {
+		return err
+	}
+	head, err := r.clusterLog.readHead(ctx, storeID)
+	switch {
+	case fragment.GetIsDeleted() && errors.Is(err, backend.ErrStoreDeleted):
+		return nil
+	case err != nil:
+		return err
+	case fragment.GetIsDeleted() && head.Seq > 0:
+		return fmt.Errorf("store %q is deleted in the backup, but has %d events in the cluster: %w", storeID, head.Seq, eventlog.ErrHistoryMismatch)
+	case fragment.GetIsDeleted():
+		return r.deleteStore(ctx, storeID)
+	}
+	if head.Seq < end.Seq {
+		pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize}
+		if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
+			return err
+		}
+		head = pipeline.head
+	}
+	if err := r.clusterLog.Verify(ctx, storeID, end, head); err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
+		if err := r.restoreTombstones(ctx, storeID, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreTombstones appends those of keys that the store lacks. It modifies keys.
+func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, keys []*backupwire.EventKey) error {
+	for len(keys) > 0 {
+		var records []byte
+		for _, key := range keys {
+			tombstone := eventlog.Event{ClientID: key.GetClientId(), ID: key.GetId(), ConflictKeys: eventlog.Scope{}}
+			if err := tombstone.ValidateIdentity(); err != nil {
+				return err
+			}
+			records = eventlog.AppendRecord(records, &tombstone)
+		}
+		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
+		if err != nil || result.Status == sequencer.AppendCommitted {
+			return err
+		}
+		if result.Status != sequencer.AppendDuplicate {
+			return r.describeRejection(ctx, storeID, 0, result)
+		}
+		for _, duplicate := range result.Duplicates {
+			if key := keys[duplicate.Index]; !duplicate.Outcome.IsDropped() {
+				return fmt.Errorf("event %q of client %q is dropped in the backup, but committed at seq %d: %w",
+					key.GetId(), key.GetClientId(), duplicate.Outcome.Seq, eventlog.ErrHistoryMismatch)
+			}
+			keys[duplicate.Index] = nil
+		}
+		keys = slices.DeleteFunc(keys, func(key *backupwire.EventKey) bool { return key == nil })
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+)
+
+func TestRestoreWaitsForReleaseOfStores(t *testing.T) {
+	server := &Server{config: Config{BackendTimeout: time.Second}, requestBudget: semaphore.NewWeighted(1 << 20), responseBudget: semaphore.NewWeighted(1 << 20)}
+	behindCount := 0
+	handler := server.NewRestoreHandler(RestoreTarget{IsReleaseBehind: func() bool { behindCount--; return behindCount >= 0 }})
+	sendPage := func() *httptest.ResponseRecorder {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, backupwire.RestorePath, nil))
+		return response
+	}
+
+	behindCount = 2
+	require.Equal(t, http.StatusOK, sendPage().Code)
+	require.Negative(t, behindCount)
+
+	behindCount = 1 << 30
+	response := sendPage()
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	require.Contains(t, response.Body.String(), "memory budget")
+}

@@ -1,0 +1,194 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	// importWindowCount bounds the blocks of an import in each of its two stages,
+	// validation and replication.
+	importWindowCount = 8
+	// importMemorySize is reserved for each import. Typical blocks need less; the
+	// windows bound the largest ones.
+	importMemorySize = 4 * importWindowCount * eventlog.TargetBlockSize
+)
+
+// importedBlock is a block on its way through an import.
+type importedBlock struct {
+	eventlog.Block
+	validation chan error
+	// waitForAppend is set once the block is submitted.
+	waitForAppend func() (sequencer.AppendResult, error)
+}
+
+// blockImport validates blocks in parallel and submits them in order, several at
+// a time. Each block commits only onto its own start cursor, so whatever fails, the
+// store holds a prefix of the request.
+type blockImport struct {
+	*Server
+	storeID      string
+	maxBlockSize int
+	// head is the latest confirmed position that the import knows.
+	head                   eventlog.Cursor
+	validating, submitting []*importedBlock
+}
+
+func (s *Server) serveImport(ctx context.Context, current *exchange) error {
+	if err := current.requestMemory.growTo(importMemorySize); err != nil {
+		return err
+	}
+	head, err := s.clusterLog.readHead(ctx, current.storeID)
+	if err != nil {
+		return err
+	}
+	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize}
+	if err := pipeline.importBlocks(ctx, bufio.NewReader(current.request.Body)); err != nil {
+		return err
+	}
+	WriteJSON(current.response, apiwire.Position{Cursor: pipeline.head, HeadSeq: pipeline.head.Seq})
+	return nil
+}
+
+func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) error {
+	var previousEnd *eventlog.Cursor
+	for {
+		block, err := apiwire.ReadBlock(body, i.maxBlockSize)
+		if errors.Is(err, io.EOF) {
+			return i.drainWindows(ctx, 0)
+		}
+		if err == nil && previousEnd != nil && block.Start != *previousEnd {
+			err = fmt.Errorf("block after seq %d does not continue the block that ends at seq %d: %w", block.Start.Seq, previousEnd.Seq, eventlog.ErrInvalid)
+		}
+		if err != nil {
+			return describeBodyError(err)
+		}
+		previousEnd = &block.End
+		if err := i.importValidators.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		next := &importedBlock{Block: block, validation: make(chan error, 1)}
+		go func() {
+			defer i.importValidators.Release(1)
+			next.validation <- validateBlock(block)
+		}()
+		i.validating = append(i.validating, next)
+		if err := i.drainWindows(ctx, importWindowCount); err != nil {
+			return err
+		}
+	}
+}
+
+// drainWindows advances the oldest blocks until each stage holds at most maxCount.
+func (i *blockImport) drainWindows(ctx context.Context, maxCount int) error {
+	for len(i.validating) > maxCount || len(i.submitting) > maxCount {
+		var err error
+		if len(i.validating) > maxCount && len(i.submitting) <= importWindowCount {
+			err, i.validating = i.submitBlock(ctx, i.validating[0]), i.validating[1:]
+		} else {
+			err, i.submitting = i.confirmBlock(ctx, i.submitting[0]), i.submitting[1:]
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateBlock(block eventlog.Block) error {
+	block, err := block.Decompress()
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, eventlog.ErrInvalid)
+	}
+	reader, seq := eventlog.NewReader(block.Data), block.Start.Seq
+	for ; reader.Next(); seq++ {
+		if err := reader.Record.Validate(); err != nil {
+			return fmt.Errorf("seq %d: %w", seq+1, err)
+		}
+	}
+	if reader.Err() != nil || seq != block.End.Seq {
+		return fmt.Errorf("block has well-formed records up to seq %d, expected %d: %w", seq, block.End.Seq, eventlog.ErrInvalid)
+	}
+	return nil
+}
+
+func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) error {
+	if err := <-block.validation; err != nil {
+		return err
+	}
+	if block.End.Seq <= i.head.Seq {
+		// An earlier attempt has committed it, unless the store has other events.
+		return i.clusterLog.Verify(ctx, i.storeID, block.End, i.head)
+	}
+	if block.Start.Seq <= i.head.Seq && block.Start != i.head {
+		rest, err := block.SliceAfter(i.head.Seq)
+		if err != nil {
+			return err
+		}
+		if rest.Start != i.head {
+			return fmt.Errorf("store %q has events up to seq %d that differ from the import: %w", i.storeID, i.head.Seq, eventlog.ErrHistoryMismatch)
+		}
+		block.Block = rest.Compress()
+	}
+	appendContext, cancel := context.WithCancel(ctx)
+	wait := i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block})
+	block.waitForAppend = func() (sequencer.AppendResult, error) {
+		// The timeout starts late, because a slow upload delays this call.
+		defer cancel()
+		defer time.AfterFunc(i.config.BackendTimeout, cancel).Stop()
+		return wait()
+	}
+	i.submitting = append(i.submitting, block)
+	return nil
+}
+
+func (i *blockImport) confirmBlock(ctx context.Context, block *importedBlock) error {
+	result, err := block.waitForAppend()
+	if err != nil {
+		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
+	}
+	// A concurrent or delayed attempt may have committed the same events.
+	isRejected := result.Status == sequencer.AppendDuplicate || result.Status == sequencer.AppendServerAhead
+	if isRejected && result.HeadSeq >= block.End.Seq {
+		err = i.clusterLog.Verify(ctx, i.storeID, block.End, i.head)
+		if err != nil && !errors.Is(err, eventlog.ErrHistoryMismatch) {
+			return err
+		}
+		if err == nil {
+			result.Status = sequencer.AppendCommitted
+		}
+	}
+	switch result.Status {
+	case sequencer.AppendCommitted:
+		i.head = block.End
+		return nil
+	case sequencer.AppendDuplicate:
+		return i.describeDuplicate(block.Block, result.Duplicates[0])
+	}
+	return i.describeRejection(ctx, i.storeID, block.Start.Seq, result)
+}
+
+func (i *blockImport) describeDuplicate(block eventlog.Block, duplicate sequencer.Duplicate) error {
+	records, err := block.AppendRecords(nil, block.Start.Seq)
+	if err != nil {
+		return err
+	}
+	record := &records[duplicate.Index]
+	conflict := &apiwire.Error{Status: http.StatusConflict, Code: wire.CodeEventIDConflict, ID: record.ID, Seq: duplicate.Outcome.Seq}
+	outcome := fmt.Sprintf("is already committed at seq %d", duplicate.Outcome.Seq)
+	if duplicate.Outcome.IsDropped() {
+		conflict.Code, outcome = wire.CodeEventDropped, "was dropped"
+	}
+	conflict.Message = fmt.Sprintf("event %q of client %q, to be imported as seq %d, %s", record.ID, record.ClientID, record.Seq, outcome)
+	return conflict
+}

@@ -1,0 +1,186 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	defaultPageEventCount = 1000
+	// A page ends with the event that reaches maxPageSize bytes of JSON, or
+	// maxScanSize bytes of records, whether or not they matched.
+	maxPageSize = 1 << 20
+	maxScanSize = 4 << 20
+)
+
+// pageBuilder encodes a page while the log is scanned in either direction.
+type pageBuilder struct {
+	*logRead
+	body       []byte
+	cursor     eventlog.Cursor
+	eventCount int
+	scanSize   int
+}
+
+func (s *Server) servePage(ctx context.Context, current *exchange) error {
+	read, err := s.startRead(ctx, current)
+	if err != nil {
+		return err
+	}
+	page := &pageBuilder{logRead: read, body: []byte(`{"events":[`), cursor: read.start}
+	for !page.isFull() && page.hasMore() {
+		if page.IsBackward {
+			err = page.addPreviousBlock(ctx)
+		} else {
+			err = page.addNextBlock(ctx)
+		}
+		if err = cmp.Or(err, current.responseMemory.growTo(cap(page.body))); err != nil {
+			return err
+		}
+	}
+	if page.Wait > 0 && page.isWaiting() {
+		if err := s.waitForEvents(ctx, page); err != nil {
+			return err
+		}
+	}
+	body := page.finishBody()
+	setContentHeaders(current.response, jsonContentType)
+	current.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	return current.writeBody(body)
+}
+
+func (p *pageBuilder) isFull() bool {
+	return p.eventCount >= cmp.Or(p.Limit, defaultPageEventCount) || len(p.body) >= maxPageSize || p.scanSize >= maxScanSize
+}
+
+func (p *pageBuilder) hasMore() bool {
+	if p.IsBackward {
+		return p.cursor.Seq > p.getEndSeq()
+	}
+	return p.cursor.Seq < p.getEndSeq()
+}
+
+func (p *pageBuilder) isWaiting() bool {
+	return p.eventCount == 0 && !p.isFull() && !p.isComplete(p.cursor.Seq)
+}
+
+// addEvent scans event. getCursor returns the position after it.
+func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.Cursor) {
+	if !p.Filter.Matches(event) {
+		return
+	}
+	if p.eventCount++; p.eventCount > 1 {
+		p.body = append(p.body, ',')
+	}
+	var cursor *eventlog.Cursor
+	if p.HasEventCursors {
+		cursor = new(getCursor())
+	}
+	p.body = apiwire.AppendEvent(p.body, event, cursor, apiwire.FramingDocument)
+}
+
+// reserveBody estimates the rest of an unfiltered page from block, so that the body is not copied as it grows.
+func (p *pageBuilder) reserveBody(block eventlog.Block) {
+	if p.Filter.IsEmpty() && p.eventCount == 0 && block.EventCount() > 0 {
+		eventCount := min(uint64(cmp.Or(p.Limit, defaultPageEventCount)), max(p.getEndSeq(), p.cursor.Seq)-min(p.getEndSeq(), p.cursor.Seq))
+		p.body = slices.Grow(p.body, int(min(eventCount*uint64(apiwire.EstimateTextSize(block)/block.EventCount()), maxPageSize)))
+	}
+}
+
+func (p *pageBuilder) addNextBlock(ctx context.Context) error {
+	block, err := p.log.ReadAfter(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		block, err = p.log.Decompress(p.storeID, block)
+	}
+	if err == nil && block.Start != p.cursor {
+		block, err = block.SliceAfter(p.cursor.Seq)
+	}
+	if err != nil {
+		return err
+	}
+	return p.addBlock(block)
+}
+
+// addBlock scans an uncompressed block that starts at the cursor.
+func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
+	p.reserveBody(block)
+	p.cursor, err = p.scanForward(block, func(scan *blockScan) bool {
+		p.addEvent(&scan.Record.Event, scan.getCursor)
+		return !p.isFull() && scan.Record.Seq < p.getEndSeq()
+	})
+	p.scanSize += block.PlainSize
+	return err
+}
+
+func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
+	block, err := p.log.ReadBefore(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		block, err = p.log.Decompress(p.storeID, block)
+	}
+	if err == nil {
+		block, err = block.SliceUntil(p.cursor.Seq)
+	}
+	if err != nil {
+		return err
+	}
+	records, err := block.AppendRecords(make([]eventlog.Record, 0, block.EventCount()), block.Start.Seq)
+	if err != nil {
+		return err
+	}
+	p.reserveBody(block)
+	// A prefix hash can only be computed forward.
+	starts := make([]eventlog.Cursor, len(records))
+	for index, cursor := 0, block.Start; index < len(records); index++ {
+		starts[index], cursor = cursor, cursor.Advance(records[index].Bytes, 1)
+	}
+	for index, start := range slices.Backward(starts) {
+		if p.isFull() || !p.hasMore() {
+			break
+		}
+		p.addEvent(&records[index].Event, func() eventlog.Cursor { return p.cursor })
+		p.cursor = start
+	}
+	p.scanSize += block.PlainSize
+	return nil
+}
+
+// waitForEvents follows the store until page has an event or its wait has passed.
+func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder) error {
+	follower, err := s.config.Gateway.Follow(page.storeID, page.cursor)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	waitContext, cancel := context.WithTimeout(ctx, page.Wait)
+	defer cancel()
+	for page.isWaiting() {
+		batch, err := follower.Next(waitContext)
+		switch {
+		case err != nil && waitContext.Err() != nil:
+			return ctx.Err()
+		case err != nil:
+			return err
+		case batch.IsStale:
+			return fmt.Errorf("no contact with a majority of the replicas of store %q: %w", page.storeID, backend.ErrUnavailable)
+		}
+		// Only the sequence number of the head is used from here on.
+		page.head = eventlog.Cursor{Seq: max(page.head.Seq, batch.HeadSeq)}
+		if err := page.addBlock(batch.Block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pageBuilder) finishBody() []byte {
+	end, _ := json.Marshal(apiwire.PageEnd{Cursor: p.cursor, HeadSeq: p.head.Seq, HasMore: p.hasMore()}) // Its fields cannot fail.
+	return append(append(append(p.body, "],"...), end[len("{"):]...), '\n')
+}

@@ -1,0 +1,202 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// pushMemoryFactor is the peak memory of a push as a multiple of its body: the
+// body in a buffer of up to twice its size, and the records, singly and joined.
+const pushMemoryFactor = 4
+
+// pendingPush is a push whose events get their results in one or more appends.
+type pendingPush struct {
+	storeID string
+	request sequencer.AppendRequest
+	records [][]byte
+	results []apiwire.PushResult
+	// newIndexes lists the events without a result.
+	newIndexes []int
+}
+
+func (s *Server) servePush(ctx context.Context, current *exchange) error {
+	push, err := readPush(current.request, &current.requestMemory)
+	if err != nil {
+		return err
+	}
+	if err := current.grant.CheckWrite(current.storeID, push.ClientID); err != nil {
+		return err
+	}
+	pending, size := newPendingPush(current.storeID, &push)
+	if size > eventlog.MaxPushSize {
+		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
+	}
+	if retryAfter := s.config.Gateway.AdmitPush(current.storeID, push.ClientID, len(push.Events), size); retryAfter > 0 {
+		return &apiwire.Error{
+			Status: http.StatusTooManyRequests, Code: wire.CodeRateLimited, RetryAfter: retryAfter,
+			Message: fmt.Sprintf("client %q or store %q exceeds its push rate", push.ClientID, current.storeID),
+		}
+	}
+	timeout := s.config.BackendTimeout
+	if push.WaitForTurn {
+		timeout = apiwire.MaxTurnWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if push.BaseCursor != nil {
+		if err := s.clusterLog.Verify(ctx, current.storeID, *push.BaseCursor, eventlog.Cursor{}); err != nil {
+			return err
+		}
+	}
+	for len(pending.newIndexes) > 0 {
+		if err := s.appendNewEvents(ctx, pending); err != nil {
+			return err
+		}
+	}
+	WriteJSON(current.response, apiwire.PushResponse{Results: pending.results})
+	return nil
+}
+
+func readPush(request *http.Request, memory *reservation) (apiwire.Push, error) {
+	waitsForTurn, err := apiwire.ParseWaitForTurn(request.URL.RawQuery)
+	if err != nil {
+		return apiwire.Push{}, err
+	}
+	body, err := readBody(request, apiwire.MaxPushBodySize, memory)
+	if err != nil {
+		return apiwire.Push{}, err
+	}
+	if err := memory.growTo(pushMemoryFactor * len(body)); err != nil {
+		return apiwire.Push{}, err
+	}
+	// curl sends a file as its editor saved it.
+	push, err := apiwire.ParsePush(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	push.WaitForTurn = waitsForTurn
+	return push, err
+}
+
+func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, size int) {
+	pending = &pendingPush{storeID: storeID, request: sequencer.AppendRequest{BaseSeq: push.BaseSeq, WaitForTurn: push.WaitForTurn, Turn: push.Turn}}
+	for index := range push.Events {
+		record := eventlog.NewRecord(&push.Events[index])
+		pending.records = append(pending.records, record.Bytes)
+		pending.results = append(pending.results, apiwire.PushResult{ID: record.ID})
+		pending.newIndexes = append(pending.newIndexes, index)
+		size += len(record.Bytes)
+	}
+	return pending, size
+}
+
+// appendNewEvents submits the events without a result. Unless it fails, at least one gets a result.
+func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
+	request := push.request
+	for _, index := range push.newIndexes {
+		request.Records = append(request.Records, push.records[index]...)
+	}
+	result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
+	if err != nil {
+		return fmt.Errorf("push to store %q: %w", push.storeID, err)
+	}
+	switch result.Status {
+	case sequencer.AppendCommitted:
+		for offset, index := range push.newIndexes {
+			push.results[index].Seq = result.FirstSeq + uint64(offset)
+		}
+		push.newIndexes = nil
+		return nil
+	case sequencer.AppendDuplicate:
+		return s.resolveDuplicates(ctx, push, result.Duplicates)
+	}
+	return s.describeRejection(ctx, push.storeID, request.BaseSeq, result)
+}
+
+// describeRejection converts a result that is neither committed nor a duplicate.
+func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq uint64, result sequencer.AppendResult) error {
+	switch result.Status {
+	case sequencer.AppendServerAhead:
+		return &apiwire.Error{
+			Status: http.StatusConflict, Code: wire.CodeServerAhead, HeadSeq: &result.HeadSeq, Turn: result.Turn,
+			Message: fmt.Sprintf("store %q has committed or queued events after base seq %d; its head is %d", storeID, baseSeq, result.HeadSeq),
+		}
+	case sequencer.AppendBaseUnknown:
+		// The author may have read an event from a follower that applied it before the leader.
+		if _, err := s.clusterLog.Resolve(ctx, storeID, baseSeq, eventlog.Cursor{}); err != nil {
+			return err
+		}
+		return fmt.Errorf("leader of store %q was at seq %d, before base seq %d: %w", storeID, result.HeadSeq, baseSeq, backend.ErrUnavailable)
+	case sequencer.AppendInvalid:
+		return &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: result.Message}
+	}
+	return fmt.Errorf("store %q: %s: %w", storeID, result.Message, errOverloaded)
+}
+
+func (s *Server) resolveDuplicates(ctx context.Context, push *pendingPush, duplicates []sequencer.Duplicate) error {
+	var committedIndexes []int
+	for _, duplicate := range duplicates {
+		index := push.newIndexes[duplicate.Index]
+		result := &push.results[index]
+		if duplicate.Outcome.IsDropped() {
+			return &apiwire.Error{
+				Status: http.StatusConflict, Code: wire.CodeEventDropped, ID: result.ID,
+				Message: fmt.Sprintf("event %q was dropped, and its ID cannot be used again", result.ID),
+			}
+		}
+		result.Seq, result.IsDuplicate = duplicate.Outcome.Seq, true
+		committedIndexes = append(committedIndexes, index)
+	}
+	if err := s.compareWithLog(ctx, push, committedIndexes); err != nil {
+		return err
+	}
+	push.newIndexes = slices.DeleteFunc(push.newIndexes, func(index int) bool { return push.results[index].IsDuplicate })
+	push.request.BaseSeq = advanceBase(push.request.BaseSeq, push.results)
+	return nil
+}
+
+// compareWithLog checks that the duplicates at indexes have the committed content.
+func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes []int) error {
+	// In log order, each block is decoded once.
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(push.results[a].Seq, push.results[b].Seq) })
+	var committed []eventlog.Record
+	for _, index := range indexes {
+		result := push.results[index]
+		if len(committed) == 0 || result.Seq > committed[len(committed)-1].Seq {
+			block, err := s.clusterLog.ReadBefore(ctx, push.storeID, result.Seq)
+			if err == nil {
+				committed, err = block.AppendRecords(committed[:0], result.Seq-1)
+			}
+			if err != nil {
+				return fmt.Errorf("read the committed version of event %q: %w", result.ID, err)
+			}
+		}
+		if !bytes.Equal(committed[result.Seq-committed[0].Seq].Bytes, push.records[index]) {
+			return &apiwire.Error{
+				Status: http.StatusConflict, Code: wire.CodeEventIDConflict, ID: result.ID, Seq: result.Seq,
+				Message: fmt.Sprintf("event %q is committed at seq %d with another type, data or conflict_keys", result.ID, result.Seq),
+			}
+		}
+	}
+	return nil
+}
+
+// advanceBase moves baseSeq over the leading duplicates of a push that directly
+// follow it in the log. The author replayed the new events on exactly those, in
+// that order. A gap is a foreign event, and ends the advance.
+func advanceBase(baseSeq uint64, results []apiwire.PushResult) uint64 {
+	for _, result := range results {
+		if !result.IsDuplicate || result.Seq > baseSeq+1 {
+			break
+		}
+		baseSeq = max(baseSeq, result.Seq)
+	}
+	return baseSeq
+}

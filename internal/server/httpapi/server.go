@@ -1,0 +1,229 @@
+// Package httpapi serves the store endpoints of the HTTP API; see docs/http.md.
+//
+// Every request is authorized before its body is read, and ends when its token
+// expires. Every read starts from a fresh head, so it includes each event that was
+// acknowledged before it. Buffers of request and response bodies count against a
+// budget, and a peer that transfers too slowly is disconnected. A Server is safe
+// for concurrent use.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/logread"
+)
+
+// Prefix starts the path of every store endpoint. A Server answers other paths with 404.
+const Prefix = "/v1/stores/"
+
+const (
+	defaultMemoryBudget = 256 << 20
+	// defaultBackendTimeout covers a leader election.
+	defaultBackendTimeout = 5 * time.Second
+	// replicaCacheSize keeps the read-ahead of a few concurrent local reads.
+	replicaCacheSize = 4 << 20
+)
+
+// Replica reads the applied state of this node's own replicas, without asking a
+// leader. Its errors wrap backend.ErrNoReplica if the node has none of the store.
+type Replica interface {
+	ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
+	// ReadLocalBlocks is like backend.Backend.ReadBlocks.
+	ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+}
+
+// Config configures a Server. Backend, Gateway and Replica are required.
+type Config struct {
+	Backend backend.Backend
+	// Gateway shares its rate limits, block cache and live feeds.
+	Gateway       *gateway.Gateway
+	Replica       Replica
+	Authenticator *auth.Authenticator
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+	// MemoryBudget bounds the buffered bodies, in bytes: one half for requests and
+	// one for responses. The default is 256 MiB.
+	MemoryBudget int64
+	// BackendTimeout bounds one wait for a leader or a replica. The default is 5 s.
+	BackendTimeout time.Duration
+}
+
+// Server is the http.Handler for Prefix.
+type Server struct {
+	config Config
+	// resources maps the path after the store ID, and then the method, to an endpoint.
+	resources            map[string]map[string]endpoint
+	clusterLog, localLog logSource
+	// The budgets are separate, so that stalled readers cannot block pushes.
+	requestBudget, responseBudget *semaphore.Weighted
+	// importValidators leaves cores for live traffic during an import.
+	importValidators *semaphore.Weighted
+	requestCounter   *prometheus.CounterVec
+	streamTexts      textCache
+	// lifetime ends with Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+}
+
+// exchange is an authorized request for one store, and its response.
+type exchange struct {
+	response http.ResponseWriter
+	request  *http.Request
+	storeID  string
+	grant    *auth.Grant
+	query    apiwire.Query
+	// These are released at the end of the request.
+	requestMemory, responseMemory reservation
+	// hasResponded means that an error can no longer become the status.
+	hasResponded bool
+}
+
+// endpoint is one method of a store's resource.
+type endpoint struct {
+	name  string
+	right auth.Right
+	// parameters lists the query parameters. Any other is refused.
+	parameters []string
+	handle     func(context.Context, *exchange) error
+}
+
+// New returns a Server.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
+	config.BackendTimeout = cmp.Or(config.BackendTimeout, defaultBackendTimeout)
+	// However small the budget, the largest valid request must fit.
+	budgetSize := max(config.MemoryBudget/2, pushMemoryFactor*apiwire.MaxPushBodySize)
+	replica := replicaSource{config.Replica}
+	s := &Server{
+		streamTexts:      newTextCache(),
+		config:           config,
+		clusterLog:       logSource{config.Backend, config.Gateway.Log(), config.BackendTimeout},
+		localLog:         logSource{replica, logread.New(replica, nil, replicaCacheSize), config.BackendTimeout},
+		requestBudget:    semaphore.NewWeighted(budgetSize),
+		responseBudget:   semaphore.NewWeighted(budgetSize),
+		importValidators: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		requestCounter: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "lineal_http_requests_total", Help: "Finished requests to the store endpoints, by endpoint and by error code or ok.",
+		}, []string{"endpoint", "code"}),
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.resources = map[string]map[string]endpoint{
+		"events": {
+			http.MethodGet:  {"page", auth.Read, apiwire.PageParameters, s.servePage},
+			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush},
+		},
+		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead}},
+		"stream":     {http.MethodGet: {"stream", auth.Read, apiwire.StreamParameters, s.serveStream}},
+		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks}},
+		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock}},
+		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock}},
+		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport}},
+	}
+	return s
+}
+
+// Close ends the running requests, streams included. It does not wait for them.
+func (s *Server) Close() { s.endLifetime() }
+
+// EvictStore removes the blocks of a deleted store from the caches.
+func (s *Server) EvictStore(storeID string) {
+	s.clusterLog.Evict(storeID)
+	s.localLog.Evict(storeID)
+}
+
+// ServeHTTP splits the path itself, because a wildcard of http.ServeMux does not
+// match every store ID.
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	var escapedStoreID, rest string
+	if storePath, hasPrefix := strings.CutPrefix(request.URL.EscapedPath(), Prefix); hasPrefix {
+		escapedStoreID, rest, _ = strings.Cut(storePath, "/")
+	}
+	storeID, _ := url.PathUnescape(escapedStoreID) // EscapedPath is always a valid encoding.
+	resource, name := path.Split(rest)
+	target, err := s.findEndpoint(response, request, cmp.Or(resource, name))
+	if err != nil {
+		WriteError(response, err)
+		return
+	}
+	current := &exchange{response: response, request: request, storeID: storeID}
+	current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
+	defer current.requestMemory.release()
+	defer current.responseMemory.release()
+	code := "ok"
+	if err := s.runEndpoint(current, target); err != nil && request.Context().Err() == nil {
+		failure := classifyError(err)
+		if code = failure.Code; code == apiwire.CodeInternal && !current.hasResponded {
+			s.config.Logger.Error("HTTP request failed", "endpoint", target.name, "store", current.storeID, "error", err)
+		}
+		if !current.hasResponded {
+			WriteError(response, failure)
+		}
+	}
+	s.requestCounter.WithLabelValues(target.name, code).Inc()
+}
+
+func (s *Server) findEndpoint(response http.ResponseWriter, request *http.Request, resource string) (endpoint, error) {
+	endpoints, isFound := s.resources[resource]
+	if !isFound {
+		return endpoint{}, &apiwire.Error{
+			Status: http.StatusNotFound, Code: apiwire.CodeNotFound,
+			Message: fmt.Sprintf("no endpoint has the path %.512q; write a / in a store ID as %%2F", request.URL.EscapedPath()),
+		}
+	}
+	target, isFound := endpoints[request.Method]
+	if !isFound {
+		allowedMethods := strings.Join(slices.Sorted(maps.Keys(endpoints)), ", ")
+		response.Header().Set("Allow", allowedMethods)
+		return endpoint{}, &apiwire.Error{
+			Status: http.StatusMethodNotAllowed, Code: apiwire.CodeMethodNotAllowed,
+			Message: fmt.Sprintf("method is %.32s, expected %s", request.Method, allowedMethods),
+		}
+	}
+	return target, nil
+}
+
+func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
+	if current.grant, err = s.config.Authenticator.AuthenticateRequest(current.request); err != nil {
+		return err
+	}
+	if err := eventlog.ValidateName("store ID", current.storeID); err != nil {
+		return err
+	}
+	if err := current.grant.CheckStore(target.right, current.storeID); err != nil {
+		return err
+	}
+	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(current.request.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(s.lifetime, func() { cancel(errClosing) })()
+	if expiry := current.grant.ExpiresAt; !expiry.IsZero() {
+		defer time.AfterFunc(time.Until(expiry), func() { cancel(errTokenExpired) }).Stop()
+	}
+	if err = target.handle(ctx, current); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// slowConnection transfers bytesPerS in either direction and honors deadlines.
+type slowConnection struct {
+	httptest.ResponseRecorder
+	bytesPerS int
+	deadline  time.Time
+}
+
+func (c *slowConnection) SetReadDeadline(deadline time.Time) error {
+	c.deadline = deadline
+	return nil
+}
+
+func (c *slowConnection) SetWriteDeadline(deadline time.Time) error {
+	return c.SetReadDeadline(deadline)
+}
+
+func (c *slowConnection) Read(buffer []byte) (int, error) {
+	return c.Write(buffer[:min(len(buffer), 512)])
+}
+
+func (c *slowConnection) Write(data []byte) (int, error) {
+	duration := time.Duration(len(data)) * time.Second / time.Duration(c.bytesPerS)
+	if duration > time.Until(c.deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	time.Sleep(duration)
+	return len(data), nil
+}
+
+func TestTransfersNeedTheMinimumRate(t *testing.T) {
+	const size = 4 << 20
+	for bytesPerS, isAccepted := range map[int]bool{minTransferRate * 2: true, minTransferRate / 2: false, 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := &slowConnection{bytesPerS: bytesPerS}
+			request := paceBody(connection, httptest.NewRequest(http.MethodPost, "/", io.LimitReader(connection, size)))
+			_, readError := readBody(request, size, &reservation{budget: semaphore.NewWeighted(2 * size)})
+			_, writeError := pacedWriter{connection}.Write(make([]byte, size))
+			if isAccepted {
+				require.NoError(t, readError)
+				require.NoError(t, writeError)
+			} else {
+				require.Equal(t, http.StatusRequestTimeout, classifyError(readError).Status)
+				require.ErrorIs(t, writeError, os.ErrDeadlineExceeded)
+			}
+		})
+	}
+}
+
+func TestBodiesShareTheBudget(t *testing.T) {
+	const maxSize = 64 << 10
+	budget := semaphore.NewWeighted(maxSize + maxSize/2)
+	read := func(body io.Reader, contentLength int64) (*reservation, error) {
+		request, memory := httptest.NewRequest(http.MethodPost, "/", body), &reservation{budget: budget}
+		request.ContentLength = contentLength
+		_, err := readBody(request, maxSize, memory)
+		return memory, err
+	}
+	largest := strings.Repeat("x", maxSize)
+
+	announced, err := read(strings.NewReader(""), maxSize)
+	require.NoError(t, err)
+	assert.Zero(t, announced.size, "a Content-Length alone reserves nothing")
+	_, err = read(strings.NewReader(""), maxSize+1)
+	require.ErrorIs(t, err, eventlog.ErrTooLarge)
+
+	first, err := read(strings.NewReader(largest), -1)
+	require.NoError(t, err)
+	second, err := read(strings.NewReader(largest), -1)
+	require.ErrorIs(t, err, errOverloaded)
+	_, err = read(strings.NewReader(largest[:unreservedSize/2]), -1)
+	require.NoError(t, err, "a small body does not need the exhausted budget")
+	first.release()
+	second.release()
+	_, err = read(strings.NewReader(largest+"x"), -1)
+	require.ErrorIs(t, err, eventlog.ErrTooLarge)
+}

@@ -1,0 +1,114 @@
+package logread
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// entryOverhead approximates the memory of an entry apart from its data, in bytes.
+	entryOverhead = 256
+	// readAheadPauseCount is the number of reads without read-ahead after a wasted one.
+	readAheadPauseCount = 1024
+)
+
+type cacheEntry struct {
+	storeID string
+	block   eventlog.Block
+	element *list.Element
+	// isUnused marks a block that was read ahead and has not been requested.
+	isUnused bool
+}
+
+// cache holds sealed blocks, finds them by any of their events, and evicts the
+// least recently used. It is safe for concurrent use.
+type cache struct {
+	mutex           sync.Mutex
+	size, maxSize   int
+	stores          map[string][]*cacheEntry // ordered by End.Seq
+	recency         list.List                // of *cacheEntry, most recent first
+	pausedReadCount int
+}
+
+// searchEntries returns the index of the first entry that ends at or after seq.
+func searchEntries(entries []*cacheEntry, seq uint64) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].block.End.Seq >= seq })
+}
+
+// find returns a block that holds event seq.
+func (c *cache) find(storeID string, seq uint64) (block eventlog.Block, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := c.stores[storeID]
+	index := searchEntries(entries, seq)
+	if index == len(entries) || entries[index].block.Start.Seq >= seq {
+		return eventlog.Block{}, false
+	}
+	entries[index].isUnused = false
+	c.recency.MoveToFront(entries[index].element)
+	return entries[index].block, true
+}
+
+// allowReadAhead returns false while so many readers compete for the cache that
+// blocks are evicted before their use, and read-ahead would multiply the reads.
+func (c *cache) allowReadAhead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pausedReadCount = max(c.pausedReadCount-1, 0)
+	return c.pausedReadCount == 0
+}
+
+func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := c.stores[storeID]
+	index := searchEntries(entries, block.End.Seq)
+	if index < len(entries) && entries[index].block.End.Seq == block.End.Seq {
+		return
+	}
+	entry := &cacheEntry{storeID: storeID, block: block, isUnused: isReadAhead}
+	entry.element = c.recency.PushFront(entry)
+	c.stores[storeID] = slices.Insert(entries, index, entry)
+	c.size += cap(block.Data) + entryOverhead
+	c.evictExcess()
+}
+
+func (c *cache) resize(maxSize int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maxSize = maxSize
+	c.evictExcess()
+}
+
+func (c *cache) evictExcess() {
+	for c.size > c.maxSize {
+		c.remove(c.recency.Back().Value.(*cacheEntry))
+	}
+}
+
+func (c *cache) removeStore(storeID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for entries := c.stores[storeID]; len(entries) > 0; entries = c.stores[storeID] {
+		c.remove(entries[len(entries)-1])
+	}
+}
+
+func (c *cache) remove(entry *cacheEntry) {
+	if entry.isUnused {
+		c.pausedReadCount = readAheadPauseCount
+	}
+	c.recency.Remove(entry.element)
+	c.size -= cap(entry.block.Data) + entryOverhead
+	entries := c.stores[entry.storeID]
+	if len(entries) == 1 {
+		delete(c.stores, entry.storeID)
+		return
+	}
+	index := searchEntries(entries, entry.block.End.Seq)
+	c.stores[entry.storeID] = slices.Delete(entries, index, index+1)
+}

@@ -1,0 +1,41 @@
+package logread
+
+import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// Together these limits bound the decompressed blocks to 8 MiB.
+	plainBlockCount    = 16
+	maxCachedPlainSize = 2 * eventlog.TargetBlockSize
+)
+
+// plainKey identifies the records of a block, because the hashes cover them and the store's ID.
+type plainKey struct {
+	storeID    string
+	start, end eventlog.Cursor
+}
+
+func newPlainCache() *lru.Cache[plainKey, eventlog.Block] {
+	blocks, _ := lru.New[plainKey, eventlog.Block](plainBlockCount) // It fails only for a size below 1.
+	return blocks
+}
+
+// Decompress is block.Decompress with a small cache. A reader that starts inside a block
+// needs it for its cursor and again for its events, and so does the next page.
+func (r *Reader) Decompress(storeID string, block eventlog.Block) (eventlog.Block, error) {
+	if !block.IsCompressed || block.PlainSize > maxCachedPlainSize {
+		return block.Decompress()
+	}
+	key := plainKey{storeID, block.Start, block.End}
+	if plain, isFound := r.plainBlocks.Get(key); isFound {
+		return plain, nil
+	}
+	plain, err := block.Decompress()
+	if err == nil {
+		r.plainBlocks.Add(key, plain)
+	}
+	return plain, err
+}

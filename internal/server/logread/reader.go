@@ -1,0 +1,198 @@
+// Package logread reads the confirmed logs of stores for a node's client-facing servers.
+//
+// Confirmed events are immutable, so a cached block is never stale. Sealed blocks
+// are cached as they are stored, and concurrent readers of a block share one
+// read. A Reader is safe for concurrent use; callers must not modify its blocks.
+package logread
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// readAheadSize is the size that a forward read requests from the source.
+	readAheadSize = 512 << 10
+	// readTimeout bounds a shared read, which outlives the caller that started it.
+	readTimeout = 10 * time.Second
+)
+
+// Source is the part of backend.Backend that a Reader uses.
+type Source interface {
+	ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
+	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+}
+
+// Lane meters reads of history.
+type Lane interface {
+	// Admit waits for the turn of one read. Unless it fails, Finish must follow.
+	Admit(ctx context.Context, storeID string) error
+	// Finish reports that the read has returned size bytes.
+	Finish(storeID string, size int)
+}
+
+// Reader reads blocks through a shared cache.
+type Reader struct {
+	source      Source
+	lane        Lane
+	cache       cache
+	recent      cache // of CompressRecent
+	reads       singleflight.Group
+	plainBlocks *lru.Cache[plainKey, eventlog.Block]
+	// decoders keeps a burst of cursor checks from occupying every core.
+	decoders *semaphore.Weighted
+}
+
+// New returns a Reader that caches up to cacheSize bytes. lane may be nil.
+func New(source Source, lane Lane, cacheSize int) *Reader {
+	r := &Reader{
+		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
+		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+	}
+	r.ResizeCache(cacheSize)
+	return r
+}
+
+// ResizeCache replaces the cacheSize of New, and evicts the blocks beyond it.
+func (r *Reader) ResizeCache(cacheSize int) {
+	r.cache.resize(cacheSize)
+	r.recent.resize(cacheSize / recentCacheDivisor)
+}
+
+// ReadAfter returns the block that holds event afterSeq+1, which must be known to
+// be confirmed. The block is compressed if it is sealed, and may start earlier.
+func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
+	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize)
+}
+
+// ReadUrgently is like ReadAfter, but bypasses the lane. The caller must limit its rate.
+func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
+	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
+}
+
+// ReadBefore is like ReadAfter for the block that holds event seq, without read-ahead.
+func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
+	return r.readInLane(ctx, storeID, seq, 0)
+}
+
+// Resolve returns the cursor of seq. head is any confirmed position of the store.
+// The error wraps eventlog.ErrHistoryMismatch only if a fresh head is before seq.
+func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
+	if seq == 0 {
+		return eventlog.StartCursor(storeID), nil
+	}
+	if seq > head.Seq {
+		var err error
+		if head, err = r.source.ReadHead(ctx, storeID); err != nil {
+			return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
+		}
+		if seq > head.Seq {
+			return eventlog.Cursor{}, fmt.Errorf("seq %d is beyond head %d of store %q: %w", seq, head.Seq, storeID, eventlog.ErrHistoryMismatch)
+		}
+	}
+	if seq == head.Seq {
+		return head, nil
+	}
+	// The caller usually reads this block next.
+	block, err := r.read(ctx, storeID, seq+1, 0)
+	if err != nil || block.Start.Seq == seq {
+		return block.Start, err
+	}
+	if err := r.decoders.Acquire(ctx, 1); err != nil {
+		return eventlog.Cursor{}, err
+	}
+	defer r.decoders.Release(1)
+	if block, err = r.Decompress(storeID, block); err == nil {
+		block, err = block.SliceAfter(seq)
+	}
+	if err != nil {
+		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, storeID, err)
+	}
+	return block.Start, nil
+}
+
+// Verify returns an error that wraps eventlog.ErrHistoryMismatch if cursor is not
+// in the store's history. head is as in Resolve.
+func (r *Reader) Verify(ctx context.Context, storeID string, cursor, head eventlog.Cursor) error {
+	expected, err := r.Resolve(ctx, storeID, cursor.Seq, head)
+	if err == nil && cursor != expected {
+		return fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", cursor.Seq, storeID, eventlog.ErrHistoryMismatch)
+	}
+	return err
+}
+
+// Evict removes the blocks of a deleted store from the cache, so that running
+// downloads reach the source and fail.
+func (r *Reader) Evict(storeID string) {
+	r.cache.removeStore(storeID)
+	r.recent.removeStore(storeID)
+}
+
+func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
+	if r.lane == nil {
+		return r.read(ctx, storeID, seq, maxSize)
+	}
+	if err := r.lane.Admit(ctx, storeID); err != nil {
+		return eventlog.Block{}, err
+	}
+	block, err := r.read(ctx, storeID, seq, maxSize)
+	r.lane.Finish(storeID, len(block.Data))
+	return block, err
+}
+
+// read returns the block that holds event seq.
+func (r *Reader) read(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
+	if block, isFound := r.cache.find(storeID, seq); isFound {
+		return block, nil
+	}
+	results := r.reads.DoChan(strconv.FormatUint(seq, 10)+"/"+storeID, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		defer cancel()
+		return r.load(ctx, storeID, seq, maxSize)
+	})
+	select {
+	case result := <-results:
+		if result.Err != nil {
+			return eventlog.Block{}, fmt.Errorf("read event %d of store %q: %w", seq, storeID, result.Err)
+		}
+		return result.Val.(eventlog.Block), nil
+	case <-ctx.Done():
+		return eventlog.Block{}, ctx.Err()
+	}
+}
+
+func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
+	if seq == 0 {
+		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
+	}
+	isPaused := maxSize > 0 && !r.cache.allowReadAhead()
+	if isPaused {
+		maxSize = 0
+	}
+	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, maxSize)
+	if isPaused && len(blocks) == 1 && !blocks[0].IsCompressed {
+		// Within maxSize, a source joins the small pieces of the unsealed tail.
+		blocks, err = r.source.ReadBlocks(ctx, storeID, seq-1, eventlog.TargetBlockSize)
+	}
+	if err != nil {
+		return eventlog.Block{}, err
+	}
+	if len(blocks) == 0 || blocks[0].Start.Seq >= seq || blocks[0].End.Seq < seq {
+		return eventlog.Block{}, fmt.Errorf("the first of %d blocks does not hold the event: %w", len(blocks), eventlog.ErrCorrupt)
+	}
+	for index, block := range blocks {
+		if block.IsCompressed {
+			r.cache.add(storeID, block, index > 0)
+		}
+	}
+	return blocks[0], nil
+}

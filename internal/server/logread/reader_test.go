@@ -1,0 +1,144 @@
+package logread
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	storeID         = "store"
+	blockEventCount = 10
+)
+
+// testSource has 100 sealed events and 5 unsealed ones.
+type testSource struct {
+	cursors   []eventlog.Cursor
+	records   [][]byte
+	headErr   error
+	readDelay time.Duration
+	readCount atomic.Int32 // of blocks
+}
+
+func newTestSource() *testSource {
+	source := &testSource{cursors: []eventlog.Cursor{eventlog.StartCursor(storeID)}}
+	for index := range 105 {
+		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "writer", ID: fmt.Sprint(index), Type: "note", Data: []byte("1")})
+		source.records, source.cursors = append(source.records, record), append(source.cursors, source.cursors[index].Advance(record, 1))
+	}
+	return source
+}
+
+func (s *testSource) ReadHead(context.Context, string) (eventlog.Cursor, error) {
+	return s.cursors[len(s.records)], s.headErr
+}
+
+func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, maxSize int) (blocks []eventlog.Block, _ error) {
+	time.Sleep(s.readDelay)
+	for start := int(afterSeq) / blockEventCount * blockEventCount; start < len(s.records) && (len(blocks) == 0 || maxSize > 0); start += blockEventCount {
+		s.readCount.Add(1)
+		records := s.records[start:min(start+blockEventCount, len(s.records))]
+		block := eventlog.NewBlock(s.cursors[start], slices.Concat(records...), len(records))
+		if len(records) == blockEventCount {
+			block = block.Compress()
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, nil
+}
+
+func TestVerify(t *testing.T) {
+	source := newTestSource()
+	reader, staleHead := New(source, nil, 1<<20), source.cursors[50]
+	for _, cursor := range source.cursors {
+		require.NoError(t, reader.Verify(t.Context(), storeID, cursor, staleHead))
+		cursor.Hash++
+		require.ErrorIs(t, reader.Verify(t.Context(), storeID, cursor, staleHead), eventlog.ErrHistoryMismatch)
+	}
+	require.ErrorIs(t, reader.Verify(t.Context(), storeID, eventlog.Cursor{Seq: 106}, staleHead), eventlog.ErrHistoryMismatch)
+
+	source.headErr = context.DeadlineExceeded
+	err := reader.Verify(t.Context(), storeID, eventlog.Cursor{Seq: 106}, staleHead)
+	require.ErrorIs(t, err, source.headErr)
+	require.NotErrorIs(t, err, eventlog.ErrHistoryMismatch)
+}
+
+func TestConcurrentReadersShareReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource()
+		source.readDelay = time.Second
+		reader := New(source, nil, 1<<20)
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			_, err := reader.ReadAfter(ctx, storeID, 0)
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		})
+		synctest.Wait() // the reader that gives up has started the first read
+		for range 20 {
+			readers.Go(func() {
+				for seq := uint64(0); seq < 100; seq += blockEventCount {
+					block, err := reader.ReadAfter(t.Context(), storeID, seq)
+					assert.NoError(t, err)
+					assert.Equal(t, source.cursors[seq+blockEventCount], block.End)
+				}
+			})
+		}
+		readers.Wait()
+		require.EqualValues(t, 11, source.readCount.Load())
+	})
+}
+
+func TestCacheStaysWithinSize(t *testing.T) {
+	for _, cacheSize := range []int{0, 2000} {
+		source := newTestSource()
+		reader := New(source, nil, cacheSize)
+		for seq := uint64(105); seq > 0; seq-- {
+			block, err := reader.ReadBefore(t.Context(), storeID, seq)
+			require.NoError(t, err)
+			require.Equal(t, source.cursors[(seq-1)/blockEventCount*blockEventCount], block.Start)
+			require.LessOrEqual(t, reader.cache.size, cacheSize)
+		}
+		require.Equal(t, cacheSize > 0, source.readCount.Load() == 15)
+	}
+}
+
+func TestResizeCacheEvictsLeastRecentlyUsedBlocks(t *testing.T) {
+	source := newTestSource()
+	reader := New(source, nil, 1<<20)
+	isCached := func(seq uint64) bool {
+		readCount := source.readCount.Load()
+		_, err := reader.ReadBefore(t.Context(), storeID, seq)
+		require.NoError(t, err)
+		return source.readCount.Load() == readCount
+	}
+	for seq := uint64(1); seq <= 100; seq += blockEventCount {
+		require.False(t, isCached(seq))
+	}
+	halfSize := reader.cache.size / 2
+	reader.ResizeCache(halfSize)
+	require.LessOrEqual(t, reader.cache.size, halfSize)
+	require.True(t, isCached(100))
+	require.False(t, isCached(1))
+}
+
+func TestReadAheadPausesWhenWasted(t *testing.T) {
+	source := newTestSource()
+	reader := New(source, nil, 0)
+	for seq := uint64(0); seq < 100; seq += blockEventCount {
+		_, err := reader.ReadAfter(t.Context(), storeID, seq)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 11+9, source.readCount.Load(), "only the first read fetches further blocks")
+}

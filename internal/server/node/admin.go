@@ -1,0 +1,121 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/httpapi"
+)
+
+const (
+	// AdminPrefix is the path of the endpoints that need the cluster's admin right.
+	AdminPrefix   = "/v1/admin/"
+	profilePrefix = "/debug/pprof/"
+
+	maxAdminBodySize = 64 << 10
+)
+
+// AssertionResult answers an assertion that a disk is current.
+type AssertionResult struct {
+	ResumedReplicaCount int `json:"resumed_replica_count"`
+}
+
+func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
+	mux := http.NewServeMux()
+	route := func(method, path string, handle func(*http.Request) (any, error)) {
+		mux.HandleFunc(method+" "+AdminPrefix+path, func(response http.ResponseWriter, request *http.Request) {
+			if result, err := handle(request); errors.Is(err, placement.ErrInvalid) {
+				httpapi.WriteError(response, &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: err.Error()})
+			} else if err != nil {
+				httpapi.WriteError(response, err)
+			} else {
+				httpapi.WriteJSON(response, result)
+			}
+		})
+	}
+	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return n.DescribeNode(request.Context()) })
+	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return n.DescribeCluster(request.Context()), nil })
+	route(http.MethodGet, "stores/{store}", n.serveStoreStatus)
+	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
+		result, err := n.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
+		return result.Status, err
+	})
+	route(http.MethodPost, "nodes", n.serveNodeAddition)
+	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
+		route(http.MethodPost, "nodes/{node}/"+string(action), func(request *http.Request) (any, error) {
+			nodeID, err := n.findRequestedNode(request)
+			if err != nil {
+				return nil, err
+			}
+			return n.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
+		})
+	}
+	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
+	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
+	route(http.MethodGet, "backup", n.serveBackupSource)
+	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))
+	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(httpapi.RestoreTarget{
+		DeleteStore: n.DeleteStore, IsReleaseBehind: func() bool { return n.db.IsReleaseBehind() },
+	}))
+	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
+		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
+	})
+	// The command line is left out, because it may hold the secret that signs tokens.
+	mux.HandleFunc(profilePrefix, pprof.Index)
+	mux.HandleFunc(profilePrefix+"profile", pprof.Profile)
+	mux.HandleFunc(profilePrefix+"symbol", pprof.Symbol)
+	mux.HandleFunc(profilePrefix+"trace", pprof.Trace)
+	return mux
+}
+
+func newNotFoundError(format string, arguments ...any) error {
+	return &apiwire.Error{Status: http.StatusNotFound, Code: apiwire.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (n *Node) serveStoreStatus(request *http.Request) (any, error) {
+	storeID := request.PathValue("store")
+	if err := eventlog.ValidateName("store ID", storeID); err != nil {
+		return nil, err
+	}
+	return n.DescribeStore(request.Context(), storeID), nil
+}
+
+func (n *Node) serveNodeAddition(request *http.Request) (any, error) {
+	var added placement.Node
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&added); err != nil {
+		return nil, fmt.Errorf("decode the node (%w): %w", err, eventlog.ErrInvalid)
+	}
+	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
+		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return n.ChangeNode(request.Context(), placement.ActionJoin, added)
+}
+
+// findRequestedNode returns the member that the request's path names.
+func (n *Node) findRequestedNode(request *http.Request) (uint64, error) {
+	nodeID, err := strconv.ParseUint(request.PathValue("node"), 10, 64)
+	if _, isMember := n.placement.Load().FindNode(nodeID); err != nil || !isMember {
+		return 0, newNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
+	}
+	return nodeID, nil
+}
+
+func (n *Node) serveDiskAssertion(request *http.Request) (any, error) {
+	nodeID, err := n.findRequestedNode(request)
+	if err != nil {
+		return nil, err
+	}
+	count, err := n.operations.assertDisk(request.Context(), nodeID, struct{}{})
+	return AssertionResult{count}, err
+}

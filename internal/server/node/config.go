@@ -1,0 +1,135 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// MinMemoryBudget is the least budget with which the largest push can be served.
+const MinMemoryBudget = 128 << 20
+
+// The shares of Config.MemoryBudget, as divisors. The gateway takes its own.
+const (
+	storageCacheDivisor = 32
+	raftCacheDivisor    = 32
+	inboxDivisor        = 32
+	memTableDivisor     = 64
+	activeStoresDivisor = 16
+	peerQueueDivisor    = 16
+	unappliedDivisor    = 16
+)
+
+// Config holds the settings of a node. Optional fields have useful zero values.
+type Config struct {
+	// NodeID may be 0 on a node that joins, which then gets an ID from the cluster.
+	NodeID        uint64
+	DataDirectory string
+	// Listener accepts clients. The node closes it.
+	Listener net.Listener
+	// PeerListener accepts other nodes. It may be nil if there are none. The node closes it.
+	PeerListener net.Listener
+	// URL and PeerAddress are how clients and nodes reach this one. The defaults follow
+	// from InitialNodes and the listeners.
+	URL, PeerAddress string
+	FailureDomain    string
+
+	// InitialNodes, PartitionCount and ReplicaCount create the cluster and identify it.
+	// They are the same on all initial nodes. The default is a cluster of this node alone.
+	InitialNodes                 []placement.Node
+	PartitionCount, ReplicaCount int
+	// ClusterName tells apart the clusters that are created with the same values of those.
+	ClusterName string
+	// SeedAddresses, in the place of InitialNodes, holds peer addresses of a running cluster to join.
+	SeedAddresses []string
+	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
+	RebuildDelay time.Duration
+	// SteersDevices redirects each SDK device to a node that holds its store, which halves
+	// the bytes between 32 nodes (journal/relaying.md). It bypasses a load balancer, so
+	// turn it on only if devices can reach every node's URL.
+	SteersDevices bool
+	// DialAddresses overrides the peer addresses of other nodes, by node ID.
+	DialAddresses map[uint64]string
+
+	// TLS and PeerTLS, if set, secure the two listeners. PeerTLS also dials.
+	TLS, PeerTLS *tls.Config
+	Auth         auth.Config
+	Origins      auth.OriginConfig
+	// HasPublicMetrics serves /metrics without a token.
+	HasPublicMetrics bool
+
+	// StartTimeout bounds how long a start waits for other nodes, if it needs them. The default is a minute.
+	StartTimeout time.Duration
+	// MemoryBudget is in bytes.
+	MemoryBudget int64
+	Logger       *slog.Logger
+
+	// The node fills in the collaborators and the memory shares of these.
+	Gateway     gateway.Config
+	Sequencer   sequencer.Config
+	Storage     storage.Options
+	Replication replication.Tuning
+	// FileSystem replaces the operating system's under the storage engine, in tests.
+	FileSystem vfs.FS
+}
+
+func (c Config) applyDefaults() (Config, error) {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.MemoryBudget = cmp.Or(c.MemoryBudget, gateway.DefaultMemoryBudget)
+	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
+	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, int(c.MemoryBudget/raftCacheDivisor))
+	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
+	c.Auth.Logger = c.Logger
+	if c.Sequencer.Counters == nil {
+		c.Sequencer = sequencer.DefaultConfig()
+	}
+	if c.FileSystem == nil {
+		c.FileSystem = vfs.Default
+	}
+	if len(c.InitialNodes) == 0 && len(c.SeedAddresses) == 0 {
+		c.InitialNodes = []placement.Node{{ID: c.NodeID}}
+	}
+	if c.MemoryBudget < MinMemoryBudget {
+		return c, fmt.Errorf("memory budget is %d bytes, minimum %d", c.MemoryBudget, MinMemoryBudget)
+	}
+	if index := slices.IndexFunc(c.InitialNodes, func(initial placement.Node) bool { return initial.ID == c.NodeID }); index >= 0 {
+		c.PeerAddress = cmp.Or(c.PeerAddress, c.InitialNodes[index].PeerAddress)
+	} else if len(c.InitialNodes) > 0 {
+		return c, fmt.Errorf("node ID %d is not among the %d initial nodes", c.NodeID, len(c.InitialNodes))
+	}
+	if c.PeerAddress == "" && c.PeerListener != nil {
+		c.PeerAddress = c.PeerListener.Addr().String()
+	}
+	c.URL = cmp.Or(c.URL, c.deriveURL())
+	return c, nil
+}
+
+// deriveURL takes the host of the peer address if the listener accepts on all interfaces.
+func (c Config) deriveURL() string {
+	derived := url.URL{Scheme: "http", Host: c.Listener.Addr().String()}
+	if c.TLS != nil {
+		derived.Scheme = "https"
+	}
+	if peerHost, _, err := net.SplitHostPort(c.PeerAddress); err == nil && net.ParseIP(derived.Hostname()).IsUnspecified() {
+		derived.Host = net.JoinHostPort(peerHost, derived.Port())
+	}
+	return derived.String()
+}
+
+func (c Config) describeSelf() placement.Node {
+	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain}
+}

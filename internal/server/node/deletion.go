@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// StoreDeletion is the request and the result of a deletion. The ID is not in the
+// path, because a wildcard of http.ServeMux does not match every store ID.
+type StoreDeletion struct {
+	StoreID string `json:"store_id"`
+}
+
+func (n *Node) serveStoreDeletion(request *http.Request) (any, error) {
+	var deletion StoreDeletion
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&deletion); err != nil {
+		return nil, fmt.Errorf("decode the deletion (%w): %w", err, eventlog.ErrInvalid)
+	}
+	if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
+		return nil, err
+	}
+	if err := n.DeleteStore(request.Context(), deletion.StoreID); err != nil {
+		return nil, err
+	}
+	n.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
+	// A node that misses this serves no new request from its cache either, because
+	// each one starts with a fresh head.
+	mapConcurrently(n.placement.Load().Nodes(), func(member placement.Node) error {
+		_, err := n.operations.evictStore(request.Context(), member.ID, deletion.StoreID)
+		return err
+	})
+	return deletion, nil
+}
+
+func (n *Node) evictStore(_ context.Context, storeID string) (struct{}, error) {
+	n.clients.stores.EvictStore(storeID)
+	return struct{}{}, nil
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// The entries of a data directory.
+const (
+	databaseName = "db"
+	// damageMarkerName holds the error with which a running node stopped, because
+	// opening the database again would not find it.
+	damageMarkerName = "DAMAGED"
+	// quarantineName is the last database that was replaced for damage.
+	quarantineName = "db.damaged"
+)
+
+// ErrRestartNeeded means that the node found damage that a new process can repair. This one
+// cannot, because a failed storage engine may still touch its files.
+var ErrRestartNeeded = errors.New("the repair needs a new process")
+
+func (n *Node) getPath(name string) string {
+	return n.config.FileSystem.PathJoin(n.config.DataDirectory, name)
+}
+
+// storedMembership is what a database knows of its node. Both parts are zero in a new one.
+type storedMembership struct {
+	identity  storage.Identity
+	placement *placement.Map
+}
+
+// openStorage opens or creates the database. A damaged one is replaced by an empty
+// one if the other nodes can refill it.
+func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembership, error) {
+	damage := n.readDamageMarker()
+	if damage == nil {
+		stored, err := n.openDatabase()
+		if !errors.Is(err, eventlog.ErrCorrupt) {
+			return stored, err
+		}
+		closeErr := n.closeStorage()
+		n.pebble, n.db, damage = nil, nil, err
+		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
+			return storedMembership{}, n.writeDamageMarker(damage)
+		}
+	}
+	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
+	if _, err := n.askCluster(ctx, startRequest{Kind: requestRebuild, ClusterID: clusterID, Node: n.config.describeSelf()}); err != nil {
+		return storedMembership{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
+			n.config.DataDirectory, damage, err)
+	}
+	if err := n.quarantineDatabase(); err != nil {
+		return storedMembership{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
+	}
+	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.getPath(quarantineName))
+	return n.openDatabase()
+}
+
+func (n *Node) quarantineDatabase() error {
+	files := n.config.FileSystem
+	if _, err := files.Stat(n.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
+		if err := files.RemoveAll(n.getPath(quarantineName)); err != nil {
+			return err
+		}
+		if err := files.Rename(n.getPath(databaseName), n.getPath(quarantineName)); err != nil {
+			return err
+		}
+	}
+	return files.RemoveAll(n.getPath(damageMarkerName))
+}
+
+// writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will
+// find the marker. It needs no sync: without the marker, the damage is found again.
+func (n *Node) writeDamageMarker(damage error) error {
+	marker, err := n.config.FileSystem.Create(n.getPath(damageMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = fmt.Fprintln(marker, damage)
+		err = errors.Join(err, marker.Close())
+	}
+	return fmt.Errorf("%w: %w", damage, cmp.Or(err, ErrRestartNeeded))
+}
+
+func (n *Node) readDamageMarker() error {
+	marker, err := n.config.FileSystem.Open(n.getPath(damageMarkerName))
+	if err != nil {
+		return nil
+	}
+	defer marker.Close()
+	reason, _ := io.ReadAll(marker) // The marker counts even without its text.
+	return fmt.Errorf("the file %s, whose deletion makes the node try the database again, records %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
+}
+
+func (n *Node) openDatabase() (stored storedMembership, err error) {
+	config := &n.config
+	n.pebble, err = kv.OpenPebble(n.getPath(databaseName), kv.PebbleOptions{
+		Logger: n.logger, FS: config.FileSystem,
+		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(min(config.MemoryBudget/memTableDivisor, 128<<20)),
+	})
+	if errors.Is(err, syscall.EAGAIN) {
+		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
+	}
+	if err != nil {
+		return stored, err
+	}
+	if n.db, err = storage.Open(n.pebble, config.Storage); err != nil {
+		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
+	}
+	if stored.identity, _, err = n.db.ReadIdentity(); err != nil {
+		return stored, err
+	}
+	stored.placement, err = engine.LoadPlacement(n.db)
+	return stored, err
+}
+
+func (n *Node) closeStorage() error {
+	switch {
+	case n.db != nil:
+		return n.db.Close()
+	case n.pebble != nil:
+		return n.pebble.Close()
+	}
+	return nil
+}

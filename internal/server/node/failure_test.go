@@ -1,0 +1,200 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+func TestPushToIsolatedLeaderIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	for _, reachesMajority := range []bool{false, true} {
+		t.Run(fmt.Sprintf("reachesMajority=%v", reachesMajority), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			oldLeader := c.FindLeader(testStoreID)
+			first, second := (oldLeader+1)%3, (oldLeader+2)%3
+			appendEvent(c, oldLeader, "before")
+			if reachesMajority {
+				c.Cut(first, oldLeader)
+				c.Cut(second, oldLeader)
+			} else {
+				c.Isolate(oldLeader)
+			}
+			_, _, err := tryAppend(t.Context(), c.Node(oldLeader), testStoreID, "contested")
+			require.ErrorIs(t, err, backend.ErrUnavailable)
+			_, _, err = tryAppend(t.Context(), c.Node(oldLeader), testStoreID, "contested")
+			require.ErrorIs(t, err, backend.ErrUnavailable, "an uncommitted event must not count as a duplicate")
+
+			c.Isolate(oldLeader)
+			appendEvent(c, first, "meanwhile")
+			eventIDs := readAgreedLog(t, c, testStoreID, first, second)
+			c.Heal()
+			moveLeadership(c, testStoreID, oldLeader)
+
+			seq, isDuplicate := appendEvent(c, oldLeader, "contested")
+			require.Equal(t, reachesMajority, isDuplicate)
+			if reachesMajority {
+				require.Equal(t, []string{"before", "contested", "meanwhile"}, eventIDs)
+			} else {
+				eventIDs = append(eventIDs, "contested")
+			}
+			require.Equal(t, eventIDs, readAgreedLog(t, c, testStoreID, 0, 1, 2))
+			require.Equal(t, "contested", eventIDs[seq-1])
+		})
+	}
+}
+
+func moveLeadership(c *testcluster.Cluster, storeID string, index int) {
+	c.WaitUntil(func(ctx context.Context) error {
+		if leader := c.FindLeader(storeID); leader != index {
+			return errors.Join(fmt.Errorf("node %d leads", leader+1), c.Node(leader).TransferLeadership(ctx, storeID, uint64(index+1)))
+		}
+		return nil
+	})
+}
+
+func TestPowerLossOfAllNodesLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{IsInMemory: true}), newLoad()
+	for range 3 {
+		writes.start(t, listNodes(c, 0, 1, 2)...)
+		writes.waitForProgress(c)
+		c.CutPower(0, 1, 2)
+		writes.stop()
+		for index := range 3 {
+			c.Restart(index)
+		}
+	}
+	writes.verify(t, c, 0, 1, 2)
+}
+
+func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{IsInMemory: true}), newLoad()
+	c.Isolate(2)
+	writes.start(t, listNodes(c, 0, 1)...)
+	writes.waitForProgress(c)
+	c.CutPower(1)
+	writes.stop()
+	c.Stop(0)
+	c.Heal()
+	c.Restart(1)
+
+	// Node 2 cannot know that its disk is current, and node 3 lacks the events.
+	_, err := c.Node(2).ReadHead(t.Context(), "store-0")
+	require.ErrorIs(t, err, backend.ErrUnavailable)
+	status := c.Node(2).DescribeCluster(t.Context())
+	require.Len(t, status.UnavailablePartitions, status.PartitionCount)
+	require.Contains(t, strings.Join(status.Problems, "\n"), "lineal admin assert-disk-current 2")
+
+	code, body := sendRequest(t, http.MethodPost, c.URL(2)+"/v1/admin/nodes/2/assert-disk-current", "")
+	require.Equal(t, http.StatusOK, code, body)
+	writes.verify(t, c, 1, 2)
+}
+
+func TestWipedReplicaDoesNotElectLaggingOne(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{}), newLoad()
+	c.Isolate(2)
+	writes.start(t, listNodes(c, 0, 1)...)
+	writes.waitForProgress(c)
+	writes.stop()
+	c.Stop(1)
+	require.NoError(t, os.RemoveAll(c.DataDirectory(1)))
+	c.Stop(0)
+	c.Restart(1)
+	c.Heal()
+
+	count, err := c.Node(1).AssertDiskIsCurrent(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, count, "an empty disk cannot be current")
+	_, _, err = tryAppend(t.Context(), c.Node(2), "store-0", "early")
+	require.ErrorIs(t, err, backend.ErrUnavailable)
+	_, err = c.Node(1).ReadHead(t.Context(), "store-1")
+	require.ErrorIs(t, err, backend.ErrUnavailable)
+	code, _ := sendRequest(t, http.MethodGet, c.URL(1)+"/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, code)
+
+	c.Restart(0)
+	writes.verify(t, c, 0, 1, 2)
+}
+
+func TestStopOfEachNodeUnderLoadLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{}), newLoad()
+	for index := range 3 {
+		writes.start(t, listNodes(c, 0, 1, 2)...)
+		writes.waitForProgress(c)
+		c.Stop(index)
+		writes.waitForProgress(c)
+		writes.stop()
+		c.Restart(index)
+		c.WaitUntilReady()
+	}
+	writes.verify(t, c, 0, 1, 2)
+}
+
+// tolerateStalls keeps a busy machine from causing elections in a test without faults.
+func tolerateStalls(config *node.Config) {
+	config.Replication.PeerTimeout, config.Replication.DiskStallTimeout = 10*time.Second, time.Minute
+}
+
+func TestShutdownHandsOverEveryLeadership(t *testing.T) {
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 32, Configure: tolerateStalls}), newLoad()
+	for index := range 3 {
+		writes.start(t, listNodes(c, (index+1)%3, (index+2)%3)...)
+		writes.waitForProgress(c)
+		c.ShutDown(index)
+		writes.waitForProgress(c)
+		writes.stop()
+		c.Restart(index)
+		c.WaitUntilReady()
+	}
+	require.Empty(t, writes.failures)
+	writes.verify(t, c, 0, 1, 2)
+}
+
+func TestIsolatedLeaderServesNoStaleHead(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	oldLeader := c.FindLeader(testStoreID)
+	appendEvent(c, oldLeader, "first")
+	c.Isolate(oldLeader)
+	seq, _ := appendEvent(c, (oldLeader+1)%3, "second")
+
+	_, err := c.Node(oldLeader).ReadHead(t.Context(), testStoreID)
+	require.ErrorIs(t, err, backend.ErrUnavailable)
+	c.Heal()
+	c.WaitUntil(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		head, err := c.Node(oldLeader).ReadHead(ctx, testStoreID)
+		if err == nil {
+			require.Equal(t, seq, head.Seq)
+		}
+		return err
+	})
+}
+
+func TestLeadershipTransfersFailNoAppend(t *testing.T) {
+	c, writes := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: tolerateStalls}), newLoad()
+	writes.start(t, listNodes(c, 0, 1, 2)...)
+	for transferIndex := range 12 {
+		writes.waitForProgress(c)
+		moveLeadership(c, "store-0", transferIndex%3)
+	}
+	writes.verify(t, c, 0, 1, 2)
+	require.Zero(t, len(writes.failures), "failures among %d appends: %v", writes.eventCount, errors.Join(writes.failures...))
+}

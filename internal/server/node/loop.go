@@ -1,0 +1,238 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/server/peer"
+)
+
+const (
+	// inputOverhead is charged for each input from a peer or a device, besides its payload.
+	inputOverhead = 256
+	// maxDirectWriteCount bounds the writes to peers that one turn makes itself.
+	maxDirectWriteCount = 4
+)
+
+var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
+
+// input runs in a turn of the loop, which owns the engine.
+type input func(now time.Time)
+
+// inbox is the queue of the loop. The loop takes all inputs at once, so batches
+// grow with the load. No timer delays an input unless the node is congested.
+type inbox struct {
+	wake chan struct{}
+	// turns is set before any input can arrive from a peer, a device or a disk.
+	turns *turnRunner
+	// maxSize bounds the bytes from peers and devices that wait for the loop.
+	maxSize int
+
+	mutex    sync.Mutex
+	hasRoom  sync.Cond
+	inputs   []input
+	size     int
+	isClosed bool
+	// lossyStores holds the stores for which inputs has a marker of a discarded message.
+	lossyStores map[string]struct{}
+}
+
+func newInbox(maxSize int) *inbox {
+	created := &inbox{maxSize: maxSize, wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
+	created.hasRoom.L = &created.mutex
+	return created
+}
+
+// add queues an input whose number is bounded by its callers, such as one for each
+// connection or request.
+func (i *inbox) add(added input) {
+	i.mutex.Lock()
+	if i.appendAndUnlock(added, 0) {
+		signal(i.wake)
+	}
+}
+
+// addAndRun is like add, but may run a turn. The caller must hold no lock.
+func (i *inbox) addAndRun(added input) {
+	i.mutex.Lock()
+	i.appendAndRun(added, 0)
+}
+
+// addBlocking waits while the inbox is full. It may run a turn.
+func (i *inbox) addBlocking(added input, size int) {
+	i.mutex.Lock()
+	for i.size >= i.maxSize && !i.isClosed {
+		i.hasRoom.Wait()
+	}
+	i.appendAndRun(added, size+inputOverhead)
+}
+
+// addOrMarkLoss queues the result of newMarker in the place of added if the inbox is
+// full. One marker covers the store's further losses until the loop takes the batch.
+// It may run a turn.
+func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
+	i.mutex.Lock()
+	if i.size < i.maxSize {
+		i.appendAndRun(added, size+inputOverhead)
+	} else if _, isMarked := i.lossyStores[storeID]; !isMarked {
+		i.lossyStores[storeID] = struct{}{}
+		i.appendAndRun(newMarker(), 0)
+	} else {
+		i.mutex.Unlock()
+	}
+}
+
+// appendAndUnlock reports whether the caller must cause a turn.
+func (i *inbox) appendAndUnlock(added input, size int) bool {
+	defer i.mutex.Unlock()
+	if !i.isClosed {
+		i.inputs, i.size = append(i.inputs, added), i.size+size
+	}
+	return len(i.inputs) == 1
+}
+
+// appendAndRun unlocks the mutex.
+func (i *inbox) appendAndRun(added input, size int) {
+	if i.appendAndUnlock(added, size) && !i.turns.tryRun() {
+		signal(i.wake)
+	}
+}
+
+// signal sets a flag that is represented by a channel with capacity 1.
+func signal(flag chan<- struct{}) {
+	select {
+	case flag <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the queued inputs and continues with the memory of spare.
+func (i *inbox) take(spare []input) []input {
+	clear(spare)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	inputs := i.inputs
+	i.inputs, i.size = spare[:0], 0
+	clear(i.lossyStores)
+	i.hasRoom.Broadcast()
+	return inputs
+}
+
+func (i *inbox) close() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.inputs, i.isClosed = nil, true
+	i.hasRoom.Broadcast()
+}
+
+// startLoop drives the engine until the node stops.
+func (n *Node) startLoop() {
+	timer := time.NewTimer(0)
+	var inputs []input
+	var timerDeadline time.Time
+	turns := newTurnRunner(func(now time.Time) {
+		if n.ctx.Err() != nil {
+			return
+		}
+		inputs = n.inbox.take(inputs)
+		for _, next := range inputs {
+			next(now)
+		}
+		// After a disk failure nothing more may be acknowledged.
+		if n.ctx.Err() != nil {
+			return
+		}
+		n.dispatchOutput(n.engine.Flush(now))
+		n.inbox.turns.minInterval.Store(int64(n.engine.Leader.GetTurnInterval()))
+		// An early wake-up is harmless, so the timer is only ever moved forward.
+		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
+			timerDeadline = next
+			timer.Reset(time.Until(next))
+		}
+	}, func(duration time.Duration) { n.metrics.loopTurnDuration.Observe(duration.Seconds()) })
+	n.inbox.turns = turns
+	n.goroutines.Go(func() {
+		defer turns.close()
+		defer n.inbox.close()
+		for {
+			select {
+			case <-n.inbox.wake:
+			case <-timer.C:
+			case <-n.ctx.Done():
+				return
+			}
+			turns.run()
+		}
+	})
+}
+
+func (n *Node) dispatchOutput(output engine.Output) {
+	for _, task := range output.Tasks {
+		n.diskLanes[task.Lane] <- task
+	}
+	// A busy loop has no time for writes, and many writes are faster in parallel.
+	canWrite := !n.inbox.turns.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
+	for _, message := range output.Messages {
+		lane := peer.LaneLive
+		if message.IsBulk {
+			lane = peer.LaneBulk
+		}
+		if canWrite && lane == peer.LaneLive {
+			n.transport.SendDirectly(message.To, message.Envelope)
+		} else {
+			n.transport.Send(message.To, lane, message.Envelope)
+		}
+	}
+	if output.Placement != nil {
+		n.publishPlacement(output.Placement)
+		signal(n.membership.changed)
+	}
+	for _, result := range output.Results {
+		n.membership.waiters[result.RequestID] <- result
+		delete(n.membership.waiters, result.RequestID)
+	}
+}
+
+// runDiskLane runs the tasks of one lane. The engine issues the next one only after
+// the last is complete, and puts everything that accumulated meanwhile into it.
+func (n *Node) runDiskLane(lane int) {
+	durations := n.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(lane))
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case task := <-n.diskLanes[lane]:
+			start := time.Now()
+			n.engine.Disk.Run(task)
+			durations.Observe(time.Since(start).Seconds())
+			n.inbox.addAndRun(func(now time.Time) {
+				if err := n.engine.Complete(now, task); err != nil {
+					n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
+				}
+			})
+		}
+	}
+}
+
+// runOnLoop returns the result of query, which may use the engine.
+func runOnLoop[T any](ctx context.Context, n *Node, query func(now time.Time) T) (T, error) {
+	results := make(chan T, 1)
+	n.inbox.add(func(now time.Time) { results <- query(now) })
+	return receiveResult(ctx, n, results)
+}
+
+func receiveResult[T any](ctx context.Context, n *Node, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.ctx.Done():
+		err = errStopped
+	}
+	return result, err
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/server/httpapi"
+)
+
+const (
+	probeTimeout = 5 * time.Second
+	// startupPeriod is how long readiness waits for the last partition.
+	startupPeriod     = 30 * time.Second
+	readinessLifetime = 50 * time.Millisecond
+)
+
+// readinessCache keeps requests without a token from making the loop scan its replicas
+// at any rate. It is used on the loop only.
+type readinessCache struct {
+	counts ReplicaCounts
+	time   time.Time
+}
+
+var errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
+
+func writeProbeResult(response http.ResponseWriter, request *http.Request, check func(context.Context) error) {
+	ctx, cancel := context.WithTimeoutCause(request.Context(), probeTimeout, errLoopStalled)
+	defer cancel()
+	if err := check(ctx); err != nil {
+		httpapi.WriteError(response, err)
+		return
+	}
+	httpapi.WriteJSON(response, map[string]string{"status": "ok"})
+}
+
+func (n *Node) checkHealth(ctx context.Context) error {
+	_, err := runOnLoop(ctx, n, func(time.Time) struct{} { return struct{}{} })
+	return err
+}
+
+// CheckReadiness returns nil if clients should be sent to this node. After a start,
+// that is when every replica on it votes and has a leader. Later, half of them suffice,
+// or one lost partition would take all its nodes out of a load balancer.
+func (n *Node) CheckReadiness(ctx context.Context) error {
+	counts, err := runOnLoop(ctx, n, func(now time.Time) ReplicaCounts {
+		if now.Sub(n.readiness.time) >= readinessLifetime {
+			n.readiness = readinessCache{n.countReplicas(), now}
+		}
+		return n.readiness.counts
+	})
+	if err != nil {
+		return err
+	}
+	return n.judgeReadiness(counts)
+}
+
+func (n *Node) judgeReadiness(counts ReplicaCounts) error {
+	err := counts.CheckSettled()
+	switch {
+	case n.isStopping.Load():
+		return errStopped
+	case err == nil:
+		n.wasReady.Store(true)
+	case (n.wasReady.Load() || time.Since(n.startTime) >= startupPeriod) && counts.Leaderless <= counts.Total/2:
+		return nil
+	}
+	return err
+}
+
+// CheckSettled returns nil if every replica votes and has a leader.
+func (counts ReplicaCounts) CheckSettled() error {
+	if counts.Leaderless == 0 && counts.Recovering == 0 {
+		return nil
+	}
+	return fmt.Errorf("of %d replicas, %d have no leader and %d are recovering: %w", counts.Total, counts.Leaderless, counts.Recovering, backend.ErrUnavailable)
+}

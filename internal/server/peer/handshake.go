@@ -1,0 +1,116 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/wistera/lineal/internal/server/rawsocket"
+)
+
+const (
+	// protocolVersion changes when nodes of different releases cannot understand each other.
+	protocolVersion = 1
+
+	dialTimeout      = time.Second
+	handshakeTimeout = 3 * time.Second
+	requestTimeout   = 15 * time.Second
+	maxHandshakeSize = 16 << 10
+)
+
+// ErrRefused means that a node answered the handshake with an error.
+var ErrRefused = errors.New("refused by peer")
+
+// handshake is the first frame of a connection. It is JSON in every version, so
+// that a version mismatch can always be explained.
+type handshake struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	From      uint64 `json:"from"`
+	To        uint64 `json:"to"`
+	Lane      Lane   `json:"lane"`
+	Address   string `json:"address"`
+	// Request is set on laneRequest.
+	Request []byte `json:"request,omitempty"`
+}
+
+type handshakeReply struct {
+	Error    string `json:"error,omitempty"`
+	Response []byte `json:"response,omitempty"`
+}
+
+func (h handshake) validate(config *Config) error {
+	switch {
+	case h.Version != protocolVersion:
+		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, protocolVersion)
+	case h.Lane == laneRequest:
+		return nil
+	case h.ClusterID != config.ClusterID:
+		return fmt.Errorf("node %d belongs to cluster %.64q, node %d to cluster %.64q", h.From, h.ClusterID, config.NodeID, config.ClusterID)
+	case h.To != config.NodeID:
+		return fmt.Errorf("the address that node %d dials for node %d belongs to node %d", h.From, h.To, config.NodeID)
+	case h.From == 0 || h.From == config.NodeID || h.Lane > laneRequest:
+		return fmt.Errorf("handshake has the invalid node ID %d or lane %d", h.From, h.Lane)
+	}
+	return nil
+}
+
+// SendRequest sends request to the Handler.OnRequest of the node at address.
+func SendRequest(ctx context.Context, address string, tlsConfig *tls.Config, request []byte) ([]byte, error) {
+	connection, response, err := dial(ctx, address, tlsConfig, handshake{Lane: laneRequest, Request: request}, requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	connection.Close()
+	return response, nil
+}
+
+func dial(ctx context.Context, address string, tlsConfig *tls.Config, hello handshake, timeout time.Duration) (net.Conn, []byte, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := connection
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	if tlsConfig != nil {
+		connection = tls.Client(rawsocket.WrapForTLS(connection), tlsConfig)
+	}
+	hello.Version = protocolVersion
+	var reply handshakeReply
+	err = connection.SetDeadline(time.Now().Add(timeout))
+	if err == nil {
+		err = writeJSON(connection, hello)
+	}
+	if err == nil {
+		// The peer sends nothing more before the first ping, so the reader buffers nothing else.
+		err = readJSON(bufio.NewReader(connection), MaxMessageSize, &reply)
+	}
+	if err == nil && reply.Error != "" {
+		err = fmt.Errorf("%w: %s", ErrRefused, reply.Error)
+	}
+	if err == nil {
+		err = connection.SetDeadline(time.Time{})
+	}
+	if err != nil {
+		socket.Close()
+		return nil, nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return connection, reply.Response, nil
+}
+
+func writeJSON(connection net.Conn, value any) error {
+	payload, err := json.Marshal(value)
+	if err == nil {
+		_, err = connection.Write(encodeFrame(payload))
+	}
+	return err
+}
+
+func readJSON(reader *bufio.Reader, maxSize int, value any) error {
+	return readFrame(reader, maxSize, func(payload []byte) error { return json.Unmarshal(payload, value) })
+}

@@ -1,0 +1,251 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/server/rawsocket"
+)
+
+const (
+	// maxDirectSize bounds the time that a direct write takes from its caller.
+	maxDirectSize = 64 << 10
+	// directPeriod is how long direct writes can postpone a ping.
+	directPeriod = 50 * time.Millisecond
+
+	startupPeriod  = 3 * time.Second
+	idleTimeout    = time.Minute
+	pingInterval   = time.Second
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+)
+
+// defaultPingTimeouts bound how long a connection that lost its packets stays in use.
+// Without them, TCP's retransmission backoff would prolong every partition.
+var defaultPingTimeouts = [...]time.Duration{LaneLive: 3 * time.Second, LaneBulk: 10 * time.Second}
+
+// sender owns the connection of one lane to one peer. Its goroutine runs from the
+// first message until the lane is idle.
+type sender struct {
+	senderKey
+	transport *Transport
+	queued    chan struct{}
+	contacted chan struct{}
+
+	mutex     sync.Mutex
+	queue     frameBuffer
+	isRunning bool
+	// Until directEndTime, the goroutine has nothing to write and needs no ping, so
+	// enqueue may write through direct.
+	direct        *rawsocket.Writer
+	directEndTime time.Time
+
+	// isFailing limits the log to changes. Only the goroutine uses it.
+	isFailing bool
+}
+
+func newSender(transport *Transport, key senderKey) *sender {
+	return &sender{senderKey: key, transport: transport, queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1)}
+}
+
+func (s *sender) enqueue(message Message, canWrite bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	budget, start := &s.transport.budget, len(s.queue)
+	if !budget.hasRoom(start) {
+		return false
+	}
+	queue, err := appendFrame(s.queue.acquire(), message)
+	if err != nil {
+		s.transport.config.Logger.Error("cannot encode a peer message", "peer", s.nodeID, "error", err)
+		return false
+	}
+	s.queue = queue
+	budget.usedSize.Add(int64(len(queue) - start))
+	if canWrite && start == 0 && s.writeDirectly() {
+		return true
+	}
+	if !s.isRunning {
+		s.isRunning = true
+		s.transport.startUnlessClosed(s.run)
+	}
+	signal(s.queued)
+	return true
+}
+
+// writeDirectly reports whether it has written the whole queue. It requires the mutex.
+func (s *sender) writeDirectly() bool {
+	if len(s.queue) > maxDirectSize || !time.Now().Before(s.directEndTime) {
+		return false
+	}
+	size := s.direct.TryWrite(s.queue, nil, nil)
+	if size > 0 {
+		s.transport.Counters.recordWrite(size)
+		s.transport.budget.usedSize.Add(-int64(size))
+	}
+	if s.queue = slices.Delete(s.queue, 0, size); len(s.queue) == 0 {
+		s.transport.budget.release(s.queue)
+		s.queue = nil
+	}
+	return len(s.queue) == 0
+}
+
+func (s *sender) allowDirectWrites(direct *rawsocket.Writer, endTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.direct, s.directEndTime = direct, endTime
+}
+
+// takeQueue returns the queued frames, which go to queueBudget.release after their use.
+func (s *sender) takeQueue() frameBuffer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := s.queue
+	if s.queue = nil; len(frames) > 0 {
+		s.directEndTime = time.Time{}
+	}
+	return frames
+}
+
+// stopIfIdle reports whether the goroutine must return.
+func (s *sender) stopIfIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == 0 {
+		s.queue, s.isRunning = nil, false
+	}
+	return !s.isRunning
+}
+
+func (s *sender) run() {
+	transport := s.transport
+	for delay := minRedialDelay; !s.stopIfIdle(); delay = min(2*delay, maxRedialDelay) {
+		connection, err := s.connect()
+		if err == nil {
+			delay = minRedialDelay
+			if err = s.writeFrames(connection); err == nil {
+				continue
+			}
+		}
+		if transport.ctx.Err() != nil {
+			return
+		}
+		s.reportFailure(err)
+		select {
+		case <-transport.ctx.Done():
+			return
+		case <-s.contacted:
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+	}
+}
+
+func (s *sender) connect() (net.Conn, error) {
+	transport, config := s.transport, &s.transport.config
+	address := transport.resolveAddress(s.nodeID)
+	if address == "" {
+		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
+	}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Lane: s.lane, Address: config.AdvertisedAddress}
+	connection, _, err := dial(transport.ctx, address, config.TLS, hello, handshakeTimeout)
+	if err == nil && s.isFailing {
+		s.isFailing = false
+		config.Logger.Info("peer is reachable", "peer", s.nodeID, "lane", s.lane)
+	}
+	return connection, err
+}
+
+func (s *sender) reportFailure(err error) {
+	// Messages that waited for a failed connection are obsolete before the next one opens.
+	s.transport.budget.release(s.takeQueue())
+	// While a cluster starts, its nodes are expected to find each other missing.
+	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
+		s.isFailing = true
+		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.lane, "error", err)
+	}
+	s.transport.config.Handler.OnUnreachable(s.nodeID, s.lane)
+}
+
+// writeFrames sends the queue until connection fails or, with a nil result, is idle.
+func (s *sender) writeFrames(connection net.Conn) error {
+	counters := &s.transport.Counters
+	counters.OpenConnections.Add(1)
+	defer counters.OpenConnections.Add(-1)
+
+	ctx, cancel := context.WithCancelCause(s.transport.ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { connection.Close() })
+	var outstandingPing atomic.Pointer[time.Time]
+	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing)) })
+
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
+	var direct rawsocket.Writer
+	direct.Open(connection)
+	// The rest of a partly written frame is discarded with the queue, after this.
+	defer s.allowDirectWrites(nil, time.Time{})
+	var pingTime time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-idleTicker.C:
+			if time.Since(pingTime) > idleTimeout {
+				return nil
+			}
+			continue
+		case <-s.queued:
+		}
+		queued := s.takeQueue()
+		frames := queued
+		if len(frames) == 0 {
+			continue
+		}
+		now := time.Now()
+		if outstandingPing.Load() == nil && (now.Sub(pingTime) >= pingInterval || s.lane == LaneLive && s.transport.delayMeter.takeProbe(now)) {
+			outstandingPing.Store(new(now))
+			pingTime, frames = now, append(frames, pingFrame[:]...)
+			// Every write starts within pingInterval of this ping, or while the ping is
+			// outstanding, so both deadlines also cover the writes until the next one.
+			deadline := now.Add(s.transport.pingTimeouts[s.lane])
+			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
+				cancel(err)
+			}
+		}
+		_, err := connection.Write(frames)
+		s.transport.budget.release(queued)
+		if err != nil {
+			cancel(err)
+			return context.Cause(ctx)
+		}
+		counters.recordWrite(len(frames))
+		s.allowDirectWrites(&direct, now.Add(directPeriod))
+	}
+}
+
+// readPongs returns when the peer closes connection or misses a ping's deadline.
+func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[time.Time]) error {
+	minRoundTrip := s.transport.pingTimeouts[s.lane]
+	var pong [1]byte
+	for {
+		if _, err := connection.Read(pong[:]); err != nil {
+			return fmt.Errorf("wait for the answer to a ping: %w", err)
+		}
+		if err := connection.SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+		if pingTime := outstandingPing.Swap(nil); pingTime != nil && s.lane == LaneLive {
+			now := time.Now()
+			// The minimum creeps up, so that it follows a change of route.
+			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(*pingTime))
+			s.transport.delayMeter.recordDelay(now, now.Sub(*pingTime)-minRoundTrip)
+		}
+	}
+}

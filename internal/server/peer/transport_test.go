@@ -1,0 +1,235 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/server/certificates"
+	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
+)
+
+const testTimeout = time.Minute
+
+// endpoint is a Transport whose handler blocks until the test reads each message.
+type endpoint struct {
+	*Transport
+	address     string
+	peerAddress atomic.Value
+	received    [2]chan []byte // by lane
+	unreachable chan struct{}
+}
+
+func startEndpoint(t *testing.T, nodeID uint64, tlsConfig *tls.Config) *endpoint {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	e := &endpoint{address: listener.Addr().String(), received: [2]chan []byte{make(chan []byte), make(chan []byte)}, unreachable: make(chan struct{}, 1)}
+	e.peerAddress.Store("")
+	e.Transport = NewTransport(Config{
+		ClusterID: "test", NodeID: nodeID, AdvertisedAddress: e.address, TLS: tlsConfig, Handler: e, Logger: slog.New(slog.DiscardHandler),
+		ResolveAddress: func(uint64) string { return e.peerAddress.Load().(string) },
+	})
+	e.Serve(listener)
+	t.Cleanup(e.Close)
+	return e
+}
+
+func startPair(t *testing.T) (sender, receiver *endpoint) {
+	sender, receiver = startEndpoint(t, 1, nil), startEndpoint(t, 2, nil)
+	sender.peerAddress.Store(receiver.address)
+	return sender, receiver
+}
+
+// startPairWithoutTimeouts is for tests that block the receiver while they send. On a
+// busy machine that can outlast a ping's timeout, which rightly discards the messages.
+func startPairWithoutTimeouts(t *testing.T) (sender, receiver *endpoint) {
+	sender, receiver = startPair(t)
+	sender.pingTimeouts[LaneLive], sender.pingTimeouts[LaneBulk] = time.Hour, time.Hour
+	return sender, receiver
+}
+
+func (e *endpoint) OnMessage(_ uint64, lane Lane, data []byte) error {
+	select {
+	case e.received[lane] <- bytes.Clone(data):
+	case <-e.ctx.Done():
+	}
+	return nil
+}
+
+// rawMessage is its own encoding.
+type rawMessage []byte
+
+func (m rawMessage) SizeVT() int { return len(m) }
+
+func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer[len(buffer)-len(m):], m), nil
+}
+
+func (e *endpoint) OnUnreachable(uint64, Lane) { signal(e.unreachable) }
+
+func (e *endpoint) OnRequest(_ context.Context, request []byte) ([]byte, error) {
+	return bytes.ToUpper(request), nil
+}
+
+func receive[T any](t *testing.T, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(testTimeout):
+		t.Fatal("timed out")
+	}
+	return value
+}
+
+func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPairWithoutTimeouts(t)
+	require.Zero(t, sender.Counters.OpenConnections.Load())
+	sizes := []int{1, readBufferSize - 8, readBufferSize, readBufferSize + 1, 5 << 20, 2}
+	for index, size := range sizes {
+		require.True(t, sender.Send(2, LaneLive, rawMessage(bytes.Repeat([]byte{byte(index)}, size))))
+	}
+	for index, size := range sizes {
+		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, receiver.received[LaneLive])), "message %d", index)
+	}
+	// The receiver knows the sender's address only from the handshake.
+	receiver.Send(1, LaneLive, rawMessage("answer"))
+	require.Equal(t, "answer", string(receive(t, sender.received[LaneLive])))
+}
+
+func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
+	t.Parallel()
+	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize
+	sender, receiver := startPairWithoutTimeouts(t)
+	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxDirectSize-1000-index) }
+	sender.Send(2, LaneLive, rawMessage("opens the connection"))
+	receive(t, receiver.received[LaneLive])
+	for index := range messageCount {
+		require.True(t, sender.SendDirectly(2, rawMessage(newPayload(index))))
+	}
+	for index := range messageCount {
+		require.True(t, bytes.Equal(newPayload(index), receive(t, receiver.received[LaneLive])), "message %d", index)
+	}
+}
+
+func TestDirectWritesDoNotHideASilentPeer(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	sender.Send(2, LaneLive, rawMessage("the last that is read"))
+	receive(t, receiver.received[LaneLive])
+	require.Eventually(t, func() bool {
+		sender.SendDirectly(2, rawMessage("never read"))
+		return len(sender.unreachable) > 0
+	}, testTimeout, 5*time.Millisecond)
+}
+
+func TestBlockedBulkLaneIsBoundedAndDoesNotDelayTheLiveLane(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	chunk, queuedSize := rawMessage(make([]byte, 1<<20)), 0
+	for sender.Send(2, LaneBulk, chunk) {
+		queuedSize += len(chunk)
+		require.Less(t, queuedSize, 4*maxQueueSize)
+	}
+	sender.Send(2, LaneLive, rawMessage("live"))
+	require.Equal(t, "live", string(receive(t, receiver.received[LaneLive])))
+}
+
+func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	sender.Send(2, LaneLive, rawMessage("never read, so the ping behind it gets no answer"))
+	receive(t, sender.unreachable)
+
+	replacement := startEndpoint(t, 2, nil)
+	sender.peerAddress.Store(replacement.address)
+	receiver.Close()
+	sender.Send(2, LaneLive, rawMessage("again"))
+	require.Equal(t, "again", string(receive(t, replacement.received[LaneLive])))
+	replacement.Close()
+	receive(t, sender.unreachable)
+}
+
+func TestHandshakeNamesTheMismatch(t *testing.T) {
+	t.Parallel()
+	receiver := startEndpoint(t, 2, nil)
+	for expected, hello := range map[string]handshake{
+		`node 1 belongs to cluster "other", node 2 to cluster "test"`: {ClusterID: "other", From: 1, To: 2},
+		"dials for node 3 belongs to node 2":                          {ClusterID: "test", From: 1, To: 3},
+		"invalid node ID 1 or lane 9":                                 {ClusterID: "test", From: 1, To: 2, Lane: 9},
+	} {
+		_, _, err := dial(t.Context(), receiver.address, nil, hello, testTimeout)
+		require.ErrorIs(t, err, ErrRefused)
+		require.ErrorContains(t, err, expected)
+	}
+	require.ErrorContains(t, handshake{Version: 2}.validate(&receiver.config), "version is 2, node 2 supports 1")
+}
+
+func TestOnlyPeerCertificatesAreAccepted(t *testing.T) {
+	t.Parallel()
+	authority := certificatetest.NewAuthority(t)
+	files := authority.Issue(certificates.PeerName)
+	config, err := certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	receiver := startEndpoint(t, 2, config)
+	response, err := SendRequest(t.Context(), receiver.address, config, []byte("request"))
+	require.NoError(t, err)
+	require.Equal(t, "REQUEST", string(response))
+
+	present := func(files certificatetest.Files) *tls.Config {
+		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+		require.NoError(t, err)
+		return &tls.Config{ServerName: certificates.PeerName, RootCAs: config.RootCAs, Certificates: []tls.Certificate{certificate}}
+	}
+	for name, refused := range map[string]*tls.Config{
+		"plain TCP":       nil,
+		"no certificate":  {ServerName: certificates.PeerName, RootCAs: config.RootCAs},
+		"other name":      present(authority.Issue("web.example")),
+		"other authority": present(certificatetest.NewAuthority(t).Issue(certificates.PeerName)),
+	} {
+		_, err := SendRequest(t.Context(), receiver.address, refused, []byte("request"))
+		require.Error(t, err, name)
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(encodeFrame([]byte("payload")))
+	f.Add(append(encodeFrame([]byte("payload"))[:frameHeaderSize], "damaged"...))
+	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = readFrame(bufio.NewReaderSize(bytes.NewReader(data), 16), 1<<10, func(payload []byte) error {
+			require.True(t, bytes.HasPrefix(data, encodeFrame(payload)))
+			return nil
+		})
+	})
+}
+
+func TestStalledPeersShareOneBudget(t *testing.T) {
+	const stalledCount, maxSize, messageSize = 20, 8 << 20, 32 << 10
+	sender, healthy := startEndpoint(t, 1, nil), startEndpoint(t, 2, nil)
+	addresses := map[uint64]string{2: healthy.address}
+	for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
+		addresses[nodeID] = startEndpoint(t, nodeID, nil).address
+	}
+	sender.budget.maxSize, sender.config.ResolveAddress = maxSize, func(nodeID uint64) string { return addresses[nodeID] }
+	message := rawMessage(make([]byte, messageSize))
+	for range 500 {
+		for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
+			sender.Send(nodeID, LaneBulk, message)
+		}
+	}
+	require.NotZero(t, sender.Counters.DroppedMessages.Load())
+	require.LessOrEqual(t, sender.budget.usedSize.Load(), int64(maxSize+2*stalledCount*(minQueueSize+messageSize)))
+	for range 100 {
+		require.True(t, sender.Send(2, LaneLive, message))
+		require.Len(t, receive(t, healthy.received[LaneLive]), messageSize)
+	}
+}
