@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -13,8 +14,9 @@ type Receipt struct {
 	// ID is the event's ID, the same in the log, in streams and in its Outcome.
 	ID string
 
-	store  *Store
-	record Record
+	store    *Store
+	record   Record
+	metadata syncstate.Metadata
 	// outcome and resolved are guarded by the store's mutex. The first waiter
 	// creates resolved.
 	outcome  *Outcome

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"database/sql"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,21 +20,6 @@ import (
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
-
-const (
-	sqliteApplicationID = 0x4c4e454c // "LNEL"
-	sqliteSchemaVersion = 2
-)
-
-const sqliteSchema = `
-CREATE TABLE device (store_id TEXT NOT NULL, client_id TEXT NOT NULL, cursor TEXT NOT NULL);
-CREATE TABLE view (position INTEGER PRIMARY KEY, shard INTEGER NOT NULL, changes BLOB NOT NULL);
-CREATE TABLE pending (
-	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL,
-	outcome_kind TEXT NOT NULL DEFAULT '', outcome_record BLOB, outcome_seq INTEGER NOT NULL DEFAULT 0,
-	outcome_is_replaced INTEGER NOT NULL DEFAULT 0, outcome_reason TEXT NOT NULL DEFAULT '');
-CREATE TABLE confirmed (end_seq INTEGER PRIMARY KEY, start_cursor TEXT NOT NULL, records BLOB NOT NULL);
-CREATE TABLE drops (position INTEGER PRIMARY KEY, event_id TEXT NOT NULL, kind TEXT NOT NULL, reason TEXT NOT NULL);`
 
 func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedState, error) {
 	database := &sqliteDatabase{path: path}
@@ -72,8 +58,8 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		return nil, err
 	case tableCount > 0 && applicationID != sqliteApplicationID:
 		return nil, fmt.Errorf("the database belongs to another application: %w", ErrInvalid)
-	case tableCount > 0 && version != sqliteSchemaVersion:
-		return nil, fmt.Errorf("schema version is %d, this SDK supports %d: %w", version, sqliteSchemaVersion, ErrInvalid)
+	case tableCount > 0 && (version < oldestSchemaVersion || version > sqliteSchemaVersion):
+		return nil, fmt.Errorf("schema version is %d, this SDK supports %d to %d: %w", version, oldestSchemaVersion, sqliteSchemaVersion, ErrInvalid)
 	}
 	// A sync takes twice as long while the WAL file grows, so early checkpoints let it be reused sooner.
 	_, err = d.connection.ExecContext(context.Background(), `PRAGMA page_size = 16384; PRAGMA journal_mode = WAL;
@@ -87,6 +73,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 			t.createState(initial)
 			d.view.appendChanges(t, initial.View.Entries())
 		} else {
+			t.migrateSchema(version)
 			state = t.loadState(initial.storeID)
 			state.View = d.view.loadView(t)
 		}
@@ -133,7 +120,7 @@ func (d *sqliteDatabase) close() (err error) {
 func (d *sqliteDatabase) save(change *storageChange) error {
 	err := d.runTransaction(func(t *sqliteTransaction) {
 		for _, receipt := range change.commits {
-			t.insertPending(&receipt.record)
+			t.insertPending(&receipt.record, receipt.metadata)
 		}
 		if checkpoint := change.checkpoint; checkpoint != nil {
 			t.saveCheckpoint(&checkpoint.Checkpoint)
@@ -199,16 +186,18 @@ func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func
 }
 
 func (t *sqliteTransaction) createState(state *storedState) {
-	t.execute(fmt.Sprintf("PRAGMA application_id = %d; PRAGMA user_version = %d;", sqliteApplicationID, sqliteSchemaVersion) + sqliteSchema)
-	t.execute(`INSERT INTO device VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
+	t.createSchema()
+	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
-		t.insertPending(&record)
+		t.insertPending(&record, pending.Metadata)
 	}
 }
 
-func (t *sqliteTransaction) insertPending(record *Record) {
-	t.execute(`INSERT INTO pending (event_id, record) VALUES (?, ?)`, record.ID, record.Bytes)
+func (t *sqliteTransaction) insertPending(record *Record, metadata syncstate.Metadata) {
+	metadataJSON, err := json.Marshal(metadata)
+	t.err = errors.Join(t.err, err)
+	t.execute(`INSERT INTO pending (event_id, record, metadata) VALUES (?, ?, ?)`, record.ID, record.Bytes, metadataJSON)
 }
 
 func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
@@ -260,14 +249,15 @@ func (t *sqliteTransaction) loadState(storeID string) *storedState {
 
 func (t *sqliteTransaction) loadPending() (events []syncstate.Pending) {
 	var (
-		data, outcomeData []byte
-		seq               uint64
-		row               Outcome
+		data, metadataJSON, outcomeData []byte
+		seq                             uint64
+		row                             Outcome
 	)
-	t.scanRows(`SELECT record, outcome_kind, outcome_record, outcome_seq, outcome_is_replaced, outcome_reason FROM pending ORDER BY position`,
-		[]any{&data, &row.Kind, &outcomeData, &seq, &row.IsReplaced, &row.Reason}, func() error {
+	t.scanRows(`SELECT record, metadata, outcome_kind, outcome_record, outcome_seq, outcome_is_replaced, outcome_reason FROM pending ORDER BY position`,
+		[]any{&data, &metadataJSON, &row.Kind, &outcomeData, &seq, &row.IsReplaced, &row.Reason}, func() error {
 			record, err := eventlog.DecodeRecord(data)
 			pending := syncstate.Pending{Event: record.Event}
+			err = errors.Join(err, json.Unmarshal(metadataJSON, &pending.Metadata))
 			if err == nil && row.Kind != "" {
 				record, err = eventlog.DecodeRecord(outcomeData)
 				row.Event, row.Event.Seq = record.Event, seq

@@ -110,6 +110,7 @@ func openStore(options Options) (*Store, error) {
 	s.savedSeq, s.catchUpStartSeq = state.Cursor.Seq, state.Cursor.Seq
 	for _, pending := range state.Pending {
 		receipt := s.newReceipt(&pending.Event)
+		receipt.metadata = pending.Metadata
 		s.pendingSize += len(receipt.record.Bytes)
 		s.addPending(receipt)
 	}

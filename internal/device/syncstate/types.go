@@ -71,10 +71,20 @@ type Outcome struct {
 	Reason     string
 }
 
+// Metadata is what a device stores with a pending event at its commit, and never
+// sends. It is stored as JSON. A field that a storage lacks has its zero value.
+type Metadata struct {
+	// BaseSeq is the cursor of the view that the event was committed on, or nil if that is unknown.
+	BaseSeq *uint64 `json:"base_seq,omitempty"`
+	// GroupID is the ID of the first event of an atomic commit.
+	GroupID string `json:"group_id,omitempty"`
+}
+
 // Pending is a committed event whose outcome has not been reported.
 type Pending struct {
 	// Event is the event as the app committed it.
 	Event eventlog.Event
+	Metadata
 	// Outcome is set if it is known but waits for that of an earlier event.
 	Outcome *Outcome
 }

@@ -21,7 +21,8 @@ class Tab {
   }
 
   async runTransaction(...events: string[]): Promise<this> {
-    const rows = await this.#state.runTransaction(parseEvents(events), this.replica.takeCheckpoint(), false);
+    const commits = parseEvents(events).map((record) => ({ record, metadata: {} }));
+    const rows = await this.#state.runTransaction(commits, this.replica.takeCheckpoint(), false);
     this.replica.applyRows(rows, (id, outcome) =>
       this.outcomes.push(outcome ? `${outcome.kind} ${formatRecord(outcome.record)}` : `unknown ${id}`),
     );

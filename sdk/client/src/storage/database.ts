@@ -6,7 +6,9 @@ export const LOG_NAMES = ["device", "pending", "view", "confirmed", "outcomes", 
 export type LogName = (typeof LOG_NAMES)[number];
 
 /** The version of the logs and of their rows. */
-export const FORMAT_VERSION = 2;
+export const FORMAT_VERSION = 3;
+/** The version of the first release. Its rows are still valid, so the migration only creates the missing logs. */
+export const OLDEST_FORMAT_VERSION = 2;
 
 export type RowValue = string | Uint8Array;
 

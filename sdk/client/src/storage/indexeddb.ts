@@ -7,6 +7,7 @@ import {
   FORMAT_VERSION,
   LOG_NAMES,
   type LogName,
+  OLDEST_FORMAT_VERSION,
   OwnershipLostError,
   type Row,
   type StorageBackend,
@@ -14,6 +15,7 @@ import {
 import { BrowserTabGroup, TERM_STORE_NAME } from "./tab-group.js";
 
 const STORE_NAMES = [...LOG_NAMES, TERM_STORE_NAME];
+const OLDEST_STORE_NAMES = ["device", "pending", "view", "confirmed", "outcomes", "drops", TERM_STORE_NAME];
 
 /**
  * Keeps the state in the IndexedDB database of this name. The tabs and workers that open it are one
@@ -31,23 +33,26 @@ export function indexedDbStorage(name: string): StorageBackend {
       const createFormatError = () =>
         new LinealError(
           "invalid",
-          `the IndexedDB database "${name}" belongs to another application or lacks format version ${FORMAT_VERSION}`,
+          `the IndexedDB database "${name}" belongs to another application or lacks format version ${OLDEST_FORMAT_VERSION} to ${FORMAT_VERSION}`,
         );
-      let isOlderVersion = false;
+      let isForeign = false;
       const database = await openDB(name, FORMAT_VERSION, {
         upgrade(created, oldVersion, _newVersion, transaction) {
           // openDB reports a failure of this transaction.
           transaction.done.catch(() => {});
-          isOlderVersion = oldVersion > 0;
-          if (isOlderVersion) return transaction.abort();
-          for (const logName of LOG_NAMES) created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
+          const hasStore = (storeName: string) => created.objectStoreNames.contains(storeName);
+          isForeign = oldVersion > 0 && (oldVersion < OLDEST_FORMAT_VERSION || !OLDEST_STORE_NAMES.every(hasStore));
+          if (isForeign) return transaction.abort();
+          for (const logName of LOG_NAMES)
+            if (!hasStore(logName)) created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
+          if (oldVersion > 0) return;
           created.createObjectStore(TERM_STORE_NAME);
           appendRows(transaction, initialRows);
         },
         // Another tab deletes or upgrades the database. The next batch then fails.
         blocking: () => database.close(),
       }).catch((error) => {
-        throw isOlderVersion ? createFormatError() : error;
+        throw isForeign || error?.name === "VersionError" ? createFormatError() : error;
       });
       if (!STORE_NAMES.every((storeName) => database.objectStoreNames.contains(storeName))) {
         database.close();

@@ -2,7 +2,7 @@
 // and deleted from the front.
 //
 //   device     one row of JSON with the store ID and the client ID
-//   pending    concatenated records, in commit order; the only log that all tabs write
+//   pending    commits, in order (pending-rows.ts); the only log that all tabs write
 //   view       ViewRows, whose changes add up to the confirmed view
 //   confirmed  a cursor token followed by the records after it
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
@@ -16,12 +16,13 @@ import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { parseJson } from "../eventlog/json.js";
-import { createRecord, decodeRecords, type LogRecord, type RecordFields } from "../eventlog/record.js";
+import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import type { Checkpoint } from "../syncstate/machine.js";
-import type { Resolution } from "../syncstate/pending.js";
+import type { Commit, Resolution } from "../syncstate/pending.js";
 import type { Json, OutcomeKind } from "../types.js";
 import { type Batch, type ByLog, type Database, LOG_NAMES, type LogName, type Row, type RowValue } from "./database.js";
+import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 
 /** Bounds the time that encoding or decoding one row blocks the page. */
 const VIEW_ROW_KEY_COUNT = 2048;
@@ -30,9 +31,6 @@ const ROW_OVERHEAD_SIZE = 1024;
 /** The view log is rewritten when it exceeds twice the size of its last full copy by this much. */
 const VIEW_SLACK_SIZE = 1 << 20;
 const RETAINED_OUTCOME_SIZE = 1 << 20;
-/** IndexedDB needs a request for each row, and a file for each row of more than 64 KiB. */
-const PENDING_ROW_SIZE = 60 << 10;
-const PENDING_ROW_RECORD_COUNT = 1024;
 const CURSOR_TOKEN_LENGTH = 23;
 
 export interface Identity {
@@ -64,12 +62,6 @@ export interface ViewRow {
   readonly changes: readonly (readonly [key: string, value?: Json])[];
   /** Is set on the last row of a checkpoint. */
   readonly header?: CheckpointHeader | undefined;
-}
-
-export interface PendingCommit {
-  /** Grows in commit order. The last record of a row has that row's key times PENDING_ROW_RECORD_COUNT. */
-  readonly key: number;
-  readonly record: LogRecord;
 }
 
 /** The rows that are new to one store. */
@@ -127,33 +119,12 @@ async function encodeViewRows(
   }
 }
 
-function encodePendingRows(records: readonly LogRecord[]): Uint8Array[] {
-  const rows: Uint8Array[][] = [];
-  let rowSize = Infinity;
-  for (const { bytes } of records) {
-    if (rowSize + bytes.length > PENDING_ROW_SIZE || rows.at(-1)?.length === PENDING_ROW_RECORD_COUNT) {
-      rows.push([]);
-      rowSize = 0;
-    }
-    rows.at(-1)?.push(bytes);
-    rowSize += bytes.length;
-  }
-  return rows.map(concatenateBytes);
-}
-
-function decodePendingRow({ key, value }: Row): PendingCommit[] {
-  return decodeRecords(value as Uint8Array).map((record, index, { length }) => ({
-    key: key * PENDING_ROW_RECORD_COUNT - (length - 1 - index),
-    record,
-  }));
-}
-
 /** Returns the rows of a new storage. */
 export async function encodeInitialRows(
   identity: Identity,
   cursor: Cursor,
   view: (readonly [string, Json])[],
-  pending: readonly LogRecord[],
+  pending: readonly Commit[],
 ): Promise<Batch["append"]> {
   return {
     device: [JSON.stringify(identity)],
@@ -221,7 +192,7 @@ export class SavedState {
    * Only the owner passes checkpoints, so for it only the pending log can have new rows.
    */
   async runTransaction(
-    commits: readonly LogRecord[],
+    commits: readonly Commit[],
     checkpoint: SavedCheckpoint | undefined,
     isOwner: boolean,
   ): Promise<LoadedRows> {

@@ -5,6 +5,7 @@ import {
   type Database,
   FORMAT_VERSION,
   LOG_NAMES,
+  OLDEST_FORMAT_VERSION,
   type Row,
   type RowValue,
   type StorageBackend,
@@ -58,10 +59,11 @@ class SqliteDatabase implements Database {
     if (!isNew && header?.application_id !== APPLICATION_ID) {
       throw new LinealError("invalid", "the SQLite database belongs to another application");
     }
-    if (!isNew && header?.user_version !== FORMAT_VERSION) {
+    const version = Number(header?.user_version);
+    if (!isNew && (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION)) {
       throw new LinealError(
         "invalid",
-        `format version is ${header?.user_version}, this SDK supports ${FORMAT_VERSION}`,
+        `format version is ${version}, this SDK supports ${OLDEST_FORMAT_VERSION} to ${FORMAT_VERSION}`,
       );
     }
     for (const setting of [
@@ -75,13 +77,15 @@ class SqliteDatabase implements Database {
       await this.#execute(`PRAGMA ${setting}`);
     }
     await this.#runTransaction(async () => {
-      if (!isNew) return;
+      if (!isNew && version === FORMAT_VERSION) return;
       await this.#execute(`PRAGMA application_id = ${APPLICATION_ID}`);
       await this.#execute(`PRAGMA user_version = ${FORMAT_VERSION}`);
       for (const name of LOG_NAMES) {
-        await this.#execute(`CREATE TABLE "${name}" (key INTEGER PRIMARY KEY AUTOINCREMENT, value BLOB NOT NULL)`);
+        await this.#execute(
+          `CREATE TABLE IF NOT EXISTS "${name}" (key INTEGER PRIMARY KEY AUTOINCREMENT, value BLOB NOT NULL)`,
+        );
       }
-      await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
+      if (isNew) await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
     });
   }
 

@@ -68,7 +68,7 @@ async function createInitialRows({
       throw new Error(`event "${id}" belongs to client "${author}", but clientId is "${clientId}"`);
     if (ids.has(id)) throw new Error(`event "${id}" appears twice`);
     ids.add(id);
-    return createValidRecord(clientId, id, { type, conflictKeys, dataJson });
+    return { record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }), metadata: {} };
   });
   const view = Array.from(start.view ?? [], ([key, value]) => [key, freezeJson(value)] as const);
   return encodeInitialRows(

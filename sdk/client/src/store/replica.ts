@@ -3,13 +3,8 @@ import { areCursorsEqual, type Cursor, getStartCursor, parseCursor } from "../ev
 import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import { IdList } from "../eventstream/id-list.js";
-import {
-  decodeOutcome,
-  type LoadedRows,
-  listDrops,
-  type PendingCommit,
-  type SavedCheckpoint,
-} from "../storage/saved-state.js";
+import type { PendingCommit } from "../storage/pending-rows.js";
+import { decodeOutcome, type LoadedRows, listDrops, type SavedCheckpoint } from "../storage/saved-state.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import { StoredView } from "../syncstate/stored-view.js";
@@ -72,7 +67,7 @@ export class Replica {
       this.pending.push(row);
       this.pendingSize += row.record.bytes.length;
       this.#unresolved.append(row.record.id);
-      this.machine.commit(row.record);
+      this.machine.commit(row.record, row.metadata);
     }
     const header = rows.view.at(-1)?.header;
     if (!header) return;
@@ -99,7 +94,7 @@ export class Replica {
       onResolved(record.id, findResolution(record));
     }
     this.#resolvedKey = header.resolvedKey;
-    const pending = this.pending.map(({ record }) => ({ record, resolution: findResolution(record) }));
+    const pending = this.pending.map((commit) => ({ ...commit, resolution: findResolution(commit.record) }));
     this.#deferred.clear();
     for (const { record, resolution } of pending) if (resolution) this.#deferred.set(record.id, resolution);
     this.machine = new Machine(this.config, { cursor, view: this.#view, pending });

@@ -1,8 +1,8 @@
 import type { Timer } from "../async.js";
 import { type LinealError, wrapError } from "../errors.js";
-import type { LogRecord } from "../eventlog/record.js";
 import { OwnershipLostError } from "../storage/database.js";
 import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
+import type { Commit } from "../syncstate/pending.js";
 import type { Replica } from "./replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
@@ -28,7 +28,7 @@ export class Saver {
   error: LinealError | undefined;
   /** The bytes of the commits that are not yet in the replica. */
   unsavedSize = 0;
-  #commits: LogRecord[] = [];
+  #commits: Commit[] = [];
   #isCheckpointDue = false;
   #isReloadDue = false;
   #checkpointTimer: Timer | undefined;
@@ -42,11 +42,11 @@ export class Saver {
     readonly host: SaverHost,
   ) {}
 
-  /** Resolves once records are durable and in the replica. */
-  saveCommits(records: readonly LogRecord[]): Promise<void> {
-    for (const record of records) {
-      this.#commits.push(record);
-      this.unsavedSize += record.bytes.length;
+  /** Resolves once commits are durable and in the replica. */
+  saveCommits(commits: readonly Commit[]): Promise<void> {
+    for (const commit of commits) {
+      this.#commits.push(commit);
+      this.unsavedSize += commit.record.bytes.length;
     }
     return this.#requestTransaction();
   }
@@ -104,7 +104,7 @@ export class Saver {
   }
 
   /** Returns false, and stores nothing, if another tab has become the owner. */
-  async #saveChanges(commits: LogRecord[], checkpoint: SavedCheckpoint | undefined): Promise<boolean> {
+  async #saveChanges(commits: Commit[], checkpoint: SavedCheckpoint | undefined): Promise<boolean> {
     if (this.error) throw this.error;
     const isReload = this.#isReloadDue;
     this.#isReloadDue = false;
@@ -117,7 +117,7 @@ export class Saver {
       this.fail(cause);
       throw this.error;
     }
-    for (const record of commits) this.unsavedSize -= record.bytes.length;
+    for (const { record } of commits) this.unsavedSize -= record.bytes.length;
     if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
     this.host.onSaved(rows, commits.length > 0 || checkpoint !== undefined, isReload);
     return true;

@@ -69,7 +69,7 @@ export class LocalStore implements Store {
     }
     this.#commitCount += records.length;
     const receipts = records.map((record) => this.#createReceipt(record.id));
-    await saver.saveCommits(records);
+    await saver.saveCommits(records.map((record) => ({ record, metadata: {} })));
     return receipts;
   }
 

@@ -17,7 +17,7 @@ import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal
 import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
 import { Layer } from "./layer.js";
-import { type PendingEvent, PendingList, type Resolution } from "./pending.js";
+import { type Metadata, type PendingEvent, PendingList, type Resolution } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
 import { ScratchView } from "./scratch.js";
@@ -39,7 +39,11 @@ export interface MachineState {
   /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
   readonly view: StoredView;
   /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
-  readonly pending: readonly { readonly record: LogRecord; readonly resolution?: Resolution | undefined }[];
+  readonly pending: readonly {
+    readonly record: LogRecord;
+    readonly metadata?: Metadata;
+    readonly resolution?: Resolution | undefined;
+  }[];
 }
 
 /** A change to MachineState that must be stored atomically. Losing the latest checkpoints is safe. */
@@ -105,7 +109,7 @@ export class Machine {
     this.#local = new Layer(this.#confirmed);
     this.#scratch = new ScratchView(this.#confirmed);
     this.#pending = new PendingList(config.clientId);
-    for (const { record, resolution } of state.pending) this.#pending.add(record, resolution);
+    for (const { record, metadata = {}, resolution } of state.pending) this.#pending.add(record, metadata, resolution);
     this.#connection = this.#createConnectionState();
   }
 
@@ -139,8 +143,8 @@ export class Machine {
   }
 
   /** Adds a valid event that is already durable to the pending events. */
-  commit(record: LogRecord): void {
-    this.#pending.add(record);
+  commit(record: LogRecord, metadata: Metadata = {}): void {
+    this.#pending.add(record, metadata);
   }
 
   /** Starts a new connection and queues its Hello. */

@@ -1,6 +1,20 @@
 import type { LogRecord } from "../eventlog/record.js";
 import type { OutcomeKind } from "../types.js";
 
+/** What a device stores with a pending event at its commit, as JSON, and never sends. A storage may lack any field. */
+export interface Metadata {
+  /** The cursor of the view that the event was committed on. */
+  readonly baseSeq?: number;
+  /** The ID of the first event of an atomic commit. */
+  readonly groupId?: string;
+}
+
+/** An event as the app committed it. */
+export interface Commit {
+  readonly record: LogRecord;
+  readonly metadata: Metadata;
+}
+
 /** The outcome of a pending event. */
 export interface Resolution {
   readonly kind: OutcomeKind;
@@ -20,6 +34,7 @@ export interface Version {
 /** An event from its commit until its outcome is reported. */
 export interface PendingEvent {
   readonly original: LogRecord;
+  readonly metadata: Metadata;
   /** Counts the events that were added before it. */
   readonly position: number;
   /** The version that the open chain has at chainIndex. */
@@ -39,10 +54,10 @@ export class PendingList {
 
   constructor(readonly clientId: string) {}
 
-  add(original: LogRecord, resolution?: Resolution): void {
+  add(original: LogRecord, metadata: Metadata, resolution?: Resolution): void {
     if (this.#byId.has(original.id)) return;
     const position = this.#nextPosition++;
-    const pending = { original, position, sent: undefined, chainIndex: 0, resolution, resolutionSeq: 0 };
+    const pending = { original, metadata, position, sent: undefined, chainIndex: 0, resolution, resolutionSeq: 0 };
     this.events.push(pending);
     this.#byId.set(original.id, pending);
   }
