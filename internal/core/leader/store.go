@@ -170,7 +170,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 	}
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
-		target.sequencer = nil
+		l.discardSequencer(target)
 	}
 	var next time.Time
 	if target.sequencer != nil {
@@ -231,6 +231,9 @@ func (l *Leader) sendResets(target *store) {
 
 // discardSequencer makes the results of target's outstanding commits irrelevant.
 func (l *Leader) discardSequencer(target *store) {
+	if target.sequencer != nil {
+		target.sequencer.Close()
+	}
 	target.sequencer = nil
 	l.timers.setDeadline(target, time.Time{})
 }

@@ -103,7 +103,12 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 			}
 		}
 	}
-	held := s.findGrantedTurn(request.Turn, link)
+	held, turnScope := s.redeemTurn(now, request.Turn, link), scope
+	if held != nil && !held.scopes.covers(scope) {
+		// The replay chose other keys and may do so each time, so only the whole store ensures progress.
+		s.removeTurn(held)
+		held, turnScope = nil, nil
+	}
 	isBlocked, isDependent := false, false
 	if held == nil {
 		isBlocked, isDependent = s.findQueueConflicts(scope, nil)
@@ -112,7 +117,7 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 	case isStale && held != nil:
 		s.rejectAppend(from, held.token)
 	case (isStale || isDependent) && request.WaitForTurn:
-		s.requestTurn(from, link, records[0].ID)
+		s.requestTurn(from, link, records[0].ID, turnScope)
 	case isStale || isDependent:
 		s.rejectAppend(from, "")
 	case isBlocked:
@@ -127,7 +132,7 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 		s.proposeAppend(from, items)
 		link.recordProgress()
 		if held != nil {
-			s.endTurn(held, scope)
+			s.endTurn(now, held, scope)
 		}
 	}
 }
@@ -158,11 +163,7 @@ func (s *Sequencer) withdrawAppends(isMatch func(Origin) bool) {
 		}
 		return isMatch(waiting.from)
 	})
-	for _, requested := range slices.Clone(s.turns) {
-		if requested.token == "" && isMatch(requested.origin) {
-			s.removeTurn(requested)
-		}
-	}
+	s.withdrawTurns(isMatch)
 }
 
 // appendImport proposes block as a commit of its own, so that it is stored as it is.
@@ -191,6 +192,6 @@ func (s *Sequencer) appendImport(from Origin, block eventlog.Block, records []ev
 	s.effects.Commits = append(s.effects.Commits, commit)
 	s.proposedHead, s.reorderedSeq = block.End, block.End.Seq
 	s.proposedSize += block.PlainSize
-	s.history.add(block.End.Seq, noChain, nil)
+	s.recordWrite(block.End.Seq, noChain, nil)
 	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
 }

@@ -41,7 +41,7 @@ func (s *Sequencer) proposeItem(proposed *item, chainID uint64) {
 		open.commit.Block.PlainSize += len(record.Bytes)
 		s.proposedHead = s.proposedHead.Advance(record.Bytes, 1)
 		outcome.Seq = s.proposedHead.Seq
-		s.history.add(outcome.Seq, chainID, record.ConflictKeys)
+		s.recordWrite(outcome.Seq, chainID, record.ConflictKeys)
 		if proposed.ref == 0 {
 			s.reorderedSeq = outcome.Seq
 		}

@@ -32,6 +32,8 @@ type Config struct {
 	MaxProposedSize int
 	// GenerationKeyCount bounds each of the two generations of remembered conflict keys.
 	GenerationKeyCount int
+	// MaxKeyIndexSize bounds the remembered conflict keys of all stores of a node, in bytes.
+	MaxKeyIndexSize int
 	// MaxLagEventCount is the distance from the head beyond which a conflicting
 	// push gets a plain rejection.
 	MaxLagEventCount uint64
@@ -64,7 +66,7 @@ func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
 		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
-		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxLagEventCount: 50_000,
+		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
 		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond, UrgentInterval: 500 * time.Millisecond,
 		GroupFactor: 1.5, GroupRoundCount: 3, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
@@ -89,4 +91,5 @@ type Counters struct {
 	// highestRevision lets a store's next Sequencer in the same term continue above
 	// the revisions that a lagging device may still hold.
 	highestRevision uint64
+	keys            keyAccount
 }

@@ -31,43 +31,29 @@ func (w lastWrite) findForeignSeq(chainID uint64) uint64 {
 	return w.seq
 }
 
-// writeHistory remembers the scopes of recently proposed events. Keys are stored
-// as hashes: a collision costs a needless replay, never a missed conflict.
+// writeHistory remembers the scopes of recently proposed events.
 type writeHistory struct {
 	anyScope, wholeStore lastWrite
-	current, previous    map[uint64]lastWrite
-	// The keys of events after horizonSeq are known; current began at currentSeq.
-	horizonSeq, currentSeq uint64
-	generationKeyCount     int
+	keyIndex
 }
 
-func newWriteHistory(headSeq uint64, generationKeyCount int) writeHistory {
-	return writeHistory{anyScope: lastWrite{seq: headSeq}, horizonSeq: headSeq, currentSeq: headSeq, generationKeyCount: generationKeyCount}
+func newWriteHistory(headSeq uint64) writeHistory {
+	return writeHistory{anyScope: lastWrite{seq: headSeq}, keyIndex: keyIndex{horizonSeq: headSeq, currentSeq: headSeq, lastSeq: headSeq}}
 }
 
-func (h *writeHistory) add(seq, chainID uint64, scope eventlog.Scope) {
+func (s *Sequencer) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
+	h, account := &s.history, &s.config.Counters.keys
 	h.anyScope = h.anyScope.add(seq, chainID)
 	if scope.IsWholeStore() {
 		h.wholeStore = h.wholeStore.add(seq, chainID)
 	}
 	for _, key := range scope {
-		if h.current == nil {
-			h.current = map[uint64]lastWrite{}
-		}
-		hash := xxh3.HashString(key)
-		h.current[hash] = h.findWrite(hash).add(seq, chainID)
+		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID)
 	}
-	if len(h.current) >= h.generationKeyCount {
-		h.previous, h.current = h.current, nil
-		h.horizonSeq, h.currentSeq = h.currentSeq, seq
+	if len(h.current) >= s.config.GenerationKeyCount {
+		account.dropGeneration(&h.keyIndex)
 	}
-}
-
-func (h *writeHistory) findWrite(hash uint64) lastWrite {
-	if write, isFound := h.current[hash]; isFound {
-		return write
-	}
-	return h.previous[hash]
+	account.enforceLimit(s.config.MaxKeyIndexSize)
 }
 
 // hasConflict reports whether scope may depend on an event after baseSeq that is
@@ -127,4 +113,17 @@ func (s *scopeSet) isDependencyOf(scope eventlog.Scope) bool {
 // because it depends on one of them or one of them would depend on it.
 func (s *scopeSet) blocks(scope eventlog.Scope) bool {
 	return s.hasWholeStore || s.isDependencyOf(scope)
+}
+
+// covers reports whether the set depends on every event that scope depends on.
+func (s *scopeSet) covers(scope eventlog.Scope) bool {
+	if s.hasWholeStore || scope.IsWholeStore() {
+		return s.hasWholeStore
+	}
+	for _, key := range scope {
+		if _, isFound := s.keys[key]; !isFound {
+			return false
+		}
+	}
+	return true
 }

@@ -27,6 +27,7 @@ type link struct {
 	admissionTime time.Time     // the client enters the queue no earlier
 	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
+	turnUsage     turnUsage
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {

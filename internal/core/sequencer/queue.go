@@ -10,6 +10,9 @@ func (s *Sequencer) findQueueConflicts(scope eventlog.Scope, own *chain) (isBloc
 		queued := s.queue[index]
 		switch {
 		case queued.isProposed || (own != nil && queued.chain == own):
+		case queued.turn != nil && !queued.turn.scopes.blocks(scope):
+		case queued.turn != nil:
+			return true, !scope.IsEmpty()
 		case scope.DependsOn(queued.scope):
 			return true, true
 		case queued.scope.IsWholeStore():

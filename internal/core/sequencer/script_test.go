@@ -35,14 +35,15 @@ type testStore struct {
 	queue       tentative.Queue
 	names       []string // by Origin.ID
 	offers      map[string]*wire.Offer
-	turn        string
+	turns       map[string]string
+	lastTurn    string
 	output      strings.Builder
 }
 
 func newTestStore() *testStore {
 	s := &testStore{
 		config: DefaultConfig(), now: time.Unix(1000, 0), head: eventlog.StartCursor("store"),
-		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, offers: map[string]*wire.Offer{},
+		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, offers: map[string]*wire.Offer{}, turns: map[string]string{},
 	}
 	s.config.MaxOfferCount, s.config.OfferInterval = 1, 0
 	s.startTerm(1)
@@ -129,7 +130,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "append":
 		request := AppendRequest{Records: records, BaseSeq: base, WaitForTurn: command.HasArg("wait")}
 		if command.HasArg("turn") {
-			request.Turn = s.turn
+			request.Turn = cmp.Or(s.turns[name], s.lastTurn)
 		}
 		s.sequencer.Append(s.now, s.getOrigin(name), request)
 	case "import":
@@ -228,7 +229,9 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 		status := []string{"committed", "duplicate", "server_ahead", "base_unknown", "invalid", "unavailable"}[result.Status]
 		fmt.Fprintf(&s.output, "%s: %s first_seq=%d head=%d duplicates=%v has_turn=%t\n",
 			s.names[reply.To.ID], status, result.FirstSeq, result.HeadSeq, result.Duplicates, result.Turn != "")
-		s.turn = cmp.Or(result.Turn, s.turn)
+		if result.Turn != "" {
+			s.turns[s.names[reply.To.ID]], s.lastTurn = result.Turn, result.Turn
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ type Sequencer struct {
 	waiting      []*chain // chains with items beyond the window, oldest first
 	active       []*chain // chains that need or await a replay
 	slowGroup    []*chain // the chains of the last group that are still queued
-	turns        []*turn  // oldest first
+	turns        turnTable
 	deferred     []deferredAppend
 
 	thresholds                        thresholds
@@ -81,7 +81,7 @@ func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequenc
 	return &Sequencer{
 		config: config, term: term, index: index, head: head, proposedHead: head,
 		window:     window{entryLimit: config.WindowEntryCount},
-		history:    newWriteHistory(head.Seq, config.GenerationKeyCount),
+		history:    newWriteHistory(head.Seq),
 		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
 		chains:     map[Origin]*chain{},
 		unproposed: map[eventlog.EventKey]*item{},
@@ -130,7 +130,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.deadline = time.Time{}
 	s.sweepIdleState(now)
 	s.retryDeferredAppends(now)
-	s.expireTurn(now)
+	s.expireTurns(now)
 	s.evictOverdueChains(now)
 	s.shrinkWindow()
 	s.proposeReadyItems()
@@ -170,8 +170,11 @@ func (s *Sequencer) Snapshot() *wire.Update {
 
 // IsIdle reports whether, after a Flush, the Sequencer can be discarded.
 func (s *Sequencer) IsIdle() bool {
-	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && len(s.turns) == 0 && len(s.deferred) == 0
+	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && s.turns.countTurns() == 0 && len(s.deferred) == 0
 }
+
+// Close returns the Sequencer's share of the node's memory. No call may follow it.
+func (s *Sequencer) Close() { s.config.Counters.keys.shrinkIndex(&s.history.keyIndex, 0) }
 
 func (s *Sequencer) sweepIdleState(now time.Time) {
 	if !now.Before(s.sweepTime) {
@@ -181,7 +184,7 @@ func (s *Sequencer) sweepIdleState(now time.Time) {
 		for _, c := range s.chains {
 			c.link.activeTime = now
 		}
-		for _, waiting := range s.turns {
+		for _, waiting := range slices.Concat(s.turns.waiting, s.turns.queued) {
 			waiting.link.activeTime = now
 		}
 		s.links.removeIdleLinks(cutoff)

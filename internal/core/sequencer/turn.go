@@ -1,125 +1,233 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
-	// turnTimeout is the time that a client gets to pull, replay and push. It
-	// doubles with each turn that the client misses.
-	turnTimeout  = time.Second
-	maxTurnCount = 10_000
+	// defaultTurnTimeout is the time that a client gets to pull, replay and push.
+	defaultTurnTimeout = time.Second
+	minTurnTimeout     = 125 * time.Millisecond
+	maxTurnCount       = 10_000
+	// maxQueuedTurnCount and maxTurnKeyCount bound the cost of comparing a push with the queue.
+	maxQueuedTurnCount = 256
+	maxTurnKeyCount    = eventlog.MaxPushEventCount
 )
 
-// turn is a request for exclusive use of the front of the queue, from a client
-// that cannot replay tentative events. One turn at a time holds a position, so
-// turns and devices that answer offers alternate.
+// turn is a request for exclusive use of a scope, from a client that cannot replay
+// tentative events. Turns hold positions together only if their scopes are
+// independent, so conflicting turns and devices that answer offers alternate.
 type turn struct {
 	origin   Origin
 	link     *link
 	eventID  string // the first of the push
-	position *item  // nil until it is queued
+	scopes   scopeSet
+	position *item
 	token    string // empty until it is granted
-	deadline time.Time
+	// The client gets its token at startTime, once the log is confirmed up to grantSeq.
+	grantSeq            uint64
+	startTime, deadline time.Time
+}
+
+// turnTable holds the turns of a store, each list oldest first.
+type turnTable struct {
+	waiting, queued []*turn
+	// isDirty reports that a waiting turn may have become eligible, as one will at admissionTime.
+	isDirty       bool
+	admissionTime time.Time
+}
+
+func (t *turnTable) countTurns() int { return len(t.waiting) + len(t.queued) }
+
+// turnUsage is how a client has used its turns. Only a push proves that a client is slow
+// rather than gone, so a miss shortens the timeout, and a push with the token sets it.
+type turnUsage struct {
+	timeout         time.Duration // 0 for the default
+	missedToken     string
+	missedStartTime time.Time
+}
+
+func (u *turnUsage) getTimeout() time.Duration { return cmp.Or(u.timeout, defaultTurnTimeout) }
+
+func (u *turnUsage) recordUse(duration, maxTimeout time.Duration) {
+	*u = turnUsage{timeout: min(max(2*duration, defaultTurnTimeout), maxTimeout)}
+}
+
+func (u *turnUsage) recordMiss(missed *turn) {
+	*u = turnUsage{max(min(u.getTimeout(), defaultTurnTimeout)/2, minTurnTimeout), missed.token, missed.startTime}
+}
+
+// newTurnScopes copies the keys of scope, which would retain their request.
+func newTurnScopes(scope eventlog.Scope) scopeSet {
+	scopes := scopeSet{hasAny: true, hasWholeStore: scope.IsWholeStore()}
+	for _, key := range scope {
+		if scopes.add(eventlog.Scope{strings.Clone(key)}); len(scopes.keys) > maxTurnKeyCount {
+			return newTurnScopes(nil)
+		}
+	}
+	return scopes
+}
+
+func (t *turn) getScope() eventlog.Scope {
+	if t.scopes.hasWholeStore {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(t.scopes.keys))
 }
 
 // requestTurn lets a retry replace its earlier request. A turn that was granted to an
 // abandoned request would be missed, and the penalty would outlast the retry too.
-func (s *Sequencer) requestTurn(from Origin, link *link, eventID string) {
-	for _, earlier := range s.turns {
-		if earlier.link == link && earlier.eventID == eventID && earlier.token == "" {
-			s.rejectAppend(earlier.origin, "")
-			earlier.origin = from
-			return
+func (s *Sequencer) requestTurn(from Origin, link *link, eventID string, scope eventlog.Scope) {
+	for _, turns := range [][]*turn{s.turns.queued, s.turns.waiting} {
+		for _, earlier := range turns {
+			if earlier.link == link && earlier.eventID == eventID && earlier.token == "" {
+				s.rejectAppend(earlier.origin, "")
+				earlier.origin = from
+				return
+			}
 		}
 	}
-	if len(s.turns) >= maxTurnCount {
+	if turnCount := s.turns.countTurns(); turnCount >= maxTurnCount {
 		s.config.Counters.RefusalCount++
-		s.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", len(s.turns))})
+		s.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
 		return
 	}
-	s.turns = append(s.turns, &turn{origin: from, link: link, eventID: strings.Clone(eventID)})
+	requested := &turn{origin: from, link: link, eventID: strings.Clone(eventID), scopes: newTurnScopes(scope)}
+	requested.position = &item{turn: requested, scope: requested.getScope()}
+	s.turns.waiting, s.turns.isDirty = append(s.turns.waiting, requested), true
 }
 
-// getQueuedTurn returns the turn that holds a position, or nil.
-func (s *Sequencer) getQueuedTurn() *turn {
-	if len(s.turns) > 0 && s.turns[0].position != nil {
-		return s.turns[0]
+// redeemTurn returns the granted turn that token names, or nil.
+func (s *Sequencer) redeemTurn(now time.Time, token string, link *link) *turn {
+	if token == "" {
+		return nil
+	}
+	if usage := &link.turnUsage; token == usage.missedToken {
+		usage.recordUse(now.Sub(usage.missedStartTime), s.config.MaxTimeout)
+	}
+	for _, queued := range s.turns.queued {
+		if queued.token == token && queued.link == link && !queued.startTime.IsZero() {
+			return queued
+		}
 	}
 	return nil
 }
 
-func (s *Sequencer) findGrantedTurn(token string, link *link) *turn {
-	if queued := s.getQueuedTurn(); queued != nil && token != "" && queued.token == token && queued.link == link {
-		return queued
-	}
-	return nil
-}
-
-// advanceTurns queues the next turn, and grants it once everything ahead is confirmed.
+// advanceTurns queues the eligible turns, and grants those that nothing ahead blocks.
 func (s *Sequencer) advanceTurns(now time.Time) {
-	if s.getQueuedTurn() == nil {
-		s.enqueueTurn(now)
+	if s.turns.isDirty || deadline.IsDue(s.turns.admissionTime, now) {
+		s.enqueueTurns(now)
 	}
-	queued := s.getQueuedTurn()
-	if queued == nil {
-		return
+	s.setDeadline(s.turns.admissionTime)
+	if slices.ContainsFunc(s.turns.queued, func(queued *turn) bool { return queued.token == "" }) {
+		s.grantTurns()
 	}
-	if queued.token == "" && s.queue[0] == queued.position && len(s.batches) == 0 {
-		counters := s.config.Counters
-		counters.TurnCount++
-		queued.token = fmt.Sprintf("%d.%d", s.term, counters.TurnCount)
-		queued.deadline = now.Add(queued.link.growTimeout(turnTimeout, s.config.MaxTimeout))
-		s.rejectAppend(queued.origin, queued.token)
-	}
-	if queued.token != "" {
+	for _, queued := range s.turns.queued {
+		if queued.token != "" && queued.startTime.IsZero() && s.head.Seq >= queued.grantSeq {
+			queued.startTime, queued.deadline = now, now.Add(queued.link.turnUsage.getTimeout())
+		}
 		s.setDeadline(queued.deadline)
 	}
 }
 
-func (s *Sequencer) enqueueTurn(now time.Time) {
-	for index, next := range s.turns {
+// enqueueTurns lets no turn pass an eligible one that it conflicts with, so that a
+// wide scope does not starve.
+func (s *Sequencer) enqueueTurns(now time.Time) {
+	turns := &s.turns
+	turns.isDirty, turns.admissionTime = false, time.Time{}
+	var ahead scopeSet
+	for _, queued := range turns.queued {
+		ahead.add(queued.position.scope)
+	}
+	turns.waiting = slices.DeleteFunc(turns.waiting, func(next *turn) bool {
+		if ahead.hasWholeStore || len(turns.queued) >= maxQueuedTurnCount {
+			return false
+		}
 		if now.Before(next.link.admissionTime) {
-			s.setDeadline(next.link.admissionTime)
+			turns.admissionTime = deadline.Earliest(turns.admissionTime, next.link.admissionTime)
+			return false
+		}
+		isBlocked := ahead.blocks(next.position.scope)
+		if ahead.add(next.position.scope); !isBlocked {
+			turns.queued = append(turns.queued, next)
+			s.queue, s.needsSearch = append(s.queue, next.position), true
+		}
+		return !isBlocked
+	})
+}
+
+func (s *Sequencer) grantTurns() {
+	var ahead scopeSet
+	for _, queued := range s.queue {
+		if queued.isProposed {
 			continue
 		}
-		copy(s.turns[1:], s.turns[:index])
-		s.turns[0] = next
-		next.position = &item{turn: next}
-		s.queue, s.needsSearch = append(s.queue, next.position), true
-		return
+		if next := queued.turn; next != nil && next.token == "" && !ahead.blocks(queued.scope) {
+			counters := s.config.Counters
+			counters.TurnCount++
+			next.token, next.grantSeq = fmt.Sprintf("%d.%d", s.term, counters.TurnCount), s.proposedHead.Seq
+			s.rejectAppend(next.origin, next.token)
+		}
+		if ahead.add(queued.scope); ahead.hasWholeStore {
+			return
+		}
 	}
 }
 
-func (s *Sequencer) expireTurn(now time.Time) {
-	if granted := s.getQueuedTurn(); granted != nil && granted.token != "" && !now.Before(granted.deadline) {
+func (s *Sequencer) expireTurns(now time.Time) {
+	s.removeQueuedTurns(func(granted *turn) bool {
+		if !deadline.IsDue(granted.deadline, now) {
+			return false
+		}
 		s.config.Counters.EvictionCount++
 		link := granted.link
-		link.admissionTime = now.Add(4 * link.growTimeout(turnTimeout, s.config.MaxTimeout))
+		link.admissionTime = now.Add(4 * max(granted.deadline.Sub(granted.startTime), link.growTimeout(defaultTurnTimeout, s.config.MaxTimeout)))
 		link.missCount++
-		s.removeTurn(granted)
-	}
+		link.turnUsage.recordMiss(granted)
+		return true
+	})
 }
 
 // endTurn follows the proposal of events with scope, which the queue never showed.
-func (s *Sequencer) endTurn(used *turn, scope eventlog.Scope) {
+func (s *Sequencer) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
+	used.link.turnUsage.recordUse(now.Sub(used.startTime), s.config.MaxTimeout)
 	s.removeTurn(used)
 	for _, queued := range s.queue {
-		if queued.scope.DependsOn(scope) {
+		if queued.turn == nil && queued.scope.DependsOn(scope) {
 			s.invalidateItem(queued)
 		}
 	}
 }
 
 func (s *Sequencer) removeTurn(removed *turn) {
-	s.turns = slices.DeleteFunc(s.turns, func(other *turn) bool { return other == removed })
-	if removed.position != nil {
-		removed.position.isRemoved, s.isQueueDirty = true, true
+	s.removeQueuedTurns(func(queued *turn) bool { return queued == removed })
+}
+
+// withdrawTurns removes the turns of matching origins that have no token yet.
+func (s *Sequencer) withdrawTurns(isMatch func(Origin) bool) {
+	isWithdrawn := func(requested *turn) bool { return requested.token == "" && isMatch(requested.origin) }
+	if slices.ContainsFunc(s.turns.waiting, isWithdrawn) {
+		s.turns.waiting, s.turns.isDirty = slices.DeleteFunc(s.turns.waiting, isWithdrawn), true
+	}
+	s.removeQueuedTurns(isWithdrawn)
+}
+
+func (s *Sequencer) removeQueuedTurns(isRemoved func(*turn) bool) {
+	queuedCount := len(s.turns.queued)
+	s.turns.queued = slices.DeleteFunc(s.turns.queued, func(queued *turn) bool {
+		queued.position.isRemoved = isRemoved(queued)
+		return queued.position.isRemoved
+	})
+	if len(s.turns.queued) < queuedCount {
+		s.turns.isDirty, s.isQueueDirty = true, true
 		s.compactQueue()
 	}
 }

@@ -17,11 +17,11 @@ func TestTurnIsValidAfterALongWait(t *testing.T) {
 	}
 	runLine("append client=first events=(e)")
 	// Each of these misses its turn, so the last request waits through two sweeps of idle clients.
-	absentCount := int(2*idleTimeout/turnTimeout) + 1
+	absentCount := int(2*idleTimeout/defaultTurnTimeout) + 1
 	for index := range absentCount {
 		runLine("append client=absent%d events=(e) wait", index)
 	}
 	runLine("append client=last events=(e) wait")
-	require.Contains(t, runLine("sleep ms=%d", int64(absentCount)*turnTimeout.Milliseconds()), "queue [last/turn]")
+	require.Contains(t, runLine("sleep ms=%d", int64(absentCount)*defaultTurnTimeout.Milliseconds()), "queue [last/turn]")
 	require.Contains(t, runLine("append client=last base=1 events=(e) turn"), "last: committed")
 }

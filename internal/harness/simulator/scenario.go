@@ -121,6 +121,7 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
 	config.MaxProposedSize = drawItem(random, config.MaxProposedSize, config.MaxProposedSize, 1, 300)
 	config.GenerationKeyCount = drawItem(random, config.GenerationKeyCount, 1, 3)
+	config.MaxKeyIndexSize = drawItem(random, config.MaxKeyIndexSize, config.MaxKeyIndexSize, 400)
 	config.MaxSize = drawItem(random, config.MaxSize, config.MaxSize, config.MaxSize, 16<<10)
 	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 1, 3)
 	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)

@@ -97,6 +97,7 @@ func (c Config) applyDefaults() (Config, error) {
 	if c.Sequencer.Counters == nil {
 		c.Sequencer = sequencer.DefaultConfig()
 	}
+	c.Sequencer.MaxKeyIndexSize = int(c.MemoryBudget / 32)
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
 	}
