@@ -19,4 +19,5 @@ const (
 	SkipEventAtLiveSwitch        Bug = "skip_event_at_live_switch"
 	OmitRollback                 Bug = "omit_rollback"
 	StarveSlowWriter             Bug = "starve_slow_writer"
+	SplitAtomicGroup             Bug = "split_atomic_group"
 )

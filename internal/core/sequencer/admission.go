@@ -52,7 +52,7 @@ func (s *Sequencer) proposeUnblockedItems(c *chain) {
 		if isBlocked, _ := s.findQueueConflicts(c.items[0].scope, c); isBlocked {
 			return
 		}
-		s.proposeFirstItem(c)
+		s.proposeFirstGroup(c)
 	}
 }
 
@@ -75,7 +75,7 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 }
 
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
-// the queue has maxQueuedSize bytes.
+// the queue has maxQueuedSize bytes. It completes an append or an atomic group.
 func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {
 	if c.isDeferred = false; c.queuedCount == 0 {
 		c.entryTime, c.timeoutFactor = now, 0
@@ -84,7 +84,7 @@ func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {
 	var last *item
 	for c.queuedCount < len(c.items) {
 		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < maxQueuedSize
-		if !hasRoom && (!c.isAppend || last == nil) {
+		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}
 		last = s.enqueueItem(c)

@@ -79,9 +79,6 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 		}
 	}
 	s.proposeItem(first, c.id)
-	if first.record.IsTombstone() {
-		s.reportDropped(c.origin, []string{first.record.ID})
-	}
 }
 
 // canProposeNext reports whether the first item of c may be proposed now. An

@@ -22,6 +22,8 @@ type item struct {
 	chain     *chain
 	turn      *turn
 	waitStart time.Time // see getWaitStart
+	// hasSuccessor reports that the next item of the chain belongs to the same atomic group; see version.
+	hasSuccessor bool
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -133,15 +135,21 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 		return
 	}
 	c.activeTime = now
-	items, size := make([]*item, len(push.GetVersions())), 0
-	for offset, version := range push.GetVersions() {
-		record, scope, err := decodeVersion(version)
-		if expectedIndex := c.getNextIndex() + uint64(offset); err != nil || version.GetIndex() != expectedIndex {
-			s.breakChain(c, "push has chain index %d, expected a valid record at %d", version.GetIndex(), expectedIndex)
+	versions, err := decodeVersions(push.GetVersions())
+	if err != nil {
+		s.breakChain(c, "decode push: %v", err)
+		return
+	}
+	items, size := make([]*item, len(versions)), 0
+	for offset, pushed := range versions {
+		if expectedIndex := c.getNextIndex() + uint64(offset); pushed.index != expectedIndex {
+			s.breakChain(c, "push has chain index %d, expected %d", pushed.index, expectedIndex)
 			return
 		}
-		items[offset] = &item{record: record, scope: scope, baseSeq: push.GetBaseSeq(), isSpeculative: push.GetIsSpeculative()}
-		size += len(record.Bytes)
+		items[offset] = &item{
+			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(), isSpeculative: push.GetIsSpeculative(),
+		}
+		size += len(pushed.record.Bytes)
 	}
 	// Look for duplicates before checking the base: a retry has a stale base.
 	if s.rejectDuplicates(c, items) {
@@ -169,14 +177,6 @@ func (s *Sequencer) reserveSize(size int) bool {
 		s.config.Counters.RefusalCount++
 	}
 	return hasRoom
-}
-
-func decodeVersion(version *wire.Version) (eventlog.Record, eventlog.Scope, error) {
-	record, err := eventlog.DecodeRecord(version.GetRecord())
-	if original := version.GetOriginalScope(); original != nil {
-		return record, record.ConflictKeys.Union(original.Decode()), err
-	}
-	return record, record.ConflictKeys, err
 }
 
 // rejectDuplicates restarts c if any of items has an outcome or was proposed. The

@@ -133,7 +133,7 @@ func (s *Sequencer) proposeReadyItems() {
 			remaining.add(nil)
 			s.isQueueDirty = true
 		default:
-			s.proposeFirstItem(queued.chain)
+			s.proposeFirstGroup(queued.chain)
 			if remaining.hasAny && !queued.record.IsTombstone() {
 				s.reorderedSeq = s.proposedHead.Seq
 				passed.add(queued.scope)

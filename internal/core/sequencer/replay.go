@@ -5,15 +5,13 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/planted"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // replacement is a new version of the item at offset in its chain.
 type replacement struct {
 	offset int
-	record eventlog.Record
-	scope  eventlog.Scope
+	*version
 }
 
 func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Replay) {
@@ -49,21 +47,26 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	}
 }
 
-// decodeReplacements breaks c unless versions replace its unproposed items from
-// minIndex on, in order and within the size limit.
-func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, versions []*wire.Version) ([]replacement, bool) {
-	replacements, growth := make([]replacement, 0, len(versions)), 0
-	for _, version := range versions {
-		index := version.GetIndex()
-		record, scope, err := decodeVersion(version)
-		if err != nil || index < minIndex || index >= c.getNextIndex() || record.Key() != c.items[index-c.firstIndex].record.Key() {
-			s.breakChain(c, "replay cannot replace chain index %d", index)
+// decodeReplacements breaks c unless messages replace its unproposed items from
+// minIndex on, in order, by whole atomic groups and within the size limit.
+func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, messages []*wire.Version) ([]replacement, bool) {
+	versions, err := decodeVersions(messages)
+	if err != nil {
+		s.breakChain(c, "decode replay: %v", err)
+		return nil, false
+	}
+	replacements, growth, isGroupStart := make([]replacement, len(versions)), 0, true
+	for index := range versions {
+		next := &versions[index]
+		offset := int(next.index - c.firstIndex)
+		if next.index < minIndex || next.index >= c.getNextIndex() || next.record.Key() != c.items[offset].record.Key() ||
+			next.hasSuccessor != c.items[offset].hasSuccessor || isGroupStart != c.isGroupStart(offset) {
+			s.breakChain(c, "replay cannot replace chain index %d", next.index)
 			return nil, false
 		}
-		offset := int(index - c.firstIndex)
-		replacements = append(replacements, replacement{offset, record, scope})
-		growth += len(record.Bytes) - len(c.items[offset].record.Bytes)
-		minIndex = index + 1
+		replacements[index] = replacement{offset, next}
+		growth += len(next.record.Bytes) - len(c.items[offset].record.Bytes)
+		minIndex, isGroupStart = next.index+1, !next.hasSuccessor
 	}
 	// Growth within the window is bounded too, because it is published at once.
 	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && s.queuedSize+growth > 2*s.config.WindowSize+wire.MaxChainSize) {

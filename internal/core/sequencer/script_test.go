@@ -17,6 +17,7 @@ import (
 
 // TestScripts runs the files in testdata. An event is written ID[:SCOPE][=DATA]:
 // the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
+// A final "&" puts the next event in the same atomic group.
 // A connection is named by its client ID, with "#2" for a clone. Commits are
 // confirmed at once, unless the command has the argument "hold".
 func TestScripts(t *testing.T) {
@@ -99,7 +100,11 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	var versions []*wire.Version
 	var records []byte
 	for offset, text := range events {
+		text, hasSuccessor := strings.CutSuffix(text, "&")
 		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text)})
+		if hasSuccessor {
+			versions[offset].Index |= wire.SuccessorFlag
+		}
 		records = append(records, parseEvent(clientID, text)...)
 	}
 	receive := func(message *wire.ClientMessage) {

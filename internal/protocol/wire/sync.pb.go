@@ -1427,7 +1427,8 @@ func (x *Scope) GetKeys() []string {
 // The result of replaying one pending event.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The event's position in its chain, from 0.
+	// The event's position in its chain, from 0. Bit 63 is set if the next version
+	// belongs to the same atomic group. A message has only whole groups.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// The event to commit, or a tombstone (empty data) for a drop.
 	Record []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
@@ -1656,7 +1657,8 @@ type Replay struct {
 	// The state that the replay saw.
 	BaseSeq  uint64 `protobuf:"varint,4,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Only the versions that differ from those sent last, by ascending index.
+	// Only the versions that differ from those sent last, with the rest of their
+	// atomic groups, by ascending index.
 	Versions      []*Version `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

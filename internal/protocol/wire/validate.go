@@ -22,7 +22,7 @@ func ValidateMessage(clientID string, message *ClientMessage) error {
 			return fmt.Errorf("push has more than %d bytes: %w", eventlog.MaxPushSize, eventlog.ErrTooLarge)
 		}
 		if err := validateVersion(clientID, version); err != nil {
-			return fmt.Errorf("chain index %d: %w", version.GetIndex(), err)
+			return fmt.Errorf("chain index %d: %w", version.GetChainIndex(), err)
 		}
 	}
 	return nil

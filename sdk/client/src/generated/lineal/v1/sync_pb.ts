@@ -204,7 +204,10 @@ export interface Scope {
 
 /** The result of replaying one pending event. */
 export interface Version {
-  /** The event's position in its chain, from 0. */
+  /**
+   * The event's position in its chain, from 0. Bit 63 is set if the next version
+   * belongs to the same atomic group. A message has only whole groups.
+   */
   index: bigint;
   /** The event to commit, or a tombstone (empty data) for a drop. */
   record: Uint8Array;
@@ -247,7 +250,10 @@ export interface Replay {
   /** The state that the replay saw. */
   baseSeq: bigint;
   revision: bigint;
-  /** Only the versions that differ from those sent last, by ascending index. */
+  /**
+   * Only the versions that differ from those sent last, with the rest of their
+   * atomic groups, by ascending index.
+   */
   versions: Version[];
 }
 
