@@ -33,7 +33,7 @@ func (c *storeCheck) checkReplayed(at observation, entry *history.Entry, commit 
 	if entry.Hash == commit.Hash && entry.Keys != nil && len(entry.Keys) == 0 {
 		return
 	}
-	expected := c.log.computeSeen(entry.Keys, at.seq-1)
+	expected := c.log.computeSeen(entry.Keys, at.seq-1, nil)
 	replays := c.replays[at.event]
 	switch {
 	case slices.ContainsFunc(replays, func(replay history.Replay) bool { return replay.Hash == entry.Hash && replay.Seen == expected }):
@@ -60,47 +60,7 @@ func (c *storeCheck) checkCondition(at observation, entry *history.Entry, commit
 	switch {
 	case commit.Condition == nil || (!isRewritten && !isRetried):
 		c.report(ConflictRule, at, "the event was replaced in a way that on_conflict %q does not allow", commit.OnConflict)
-	case !c.hasConflict(commit, at.seq-1):
+	case !c.hasConflict(commit, at.seq-1, nil):
 		c.report(ConflictRule, at, "the event was replaced although job %q has the expected revision %q", commit.Condition.Job, commit.Condition.ExpectedRevision)
 	}
-}
-
-// hasConflict reports whether the condition of commit fails after event seq.
-func (c *storeCheck) hasConflict(commit *history.Commit, seq uint64) bool {
-	return c.log.findRevision(commit.Condition.Job, seq) != commit.Condition.ExpectedRevision
-}
-
-// checkDrop requires a drop to have been decided on the log as it stood at some
-// position from firstSeq to lastSeq, and the job to have had another revision there.
-func (c *storeCheck) checkDrop(at observation, commit *history.Commit, firstSeq, lastSeq uint64) {
-	c.countChecks(P6, 1)
-	c.countChecks(ConflictRule, 1)
-	if commit.Condition == nil || commit.OnConflict != history.OnConflictDrop {
-		c.report(ConflictRule, at, "the event was dropped, which on_conflict %q does not allow", commit.OnConflict)
-		return
-	}
-	var positions []uint64
-	if commit.Keys != nil {
-		positions = c.log.listChanges(commit.Keys, firstSeq, lastSeq)
-	}
-	isReplayed := false
-	for _, replay := range c.replays[at.event] {
-		if commit.Keys == nil {
-			positions = append(positions[:0], replay.Position)
-		}
-		for _, seq := range positions {
-			if replay.Hash != 0 || seq < firstSeq || seq > lastSeq || c.log.computeSeen(commit.Keys, seq) != replay.Seen {
-				continue
-			}
-			if isReplayed, at.seq = true, seq; c.hasConflict(commit, seq) {
-				return
-			}
-		}
-	}
-	if isReplayed {
-		c.report(ConflictRule, at, "the event was dropped although job %q had the expected revision %q", commit.Condition.Job, commit.Condition.ExpectedRevision)
-		return
-	}
-	at.seq = firstSeq
-	c.report(P6, at, "the drop was not decided on the log at any position from seq %d to seq %d", firstSeq, lastSeq)
 }

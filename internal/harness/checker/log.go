@@ -125,19 +125,27 @@ func (l *referenceLog) findRevision(job string, seq uint64) string {
 	return l.preload.Revisions[job]
 }
 
-// computeSeen returns what a replay in the scope keys sees of the events 1 to seq:
-// every event for the whole store, else the whole-store events and those that
-// share a key, and nothing for an empty list.
-func (l *referenceLog) computeSeen(keys []string, seq uint64) history.Digest {
+// computeSeen returns what a replay in the scope keys sees of the events 1 to seq and
+// then predecessors: every event for the whole store, else the whole-store events and
+// those that share a key, and nothing for an empty list.
+func (l *referenceLog) computeSeen(keys []string, seq uint64, predecessors []history.Version) history.Digest {
+	extendChain := func(chain history.Digest, isMatch func(keys []string) bool) history.Digest {
+		for _, version := range predecessors {
+			if isMatch(version.Keys) {
+				chain = chain.Chain(version.Hash)
+			}
+		}
+		return chain
+	}
 	if keys == nil {
-		return l.chains[seq-l.preload.EventCount]
+		return extendChain(l.chains[seq-l.preload.EventCount], func([]string) bool { return true })
 	}
 	if len(keys) == 0 {
 		return 0
 	}
-	seen := l.wholeStoreChain.findValue(seq)
+	seen := extendChain(l.wholeStoreChain.findValue(seq), func(keys []string) bool { return keys == nil })
 	for _, key := range keys {
-		seen = seen.Chain(l.keyChains[key].findValue(seq))
+		seen = seen.Chain(extendChain(l.keyChains[key].findValue(seq), func(keys []string) bool { return slices.Contains(keys, key) }))
 	}
 	return seen
 }

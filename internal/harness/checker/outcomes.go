@@ -2,7 +2,7 @@ package checker
 
 import "github.com/wistera/lineal/internal/harness/history"
 
-// checkOutcomes checks a device's commits and outcomes for P1, P5 and P7.
+// checkOutcomes checks a device's commits and outcomes for P1, P5, P7 and Atomicity.
 func (c *storeCheck) checkOutcomes(actor *history.Actor) {
 	if len(actor.Commits)+len(actor.Outcomes) == 0 {
 		return
@@ -68,21 +68,24 @@ func (c *storeCheck) checkCommitOrder(actor *history.Actor, outcomes []*history.
 		}
 	}
 	previousSeq, isStalled := c.store.Preload.EventCount, false
-	for index := range actor.Commits {
-		commit, outcome := &actor.Commits[index], outcomes[index]
-		key := eventKey{actor.ClientID, commit.ID}
-		at := observation{actor.Name, commit.Time, c.log.seqs[key], key}
-		if at.seq != 0 && at.seq < previousSeq {
-			c.report(P7, at, "the event precedes an earlier commit of its device, at seq %d", previousSeq)
+	for start, end := range splitGroups(actor.Commits) {
+		var at observation
+		for index := start; index < end; index++ {
+			key := eventKey{actor.ClientID, actor.Commits[index].ID}
+			at = observation{actor.Name, actor.Commits[index].Time, c.log.seqs[key], key}
+			if at.seq != 0 && at.seq < previousSeq {
+				c.report(P7, at, "the event precedes an earlier commit of its device, at seq %d", previousSeq)
+			}
+			previousSeq = max(previousSeq, at.seq)
+			if outcomes[index] == nil && actor.MustReachHead && !isStalled {
+				isStalled = true
+				c.report(P7, at, "the event had no outcome at %v; the device has %d commits and %d outcomes", actor.EndTime, len(actor.Commits), len(actor.Outcomes))
+			}
 		}
-		previousSeq = max(previousSeq, at.seq)
-		switch {
-		case outcome == nil && actor.MustReachHead && !isStalled:
-			isStalled = true
-			c.report(P7, at, "the event had no outcome at %v; the device has %d commits and %d outcomes", actor.EndTime, len(actor.Commits), len(actor.Outcomes))
-		case outcome != nil && outcome.Kind != history.Confirmed && at.seq == 0:
+		group, outcome := actor.Commits[start:end], outcomes[start]
+		if c.checkGroup(actor, group, outcomes[start:end]) && outcome != nil && outcome.Kind != history.Confirmed && at.seq == 0 {
 			at.time = outcome.Time
-			c.checkDrop(at, commit, previousSeq, nextSeqs[index]-1)
+			c.checkDrop(at, group, previousSeq, nextSeqs[start]-1)
 		}
 	}
 }

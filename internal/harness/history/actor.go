@@ -21,29 +21,55 @@ type ActorRecorder struct {
 	actor   Actor
 	// openReplays holds the replays of the events that have no outcome yet.
 	openReplays map[string][]Replay
+	// groupIDs holds Commit.GroupID of the events of atomic commits.
+	groupIDs map[string]string
+	// groupVersions holds the results so far of the latest replay of an atomic commit.
+	groupVersions []Version
 }
 
 // RecordCommit records an event, with its ClientID and ID, as the app committed
 // it. Calls must be in commit order. onConflict is empty for an unconditional event.
 func (a *ActorRecorder) RecordCommit(now time.Duration, event *eventlog.Event, onConflict string) {
-	commit := Commit{Time: now, Version: describeVersion(event), OnConflict: onConflict}
+	a.RecordGroupCommit(now, event, onConflict, "")
+}
+
+// RecordGroupCommit is RecordCommit for an event with Commit.GroupID groupID.
+func (a *ActorRecorder) RecordGroupCommit(now time.Duration, event *eventlog.Event, onConflict, groupID string) {
+	commit := Commit{Time: now, Version: describeVersion(event), OnConflict: onConflict, GroupID: strings.Clone(groupID)}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.actor.Commits = append(a.actor.Commits, commit)
+	if groupID == "" {
+		return
+	}
+	if a.groupIDs == nil {
+		a.groupIDs = map[string]string{}
+	}
+	a.groupIDs[commit.ID] = commit.GroupID
 }
 
 // RecordReplay must be called by the rebase function for every result. result is
 // original if the event is kept and nil if it is dropped. Of a replacement, only
 // Type, Data and ConflictKeys are read.
 func (a *ActorRecorder) RecordReplay(view View, original, result *eventlog.Event) {
-	replay, keys := Replay{ID: original.ID}, original.ConflictKeys
+	replay, version := Replay{ID: original.ID}, *original
 	if result != nil {
-		keys = result.ConflictKeys
-		replay.Hash = HashEvent(&eventlog.Event{ClientID: original.ClientID, ID: original.ID, Type: result.Type, Data: result.Data, ConflictKeys: keys})
+		version.Type, version.Data, version.ConflictKeys = result.Type, result.Data, result.ConflictKeys
+		replay.Hash = HashEvent(&version)
 	}
-	replay.Position, replay.Seen = a.witness.observe(view, keys)
+	replay.Position, replay.Seen = a.witness.observe(view, version.ConflictKeys)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if groupID := a.groupIDs[replay.ID]; groupID != "" {
+		if groupID == replay.ID {
+			a.groupVersions = nil
+		}
+		if result == nil {
+			replay.Predecessors = a.groupVersions
+		} else {
+			a.groupVersions = append(a.groupVersions, describeVersion(&version))
+		}
+	}
 	replays := a.openReplays[replay.ID]
 	if count := len(replays); count > 0 && replays[count-1].Hash == replay.Hash && replays[count-1].Seen == replay.Seen {
 		return

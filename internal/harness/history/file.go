@@ -15,7 +15,9 @@ import (
 
 const (
 	formatName    = "lineal-history"
-	formatVersion = 1
+	formatVersion = 2
+	// oldestFormatVersion lacks only the fields for atomic commits.
+	oldestFormatVersion = 1
 )
 
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
@@ -141,8 +143,8 @@ func (f *fileReader) open() (err error) {
 	if err := f.decoder.Decode(&actual); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
-	if actual.Format != formatName || actual.Version != formatVersion {
-		return fmt.Errorf("format is %q version %d, expected %q version %d", actual.Format, actual.Version, formatName, formatVersion)
+	if actual.Format != formatName || actual.Version < oldestFormatVersion || actual.Version > formatVersion {
+		return fmt.Errorf("format is %q version %d, expected %q version %d to %d", actual.Format, actual.Version, formatName, oldestFormatVersion, formatVersion)
 	}
 	f.attachment = actual.Attachment
 	f.decoder.DisallowUnknownFields()

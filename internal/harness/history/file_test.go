@@ -35,7 +35,7 @@ func TestReadPlainJSON(t *testing.T) {
 func TestReadRefusesMalformedFiles(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "header",
-		`{"format": "lineal-history", "version": 2}`: "expected \"lineal-history\" version 1",
+		`{"format": "lineal-history", "version": 3}`: "expected \"lineal-history\" version 1 to 2",
 		testHeader + `{"store": "b"} {"store": "a"}`: "ascending order",
 		testHeader + `{"store": "a", "actor": []}`:   "unknown field",
 		testHeader + `{"store": "a", "actors": [`:    "unexpected EOF",

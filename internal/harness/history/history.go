@@ -74,6 +74,8 @@ type Commit struct {
 	Time time.Duration `json:"ns"`
 	Version
 	OnConflict string `json:"on_conflict,omitempty"`
+	// GroupID is the ID of the first event of its atomic commit, or empty.
+	GroupID string `json:"group_id,omitempty"`
 }
 
 // Replay is one result of the rebase function, with what the function saw.
@@ -85,6 +87,9 @@ type Replay struct {
 	Position uint64 `json:"position"`
 	// Seen is the digest of the view's events within the scope; see Witness.
 	Seen Digest `json:"seen"`
+	// Predecessors lists, for a drop, the versions of the earlier events of its atomic
+	// commit. They are the last events in the view, and never reach the log.
+	Predecessors []Version `json:"predecessors,omitempty"`
 }
 
 // The values of Outcome.Kind.
