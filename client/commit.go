@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Receipt stands for one committed event until its outcome is known.
@@ -78,11 +79,16 @@ func (s *Store) enqueueCommits(events []Event) ([]*Receipt, *commitGroup, error)
 	if s.storageErr != nil {
 		return nil, nil, s.storageErr
 	}
+	if s.isStoreDeleted {
+		return nil, nil, &ServerError{Code: wire.CodeStoreDeleted, Message: "the store is deleted, so no event can be confirmed"}
+	}
+	baseSeq := s.machineStatus.Cursor.Seq
 	receipts, size := make([]*Receipt, len(events)), s.pendingSize
 	for index, event := range events {
 		event.Seq, event.ClientID = 0, s.options.ClientID
 		event.ID = s.idPrefix + strconv.FormatUint(s.commitCount+uint64(index)+1, 10)
 		receipts[index] = s.newReceipt(&event)
+		receipts[index].metadata.BaseSeq = &baseSeq
 		size += len(receipts[index].record.Bytes)
 	}
 	if size > s.options.MaxPendingSize {

@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/decoding"
 )
 
 const (
-	defaultRetainedSize   = 1 << 20
-	defaultMaxPendingSize = 256 << 20
+	defaultRetainedSize    = 1 << 20
+	defaultMaxPendingSize  = 256 << 20
+	defaultRecoverySize    = 16 << 20
+	defaultRecoveryTimeout = 24 * time.Hour
 )
 
 // Server says how to reach a cluster.
@@ -34,10 +37,12 @@ type Server struct {
 //
 // Reduce, Rebase and SkipEvent run while the Store is locked and must not call
 // it. OnConfirmed and OnOutcome may call every method except Close and those that
-// wait for the server. They run one at a time, and sync waits for them.
+// wait for the server. They run one at a time, and sync waits for them. After a
+// panic, the same call is repeated with backoff, and Status.LastError is ErrCallback.
 type Options struct {
 	StoreID string
 	// ClientID identifies the device. The default is random. The storage keeps it.
+	// It may replace a random ID, and then applies to the pending events too.
 	ClientID string
 	// Storage is SQLite(path) or InMemory().
 	Storage Storage
@@ -65,9 +70,17 @@ type Options struct {
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool
 	// RetainedSize is how many bytes of the latest confirmed events the device
-	// keeps, in memory and in its storage, for offline streams and for recovery.
+	// keeps, in memory and in its storage, for offline streams.
 	// The default is 1 MiB. A negative value keeps none.
 	RetainedSize int
+	// RecoverySize is how many bytes of its own confirmed events the device keeps
+	// besides those, for RecoverySnapshot. The default is 16 MiB, or RetainedSize if
+	// that is larger. A negative value keeps none.
+	RecoverySize int
+	// RecoveryTimeout is how long, from the creation of a storage by RecoverySnapshot,
+	// its events wait for the lost events of other devices before Rebase or Reduce may
+	// withdraw or replace them. The default is 24 hours. A negative value ends the wait.
+	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
 	// DecodeCache lets the devices of lineal-harness share decoded messages. Apps leave it nil.
@@ -80,8 +93,11 @@ type Snapshot struct {
 	Cursor Cursor
 	// View is the reducer's state at Cursor. Open copies the map but not the values.
 	View map[string][]byte
-	// Pending holds this client's events that follow Cursor, with their IDs.
+	// Pending holds this client's events that follow Cursor, with their IDs. They
+	// are pushed once the Store has reached the head of the log.
 	Pending []Event
+	// Recovery is set by RecoverySnapshot.
+	Recovery *Recovery
 }
 
 // Filter selects events. An event must match one value of each non-empty list.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,7 @@ type summedCheckpoint struct {
 
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 	c.Cursor, c.ViewSize = next.Cursor, next.ViewSize
+	c.Recovery = cmp.Or(next.Recovery, c.Recovery)
 	c.Outcomes = append(c.Outcomes, next.Outcomes...)
 	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
 	c.viewChanges, c.changesSize = append(c.viewChanges, next.ViewChanges...), c.changesSize+measureEntries(next.ViewChanges)
@@ -49,6 +51,8 @@ type saveState struct {
 	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
 	savedSeq   uint64
 	storageErr error
+	// isStoreDeleted is the latest answer of a node, and isDeletionSaved its stored value.
+	isStoreDeleted, isDeletionSaved bool
 }
 
 // commitGroup holds the commits that share one transaction.
@@ -99,6 +103,14 @@ func (s *Store) requestCheckpoint() {
 	}
 }
 
+// setStoreDeleted makes commits fail or work again, also after a restart without a connection.
+func (s *Store) setStoreDeleted(isDeleted bool) {
+	if s.isStoreDeleted = isDeleted; isDeleted != s.isDeletionSaved && s.database != nil {
+		s.isCheckpointDue = true
+		s.startSaver()
+	}
+}
+
 func (s *Store) startSaver() {
 	if !s.isSaving {
 		s.isSaving = true
@@ -130,8 +142,11 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, s.checkpoint = s.checkpoint, nil
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
-		change.retainedAfterSeq = s.retained.getStartSeq()
+		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.own.takeUnsaved()
 		s.savedSeq = change.checkpoint.Cursor.Seq
+	}
+	if s.isDeletionSaved != s.isStoreDeleted {
+		change.isStoreDeleted, s.isDeletionSaved = new(s.isStoreDeleted), s.isStoreDeleted
 	}
 	s.group, s.isCheckpointDue = nil, false
 	return group, change
@@ -179,7 +194,7 @@ func (s *Store) closeDatabase() error {
 		return nil
 	}
 	s.mutex.Lock()
-	s.isCheckpointDue = s.checkpoint != nil
+	s.isCheckpointDue = s.isCheckpointDue || s.checkpoint != nil
 	s.startSaver()
 	s.mutex.Unlock()
 	s.saver.Wait()

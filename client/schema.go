@@ -22,6 +22,8 @@ CREATE TABLE drops (position INTEGER PRIMARY KEY, event_id TEXT NOT NULL, kind T
 // schemaMigrations lead from each version to the next. A released migration must not change.
 var schemaMigrations = [...]string{`
 ALTER TABLE pending ADD COLUMN metadata BLOB NOT NULL DEFAULT '{}';
+CREATE TABLE own_events (seq INTEGER PRIMARY KEY, record BLOB NOT NULL, group_id TEXT NOT NULL);
+CREATE TABLE properties (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
 `}
 
 // createSchema migrates a new file too, so that all files have the same schema.

@@ -75,6 +75,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		} else {
 			t.migrateSchema(version)
 			state = t.loadState(initial.storeID)
+			t.adoptClientID(state, initial)
 			state.View = d.view.loadView(t)
 		}
 	})
@@ -126,6 +127,10 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.saveCheckpoint(&checkpoint.Checkpoint)
 			d.view.saveChanges(t, checkpoint.viewChanges, checkpoint.ViewSize)
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
+			t.saveOwnLog(change.own)
+		}
+		if change.isStoreDeleted != nil {
+			t.saveProperty(deletedProperty, change.isStoreDeleted)
 		}
 	})
 	if err != nil {
@@ -188,6 +193,8 @@ func (t *sqliteTransaction) scanRows(query string, columns []any, handleRow func
 func (t *sqliteTransaction) createState(state *storedState) {
 	t.createSchema()
 	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
+	t.saveProperty(identityProperty, state.origin)
+	t.saveProperty(recoveryProperty, state.Recovery)
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record, pending.Metadata)
@@ -202,6 +209,9 @@ func (t *sqliteTransaction) insertPending(record *Record, metadata syncstate.Met
 
 func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	t.execute(`UPDATE device SET cursor = ?`, checkpoint.Cursor.String())
+	if checkpoint.Recovery != nil {
+		t.saveProperty(recoveryProperty, checkpoint.Recovery)
+	}
 	for _, outcome := range checkpoint.DeferredOutcomes {
 		t.execute(`UPDATE pending SET outcome_kind = ?, outcome_record = ?, outcome_seq = ?, outcome_is_replaced = ?,
 			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, eventlog.AppendRecord(nil, &outcome.Event), outcome.Event.Seq,
@@ -242,7 +252,9 @@ func (t *sqliteTransaction) loadState(storeID string) *storedState {
 		state.drops = append(state.drops, drop)
 		return nil
 	})
-	state.Pending = t.loadPending()
+	state.Pending, state.own = t.loadPending(), t.loadOwnLog()
+	t.loadProperty(recoveryProperty, &state.Recovery)
+	t.loadProperty(deletedProperty, &state.isStoreDeleted)
 	state.retained = t.loadConfirmed(state.Cursor)
 	return state
 }

@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // ConnectionState describes a Store's contact with the server.
 type ConnectionState string
 
 // The connection states. A Store accepts commits in all of them, until it is
-// closed or its storage fails.
+// closed, its storage fails or the store is deleted.
 const (
 	// StateOffline means that the app has turned sync off, or gave no URLs.
 	StateOffline ConnectionState = "offline"
@@ -26,12 +28,17 @@ const (
 	StateCatchingUp ConnectionState = "catching_up"
 	// StateLive means that events arrive as they are confirmed.
 	StateLive ConnectionState = "live"
+	// StateForbidden is StateLive while nodes refuse the pushes, because the token
+	// lacks the write right or binds another client ID. The Store keeps asking for a new one.
+	StateForbidden ConnectionState = "forbidden"
 	// StateStale means that the node has no contact with a majority of the replicas.
 	StateStale ConnectionState = "stale"
 	// StateStopped means that sync has ended for good. LastError is ErrClosed,
 	// ErrStorage, ErrHistoryMismatch, a *ReducerError or a deleted store's *ServerError.
 	StateStopped ConnectionState = "stopped"
 )
+
+func (s ConnectionState) isAtHead() bool { return s == StateLive || s == StateForbidden }
 
 // Status describes the progress of sync.
 type Status struct {
@@ -49,6 +56,9 @@ type Status struct {
 	CatchUpProgress float64
 	// PendingCount is the number of commits without an outcome.
 	PendingCount int
+	// UnrecoverableCount is the number of this client's confirmed events that the server
+	// has lost and RecoverySnapshot lacked. It is 0 until the Store has first been live.
+	UnrecoverableCount int
 	// LastError is the latest obstacle to sync, or nil once that is overcome.
 	LastError error
 }
@@ -64,7 +74,8 @@ func (s *Store) getStatus() Status {
 	core := &s.machineStatus
 	status := Status{
 		Cursor: core.Cursor, HeadSeq: max(core.HeadSeq, core.Cursor.Seq), CatchUpProgress: 1, PendingCount: len(s.pending),
-		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.connectionErr, core.PushError),
+		UnrecoverableCount: core.UnrecoverableCount,
+		LastError:          cmp.Or(s.storageErr, context.Cause(s.ctx), s.callbackErr, s.connectionErr, core.PushError),
 	}
 	if status.Lag = status.HeadSeq - status.Cursor.Seq; status.Lag > 0 && !core.IsLive {
 		status.CatchUpProgress = 1 - float64(status.Lag)/float64(status.HeadSeq-s.catchUpStartSeq)
@@ -81,6 +92,8 @@ func (s *Store) getStatus() Status {
 		status.State = StateUnauthenticated
 	case !core.IsWelcomed:
 		status.State = StateConnecting
+	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
+		status.State = StateForbidden
 	case core.IsLive:
 		status.State = StateLive
 	case s.isNodeStale:

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -39,19 +40,26 @@ func (s Storage) open(initial *storedState) (*sqliteDatabase, *storedState, erro
 
 type storedState struct {
 	storeID, clientID string
+	origin            identityOrigin
 	syncstate.State
-	retained retainedLog
-	drops    []eventstream.Drop
+	own            ownLog
+	isStoreDeleted bool
+	retained       retainedLog
+	drops          []eventstream.Drop
 }
 
 type storageChange struct {
 	commits []*Receipt
+	// isStoreDeleted is nil if it has not changed.
+	isStoreDeleted *bool
 	// checkpoint may be nil. The fields below belong to it.
 	checkpoint *summedCheckpoint
 	// confirmed holds consecutive batches that end at the checkpoint's cursor.
 	confirmed []confirmedBatch
 	// retainedAfterSeq is the last confirmed event that need not be kept.
 	retainedAfterSeq uint64
+	// own is nil if the client has no new confirmed events.
+	own *ownLog
 }
 
 // newStoredState validates options and returns the state of a new storage.
@@ -61,6 +69,12 @@ func newStoredState(options *Options) (*storedState, error) {
 		return nil, err
 	}
 	start := cmp.Or(options.Start, &Snapshot{})
+	recovery := cmp.Or(start.Recovery, &Recovery{})
+	state.origin = identityOrigin{IsChosen: options.ClientID != "", FormerClientID: recovery.FormerClientID}
+	if start.Recovery != nil {
+		state.Recovery = new(recovery.History)
+		state.Recovery.StartTime = time.Now().Round(0) // The monotonic clock stops while a device sleeps.
+	}
 	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
 	entries := make([]keyvalue.Entry, 0, len(start.View))
 	for key, value := range start.View {
@@ -84,7 +98,9 @@ func newStoredState(options *Options) (*storedState, error) {
 			return nil, fmt.Errorf("Start.Pending: event %q appears twice: %w", event.ID, ErrInvalid)
 		}
 		isUsed[event.ID], event.Seq = true, 0
-		state.Pending = append(state.Pending, syncstate.Pending{Event: eventlog.NewRecord(&event).Event})
+		state.Pending = append(state.Pending, syncstate.Pending{
+			Event: eventlog.NewRecord(&event).Event, Metadata: syncstate.Metadata{GroupID: recovery.GroupIDs[event.ID]},
+		})
 	}
 	return state, nil
 }

@@ -16,7 +16,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -32,6 +31,9 @@ type Store struct {
 	// database is nil for InMemory.
 	database *sqliteDatabase
 	idPrefix string
+	// hasFormerEvents belongs to the sync goroutine; see delayFormerEvents.
+	hasFormerEvents bool
+	formerClientID  string
 	// ctx ends when sync stops for good. Its cause is the reason.
 	ctx       context.Context
 	stop      context.CancelCauseFunc
@@ -49,6 +51,8 @@ type Store struct {
 	flushTime  time.Time
 	// undelivered holds the effects that wait for the callbacks.
 	undelivered []syncstate.Effects
+	// callbackErr is the panic of a callback that has not returned since.
+	callbackErr error
 	// changed is closed by the next change. It is nil while nobody waits.
 	changed chan struct{}
 
@@ -60,6 +64,7 @@ type Store struct {
 	unresolved eventstream.IDList
 	drops      []eventstream.Drop
 
+	own      ownLog
 	retained retainedLog
 	// streamBacklogs holds, for each live stream, the latest events that it has not read.
 	streamBacklogs []*retainedLog
@@ -93,32 +98,35 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.ClientID != "" && options.ClientID != state.clientID {
-		err := fmt.Errorf("the storage belongs to client %q, not %q: %w", state.clientID, options.ClientID, ErrInvalid)
-		return nil, errors.Join(err, database.close())
-	}
 	options.ClientID, options.Start = state.clientID, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)
+	options.RecoverySize = cmp.Or(options.RecoverySize, max(defaultRecoverySize, options.RetainedSize))
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{
 		options: options, endpoint: endpoint, database: database, idPrefix: newRandomID() + ".",
-		drops: state.drops, retained: state.retained,
+		drops: state.drops, retained: state.retained, formerClientID: state.origin.FormerClientID,
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	s.savedSeq, s.catchUpStartSeq = state.Cursor.Seq, state.Cursor.Seq
+	s.isStoreDeleted, s.isDeletionSaved = state.isStoreDeleted, state.isStoreDeleted
 	for _, pending := range state.Pending {
+		if s.formerClientID != "" && (pending.Event.ClientID == s.formerClientID || pending.BaseSeq == nil) {
+			s.hasFormerEvents, pending.Event.ClientID = true, options.ClientID
+		}
 		receipt := s.newReceipt(&pending.Event)
 		receipt.metadata = pending.Metadata
 		s.pendingSize += len(receipt.record.Bytes)
 		s.addPending(receipt)
 	}
 	s.machine = syncstate.New(syncstate.Config{
-		StoreID: options.StoreID, ClientID: options.ClientID,
-		Reduce: options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.DecodeCache,
+		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
+		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
+		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.DecodeCache,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
+	s.loadOwnEvents(state.own)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup = make(chan struct{}, 1)
 	// Stored outcomes may be ready for OnOutcome without a connection.
@@ -214,35 +222,6 @@ func (s *Store) flushAtDeadline() {
 	}
 }
 
-// deliverEffects runs the callbacks, and only then lets the checkpoint forget
-// their outcomes. It runs on the sync goroutine, which holds the mutex before and
-// after. Only Open and messages from a node cause such effects.
-func (s *Store) deliverEffects() {
-	for index := 0; index < len(s.undelivered); index++ {
-		effects := s.undelivered[index]
-		s.runCallbacks(&effects)
-		if effects.Checkpoint != nil {
-			s.resolveReceipts(effects.Checkpoint.Outcomes)
-			s.addCheckpoint(effects.Checkpoint)
-		}
-	}
-	clear(s.undelivered)
-	s.undelivered = s.undelivered[:0]
-}
-
-func (s *Store) runCallbacks(effects *syncstate.Effects) {
-	s.mutex.Unlock()
-	defer s.mutex.Lock()
-	if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 {
-		s.options.OnConfirmed(effects.Confirmed)
-	}
-	if s.options.OnOutcome != nil && effects.Checkpoint != nil {
-		for _, outcome := range effects.Checkpoint.Outcomes {
-			s.options.OnOutcome(outcome)
-		}
-	}
-}
-
 func (s *Store) retainEvents(start, end Cursor, records []Record) {
 	if s.options.RetainedSize < 0 && len(s.streamBacklogs) == 0 {
 		s.retained = retainedLog{}
@@ -253,31 +232,6 @@ func (s *Store) retainEvents(start, end Cursor, records []Record) {
 	for _, backlog := range s.streamBacklogs {
 		backlog.add(batch, maxStreamBacklogSize)
 	}
-}
-
-// RecoverySnapshot returns the Start for a new storage, with the same ClientID,
-// after sync has stopped with ErrHistoryMismatch. It begins at the start of the log.
-// Its pending events are this client's retained confirmed events and then its
-// pending ones, with their IDs. Those that the server still has are confirmed
-// where they are. The others are rebased and committed again.
-func (s *Store) RecoverySnapshot() *Snapshot {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isPending := make(map[string]bool, len(s.pending))
-	for _, receipt := range s.pending {
-		isPending[receipt.ID] = true
-	}
-	snapshot := &Snapshot{}
-	for _, record := range s.retained.decodeAll() {
-		if record.ClientID == s.options.ClientID && !isPending[record.ID] {
-			record.Seq = 0
-			snapshot.Pending = append(snapshot.Pending, record.Event)
-		}
-	}
-	for _, receipt := range s.pending {
-		snapshot.Pending = append(snapshot.Pending, receipt.record.Event)
-	}
-	return snapshot
 }
 
 // RetainedEvents returns the latest confirmed events of all clients, as far as

@@ -147,7 +147,7 @@ func checkEnd(position Cursor, snapshot storeSnapshot) (isAtEnd bool, err error)
 func signalFreshness(c *consumer, snapshot storeSnapshot, isFinal bool) error {
 	isProgressing := snapshot.State == StateCatchingUp || (snapshot.State == StateConnecting && snapshot.LastError == nil)
 	switch {
-	case snapshot.State == StateLive:
+	case snapshot.State.isAtHead():
 		return c.signal(MessageCaughtUp, "")
 	case isProgressing && !isFinal && c.lastSignal == "":
 		return nil
@@ -158,7 +158,7 @@ func signalFreshness(c *consumer, snapshot storeSnapshot, isFinal bool) error {
 // readConfirmed returns up to maxCount of the events from after to the snapshot's
 // cursor, and at least one if there are any. backlog may hold more than the Store retains.
 func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeSnapshot, maxCount int, backlog *retainedLog) ([]Record, error) {
-	if after.Seq > snapshot.Cursor.Seq && snapshot.State == StateLive {
+	if after.Seq > snapshot.Cursor.Seq && snapshot.State.isAtHead() {
 		// After a crash the device is behind its consumers for a while. If it is live
 		// and still behind, only the server can tell whether the cursor is foreign.
 		if _, err := s.fetchBatches(ctx, after, after.Seq); errors.Is(err, ErrHistoryMismatch) {

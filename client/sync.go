@@ -164,6 +164,9 @@ func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
 	s.deliverEffects()
 	code := getErrorCode(err)
 	_, isReducerErr := errors.AsType[*ReducerError](err)
+	if code == wire.CodeStoreDeleted {
+		s.setStoreDeleted(true)
+	}
 	switch {
 	case isReducerErr || code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
 		s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
@@ -178,6 +181,9 @@ func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
 
 // runConnection returns how long the connection lasted after its Welcome, and why it ended.
 func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
+	if err := s.delayFormerEvents(ctx); err != nil {
+		return 0, err
+	}
 	token, err := s.endpoint.getToken(ctx)
 	if err != nil {
 		return 0, err
@@ -239,12 +245,19 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr = nil
+		s.setStoreDeleted(false)
 		connection.setHeartbeatInterval(time.Duration(body.Welcome.GetHeartbeatIntervalMs()) * time.Millisecond)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:
 		s.connectionErr = nil
 		s.notifyChange()
 		s.scheduleRefresh(connection, body.TokenAccepted.GetTokenLifetimeMs())
+	case *wire.ServerMessage_Restart:
+		if body.Restart.GetCode() == wire.CodeForbidden && s.options.Server.Token != nil {
+			// The next token may permit the push.
+			stopTimer(&s.refreshTimer)
+			s.refreshTimer = time.AfterFunc(minRefreshDelay, func() { s.refreshToken(connection, 0) })
+		}
 	case *wire.ServerMessage_Heartbeat:
 		connection.setHeartbeatInterval(time.Duration(body.Heartbeat.GetHeartbeatIntervalMs()) * time.Millisecond)
 		if isStale := !body.Heartbeat.GetIsCurrent(); isStale != s.isNodeStale {

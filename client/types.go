@@ -98,6 +98,10 @@ var (
 	ErrTooLarge = eventlog.ErrTooLarge
 	// ErrHistoryMismatch marks a cursor that is not in the server's history.
 	ErrHistoryMismatch = eventlog.ErrHistoryMismatch
+	// ErrAwaitingRecovery marks a recovered event that waits; see Options.RecoveryTimeout.
+	ErrAwaitingRecovery = syncstate.ErrAwaitingRecovery
+	// ErrCallback marks a panic of OnConfirmed or OnOutcome. The Store repeats the call.
+	ErrCallback = errors.New("callback failed")
 	// ErrClosed marks a call on a closed Store.
 	ErrClosed = errors.New("store is closed")
 	// ErrOffline marks a read that needs the server while the Store is offline.

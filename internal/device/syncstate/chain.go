@@ -162,6 +162,9 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		// Otherwise the offer stays open, and the chain keeps its position, until the queue changes.
 		return false
 	}
+	if m.holdReplay(now) {
+		return false
+	}
 	if c.offer = nil; c.size > wire.MaxChainSize {
 		m.failChain(now, 0)
 		return false
@@ -176,7 +179,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 // those are only the leading ones with keys, which the backlog rarely touches.
 func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	c := &m.connection.chain
-	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq {
+	if now.Before(c.retryTime) || m.cursor.Seq < max(c.minSeq, m.minPushSeq) {
 		return nil
 	}
 	size := c.size
@@ -184,7 +187,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		if pending.outcome != nil {
 			continue
 		}
-		if size >= c.getInFlightLimit() || c.eventCount+len(selected) >= wire.MaxChainEventCount ||
+		if size >= c.getInFlightLimit() || c.eventCount+len(selected) >= wire.MaxChainEventCount || !m.hasReachedBase(pending) ||
 			(!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore()) {
 			break
 		}
@@ -210,16 +213,20 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
 	}
 	c := &m.connection.chain
-	if c.eventCount == 0 {
-		// With nothing in flight, a new chain lets the server forget idle devices.
-		c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
-	}
-	push := &wire.Push{Chain: c.number, BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
+	push := &wire.Push{BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	for _, pending := range selected {
 		if len(push.Versions) > 0 && c.size >= c.getInFlightLimit() {
 			break // replacements are larger than their originals
 		}
-		pending.sent, pending.chainIndex = m.replayStep(pending), c.nextIndex
+		result := m.replayStep(pending)
+		if m.holdVersion(now, pending, result) {
+			break
+		}
+		if c.eventCount == 0 {
+			// With nothing in flight, a new chain lets the server forget idle devices.
+			c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
+		}
+		pending.sent, pending.chainIndex = result, c.nextIndex
 		c.nextIndex++
 		c.eventCount++
 		c.size += len(pending.sent.record.Bytes)
@@ -229,5 +236,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		}
 		push.Versions = append(push.Versions, message)
 	}
-	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	if push.Chain = c.number; len(push.Versions) > 0 {
+		m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	}
 }

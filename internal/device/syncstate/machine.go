@@ -37,6 +37,13 @@ type Machine struct {
 	isLocalStale bool
 	scratch      scratchView
 
+	// recovery may be nil.
+	recovery *recoveryProgress
+	// ownEvents belongs to the next checkpoint.
+	ownEvents   []OwnEvent
+	hasBeenLive bool
+	minPushSeq  uint64
+
 	connection connection
 	headSeq    uint64
 	pushError  error
@@ -53,11 +60,15 @@ type connection struct {
 	queue                 tentative.Queue
 	// waitStartTime is when the device began to wait for announced data, or zero.
 	waitStartTime time.Time
-	chain         chain
+	// baseWaitStartTime is when it began to wait for the base of a pending event, or zero.
+	baseWaitStartTime time.Time
+	chain             chain
 }
 
 // isInStep reports whether the connection delivers live updates.
 func (c *connection) isInStep() bool { return c.queue.Term != 0 }
+
+func (c *connection) isLive() bool { return c.isInStep() && c.isCurrent }
 
 // New returns a disconnected Machine. A zero state.Cursor is the start of the log.
 func New(config Config, state State) *Machine {
@@ -69,7 +80,7 @@ func New(config Config, state State) *Machine {
 	}
 	m := &Machine{
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
-		confirmed: &layer{stored: state.View},
+		confirmed: &layer{stored: state.View}, recovery: newRecoveryProgress(state.Recovery),
 	}
 	m.local.base, m.scratch.base = m.confirmed, m.confirmed
 	for _, pending := range state.Pending {
@@ -79,7 +90,9 @@ func New(config Config, state State) *Machine {
 }
 
 // Commit adds a valid event that is already durable to the pending events.
-func (m *Machine) Commit(event eventlog.Event) { m.addPending(Pending{Event: event}) }
+func (m *Machine) Commit(event eventlog.Event) {
+	m.addPending(Pending{Event: event, Metadata: Metadata{BaseSeq: new(m.cursor.Seq)}})
+}
 
 // Connect starts a new connection and queues its Hello.
 func (m *Machine) Connect(_ time.Time, token string) {
@@ -104,10 +117,12 @@ func (m *Machine) send(message *wire.ClientMessage) {
 // Flush does the work that the inputs since the last call require, once for all of them.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.deadline = time.Time{}
+	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
 	m.effects.Checkpoint = m.takeCheckpoint()
 	if m.connection.isWelcomed {
 		m.advanceChain(now)
 		m.checkDelivery(now)
+		m.checkBase(now)
 	}
 	effects := m.effects
 	m.effects, m.lastBatchSize = Effects{}, min(len(effects.Confirmed), 64)
@@ -121,13 +136,19 @@ func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.d
 
 func (m *Machine) takeCheckpoint() *Checkpoint {
 	outcomes, deferred := m.pending.takeOutcomes(m.cursor.Seq)
-	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 {
+	recovery := m.takeRecovery()
+	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil {
 		return nil
 	}
 	m.checkpointCursor = m.cursor
 	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
 	changes := m.confirmed.mergeIntoStored()
-	return &Checkpoint{Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred}
+	checkpoint := &Checkpoint{
+		Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred,
+		OwnEvents: m.ownEvents, Recovery: recovery,
+	}
+	m.ownEvents = nil
+	return checkpoint
 }
 
 // ConfirmedView returns the state at the cursor. It is valid until the next input.
@@ -151,6 +172,6 @@ func (m *Machine) PendingEvents() []eventlog.Record {
 func (m *Machine) Status() Status {
 	return Status{
 		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: m.pushError,
-		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isInStep() && m.connection.isCurrent,
+		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(), UnrecoverableCount: m.recovery.countUnrecoverable(),
 	}
 }

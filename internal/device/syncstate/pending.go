@@ -9,6 +9,7 @@ import (
 // pendingEvent is an event from its commit until its outcome is reported.
 type pendingEvent struct {
 	original eventlog.Record
+	metadata Metadata
 	// position counts the events committed before this one, since New.
 	position int
 	// sent is the version that the open chain has at chainIndex, or nil.
@@ -37,7 +38,7 @@ func (m *Machine) addPending(pending Pending) {
 		list.byID = map[string]*pendingEvent{}
 	}
 	pending.Event.ClientID, pending.Event.Seq = m.config.ClientID, 0
-	added := &pendingEvent{original: eventlog.NewRecord(&pending.Event), position: list.nextPosition, outcome: pending.Outcome}
+	added := &pendingEvent{original: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata, position: list.nextPosition, outcome: pending.Outcome}
 	list.nextPosition++
 	list.events = append(list.events, added)
 	list.byID[added.original.ID] = added
@@ -45,7 +46,7 @@ func (m *Machine) addPending(pending Pending) {
 
 // findUnresolved returns the pending event with this identity, unless it has an outcome.
 func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
-	if clientID != m.config.ClientID {
+	if !m.IsOwnClient(clientID) {
 		return nil
 	}
 	if found := m.pending.byID[id]; found != nil && found.outcome == nil {
@@ -57,7 +58,10 @@ func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
 // resolveConfirmed accepts any version in the log as the event's outcome.
 func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Event) {
 	record := eventlog.NewRecord(logged)
-	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: !bytes.Equal(record.Bytes, resolved.original.Bytes)}, record.Seq)
+	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.Bytes, GroupID: resolved.metadata.GroupID})
+	original := &resolved.original
+	isReplaced := record.Type != original.Type || !bytes.Equal(record.Data, original.Data) || !record.ConflictKeys.Equal(original.ConflictKeys)
+	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced}, record.Seq)
 }
 
 func (m *Machine) resolveDropped(resolved *pendingEvent, seq uint64) {

@@ -115,6 +115,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	firstIndex := len(m.effects.Confirmed)
 	m.headSeq = max(m.headSeq, end.Seq)
 	m.isLocalStale = m.isLocalStale || len(records) > firstIndex
+	m.recovery.checkAnchor(m.cursor, records[firstIndex:])
 	for index := firstIndex; index < len(records); index++ {
 		event := &records[index].Event
 		if err := m.reduceForeign(m.confirmed, event); err != nil {
@@ -125,6 +126,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 			return &ReducerError{Seq: event.Seq, Err: err}
 		}
 		m.scratch.confirm(&records[index])
+		m.observeConfirmed(&records[index])
 		if own := m.findUnresolved(event.ClientID, event.ID); own != nil {
 			m.resolveConfirmed(own, event)
 		}

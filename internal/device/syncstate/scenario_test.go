@@ -1,6 +1,7 @@
 package syncstate_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -70,6 +71,9 @@ func (s *scenario) runStep(t *testing.T, step *datadriven.TestData) string {
 	} else if status.IsWelcomed {
 		line += " welcomed"
 	}
+	if status.UnrecoverableCount > 0 {
+		line += fmt.Sprintf(" unrecoverable=%d", status.UnrecoverableCount)
+	}
 	if !deadline.IsZero() {
 		line += fmt.Sprintf(" deadline=%d", deadline.Sub(s.now).Milliseconds())
 	}
@@ -83,9 +87,12 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 	switch c.name {
 	case "open":
 		s.openDevice(c)
+	case "recover":
+		s.flushDevice()
+		s.recoverDevice(c)
 	case "commit":
 		for _, record := range parseEvents(c.words) {
-			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event})
+			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq)}})
 			s.machine.Commit(record.Event)
 		}
 	case "connect":
@@ -120,14 +127,40 @@ func (s *scenario) openDevice(c command) {
 	}
 	s.unsaved = nil
 	s.machine = syncstate.New(syncstate.Config{
-		StoreID: scenarioStoreID, ClientID: "me", Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
+		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"], RecoveryTimeout: time.Hour,
+		Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
 		SkipEvent: func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
-	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending})
+	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery})
+}
+
+func (s *scenario) recoverDevice(c command) {
+	s.saveCheckpoints()
+	log, startSeq := s.server.log[:s.saved.Cursor.Seq], c.getNumber("retained_after")
+	var (
+		pending   []syncstate.Pending
+		discarded syncstate.EventRange
+	)
+	for index, record := range log {
+		switch seq := uint64(index + 1); {
+		case record.ClientID != "me":
+		case seq <= c.getNumber("own_after"):
+			discarded = discarded.Merge(syncstate.EventRange{FirstSeq: seq, LastSeq: seq, EventCount: 1})
+		default:
+			pending = append(pending, syncstate.Pending{Event: record.Event})
+		}
+	}
+	for _, event := range s.saved.Pending {
+		pending = append(pending, syncstate.Pending{Event: event.Event, Metadata: syncstate.Metadata{GroupID: event.GroupID}})
+	}
+	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], discarded)
+	recovery.StartTime = s.now
+	s.saved = syncstate.State{View: new(keyvalue.Table), Pending: pending, Recovery: &recovery}
+	s.openDevice(c)
 }
 
 func (s *scenario) saveCheckpoints() {
 	for _, checkpoint := range s.unsaved {
-		s.saved.Cursor = checkpoint.Cursor
+		s.saved.Cursor, s.saved.Recovery = checkpoint.Cursor, cmp.Or(checkpoint.Recovery, s.saved.Recovery)
 		s.saved.View.Apply(checkpoint.ViewChanges)
 		for _, outcome := range checkpoint.DeferredOutcomes {
 			index := slices.IndexFunc(s.saved.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == outcome.Event.ID })
@@ -277,6 +310,8 @@ func classifyError(err error) string {
 	switch {
 	case errors.Is(err, eventlog.ErrHistoryMismatch):
 		return "history_mismatch"
+	case errors.Is(err, syncstate.ErrAwaitingRecovery):
+		return "awaiting_recovery"
 	case errors.Is(err, errConstraint):
 		return "reducer"
 	case errors.Is(err, eventlog.ErrCorrupt) || errors.Is(err, eventlog.ErrInvalid):

@@ -3,6 +3,7 @@ package syncstate
 import (
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -96,6 +97,8 @@ type State struct {
 	View *keyvalue.Table
 	// Pending is in commit order.
 	Pending []Pending
+	// Recovery is nil unless the storage began with a recovery from another history.
+	Recovery *Recovery
 }
 
 // Checkpoint is a change to State that must be stored atomically. Losing the
@@ -111,6 +114,10 @@ type Checkpoint struct {
 	// DeferredOutcomes become the Pending.Outcome of their events. Each appears
 	// again in Outcomes of this or a later checkpoint.
 	DeferredOutcomes []Outcome
+	// OwnEvents lists the newly confirmed events of this client.
+	OwnEvents []OwnEvent
+	// Recovery, if not nil, replaces State.Recovery. It must not be modified.
+	Recovery *Recovery
 }
 
 // Effects is the output of Machine.Flush.
@@ -128,6 +135,10 @@ type Effects struct {
 // Config configures a Machine.
 type Config struct {
 	StoreID, ClientID string
+	// FormerClientID, if not empty, is another ID under which the log may hold pending events.
+	FormerClientID string
+	// RecoveryTimeout is how long a recovered event waits for those of other devices.
+	RecoveryTimeout time.Duration
 	// Reduce may be nil: the view then stays as it is.
 	Reduce Reducer
 	// Rebase may be nil: every event is then kept.
@@ -145,6 +156,8 @@ type Status struct {
 	// HeadSeq is the highest confirmed sequence number that a node has reported.
 	HeadSeq      uint64
 	PendingCount int
+	// UnrecoverableCount counts the own events that neither the server nor the device has kept.
+	UnrecoverableCount int
 	// IsWelcomed reports that a node accepted the current connection.
 	IsWelcomed bool
 	// IsLive reports that catch-up has ended and that the node is in contact with

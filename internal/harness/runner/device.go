@@ -75,6 +75,7 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
 		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline, DecodeCache: d.store.decodeCache,
+		RecoverySize: -1,
 	}
 	if !hasReader {
 		options.RetainedSize = -1

@@ -143,7 +143,7 @@ func (d *device) commit() {
 	d.isReading = false
 	d.world.log("%s commits %s %s %s %q", d.name, event.ID, event.Type, event.Data, event.ConflictKeys)
 	d.recorder.RecordCommit(d.world.now, &event, onConflict)
-	d.disk.Pending = append(d.disk.Pending, syncstate.Pending{Event: event})
+	d.disk.Pending = append(d.disk.Pending, syncstate.Pending{Event: event, Metadata: syncstate.Metadata{BaseSeq: new(d.machine.Status().Cursor.Seq)}})
 	d.commitCount++
 	d.machine.Commit(event)
 	d.requestFlush()

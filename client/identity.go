@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+)
+
+// randomIDPattern matches the results of newRandomID.
+var randomIDPattern = regexp.MustCompile(`^[\w-]{12}$`)
+
+// identityOrigin says where the client ID of a storage came from.
+type identityOrigin struct {
+	// IsChosen reports that the app set the ID. Schema version 2 did not record that.
+	IsChosen bool `json:"is_chosen"`
+	// FormerClientID is the random ID that the chosen one has replaced.
+	FormerClientID string `json:"former_client_id,omitempty"`
+}
+
+// adoptClientID lets Options.ClientID replace a random ID, which a token may not
+// permit. A chosen ID is never replaced: its events might pass for another user's.
+func (t *sqliteTransaction) adoptClientID(state, initial *storedState) {
+	t.loadProperty(identityProperty, &state.origin)
+	switch {
+	case t.err != nil || !initial.origin.IsChosen || initial.clientID == state.clientID:
+	case state.origin.IsChosen || !randomIDPattern.MatchString(state.clientID):
+		t.err = fmt.Errorf("the storage belongs to client %q, not %q: %w", state.clientID, initial.clientID, ErrInvalid)
+	default:
+		state.clientID, state.origin = initial.clientID, identityOrigin{IsChosen: true, FormerClientID: state.clientID}
+		t.execute(`UPDATE device SET client_id = ?`, state.clientID)
+		t.saveProperty(identityProperty, state.origin)
+	}
+}
+
+// delayFormerEvents makes the events that were committed under the former client ID
+// wait for the current head. The log may hold them under that ID, and the server
+// would not recognize them as duplicates.
+func (s *Store) delayFormerEvents(ctx context.Context) error {
+	if !s.hasFormerEvents {
+		return nil
+	}
+	head, err := s.endpoint.getAPI().ReadHead(ctx, s.options.StoreID)
+	if err != nil {
+		return exposeServerError(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machine.DelayPushes(head.Seq)
+	s.hasFormerEvents = false
+	return nil
+}

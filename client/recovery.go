@@ -1,0 +1,67 @@
+package client
+
+import (
+	"bytes"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// Recovery is the part of a RecoverySnapshot that describes the lost history. Apps
+// pass it on unchanged. It can be encoded as JSON.
+type Recovery struct {
+	History syncstate.Recovery `json:"history"`
+	// GroupIDs maps the ID of each event of an atomic commit to that of its first event.
+	GroupIDs map[string]string `json:"group_ids,omitempty"`
+	// FormerClientID is the random ID that the storage had before Options.ClientID replaced it.
+	FormerClientID string `json:"former_client_id,omitempty"`
+}
+
+// RecoverySnapshot returns the Start for a new storage, with the same ClientID,
+// after sync has stopped with ErrHistoryMismatch. It begins at the start of the log.
+// Its pending events are this client's confirmed events (see Options.RecoverySize)
+// and then its pending ones, with their IDs. Those that the server still has are
+// confirmed where they are. The others are rebased and committed again (see
+// Options.RecoveryTimeout). The new Store's Status.UnrecoverableCount reports the rest.
+func (s *Store) RecoverySnapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := s.machineStatus.Cursor
+	if len(s.retained.batches) > 0 {
+		start = s.retained.batches[0].start
+	}
+	snapshot := &Snapshot{Recovery: &Recovery{
+		History:  s.machine.DescribeHistory(start, s.retained.decodeAll(), s.own.discarded),
+		GroupIDs: map[string]string{}, FormerClientID: s.formerClientID,
+	}}
+	isListed := map[string]bool{}
+	addEvent := func(event Event, groupID string) {
+		if !isListed[event.ID] {
+			isListed[event.ID], event.ClientID = true, s.options.ClientID
+			snapshot.Pending = append(snapshot.Pending, event)
+		}
+		if groupID != "" {
+			snapshot.Recovery.GroupIDs[event.ID] = groupID
+		}
+	}
+	for _, own := range s.own.events {
+		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
+		addEvent(record.Event, own.GroupID)
+	}
+	for _, receipt := range s.pending {
+		addEvent(receipt.record.Event, receipt.metadata.GroupID)
+	}
+	return snapshot
+}
+
+// loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
+func (s *Store) loadOwnEvents(stored ownLog) {
+	var events []syncstate.OwnEvent
+	for _, record := range s.retained.decodeAll() {
+		if record.Seq > stored.getLastSeq() && s.machine.IsOwnClient(record.ClientID) {
+			events = append(events, syncstate.OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
+		}
+	}
+	s.own = stored
+	s.own.add(events, s.options.RecoverySize)
+}

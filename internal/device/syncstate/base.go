@@ -1,0 +1,45 @@
+package syncstate
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// baseTimeout is how long a live connection may lack events that the device has
+// seen before. A node that is cut off reports so much sooner.
+const baseTimeout = time.Minute
+
+// hasReachedBase reports whether the confirmed view is as recent as the one that
+// pending was committed on. The server checks a replay only within the event's
+// scope, so it would accept a decision that an older view has caused.
+func (m *Machine) hasReachedBase(pending *pendingEvent) bool {
+	if pending.metadata.BaseSeq == nil {
+		return m.hasBeenLive
+	}
+	return m.cursor.Seq >= *pending.metadata.BaseSeq
+}
+
+// DelayPushes makes all pushes wait until the cursor has reached seq.
+func (m *Machine) DelayPushes(seq uint64) { m.minPushSeq = seq }
+
+// checkBase detects a log that was restored to a position between the stored
+// cursor and the base of a pending event, which the handshake cannot notice.
+func (m *Machine) checkBase(now time.Time) {
+	c, index := &m.connection, m.findUnsentIndex()
+	if !c.isLive() || m.headSeq > m.cursor.Seq || index == len(m.pending.events) || m.hasReachedBase(m.pending.events[index]) {
+		c.baseWaitStartTime = time.Time{}
+		return
+	}
+	if c.baseWaitStartTime.IsZero() {
+		c.baseWaitStartTime = now
+	}
+	if deadline := c.baseWaitStartTime.Add(baseTimeout); now.Before(deadline) {
+		m.setDeadline(deadline)
+		return
+	}
+	pending := m.pending.events[index]
+	m.effects.Err = fmt.Errorf("event %q was committed at seq %d, but the log ends at seq %d: %w",
+		pending.original.ID, *pending.metadata.BaseSeq, m.cursor.Seq, eventlog.ErrHistoryMismatch)
+}

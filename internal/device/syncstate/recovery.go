@@ -1,0 +1,233 @@
+package syncstate
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// ErrAwaitingRecovery marks a recovered event that waits for the lost events of other devices.
+var ErrAwaitingRecovery = errors.New("waiting for other devices to recover")
+
+// Recovery is what a device knows of the history that the server has lost. Its
+// recovered events are the pending ones without a BaseSeq. It is stored as JSON.
+type Recovery struct {
+	// StartTime is when Config.RecoveryTimeout began.
+	StartTime time.Time `json:"start_time"`
+	// Anchor is the position in the old history after which Awaited is complete. It
+	// is nil once the new history has passed through it.
+	Anchor *eventlog.Cursor `json:"anchor,omitempty"`
+	// Awaited lists, in their old order, the events that the new history has not shown yet.
+	Awaited []AwaitedEvent `json:"awaited,omitempty"`
+	// Discarded counts the own events that the device has not retained and the new history has not shown yet.
+	Discarded EventRange `json:"discarded"`
+	// HasReachedHead reports that the device has read the new history to its end.
+	HasReachedHead bool `json:"has_reached_head,omitempty"`
+}
+
+// AwaitedEvent is another client's event that preceded the recovered event DependentID.
+type AwaitedEvent struct {
+	ClientID    string `json:"client_id"`
+	ID          string `json:"id"`
+	DependentID string `json:"dependent_id"`
+}
+
+// EventRange counts a client's events from FirstSeq to LastSeq.
+type EventRange struct {
+	FirstSeq   uint64 `json:"first_seq"`
+	LastSeq    uint64 `json:"last_seq"`
+	EventCount int    `json:"event_count"`
+}
+
+// Merge returns a range with the events of both.
+func (r EventRange) Merge(other EventRange) EventRange {
+	switch {
+	case r.EventCount == 0:
+		return other
+	case other.EventCount == 0:
+		return r
+	}
+	return EventRange{min(r.FirstSeq, other.FirstSeq), max(r.LastSeq, other.LastSeq), r.EventCount + other.EventCount}
+}
+
+// OwnEvent is a confirmed event of this client.
+type OwnEvent struct {
+	Seq     uint64
+	Record  []byte
+	GroupID string
+}
+
+type eventIdentity struct{ clientID, id string }
+
+// recoveryProgress compares the new history with a Recovery.
+type recoveryProgress struct {
+	Recovery
+	awaitedIndexes map[eventIdentity]int
+	// settledCounts holds, for each client, the length of the prefix of Awaited that it has
+	// recovered. A client pushes in order, so its earlier events are confirmed or dropped.
+	settledCounts map[string]int
+	hasChanged    bool
+}
+
+func newRecoveryProgress(recovery *Recovery) *recoveryProgress {
+	if recovery == nil {
+		return nil
+	}
+	r := &recoveryProgress{Recovery: *recovery, awaitedIndexes: map[eventIdentity]int{}, settledCounts: map[string]int{}}
+	for index, awaited := range r.Awaited {
+		r.awaitedIndexes[eventIdentity{awaited.ClientID, awaited.ID}] = index
+	}
+	return r
+}
+
+// IsOwnClient reports whether this device has committed under clientID.
+func (m *Machine) IsOwnClient(clientID string) bool {
+	return clientID == m.config.ClientID || clientID == m.config.FormerClientID
+}
+
+// observeConfirmed runs before record resolves a pending event.
+func (m *Machine) observeConfirmed(record *eventlog.Record) {
+	r := m.recovery
+	if !m.IsOwnClient(record.ClientID) {
+		if r != nil {
+			if index, isAwaited := r.awaitedIndexes[eventIdentity{record.ClientID, record.ID}]; isAwaited {
+				clientID := r.Awaited[index].ClientID
+				r.settledCounts[clientID], r.hasChanged = max(r.settledCounts[clientID], index+1), true
+			}
+		}
+		return
+	}
+	if m.findUnresolved(record.ClientID, record.ID) != nil {
+		return
+	}
+	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
+	if r != nil && r.Discarded.EventCount > 0 && r.Discarded.FirstSeq <= record.Seq && record.Seq <= r.Discarded.LastSeq {
+		r.Discarded.FirstSeq, r.hasChanged = record.Seq+1, true
+		r.Discarded.EventCount--
+	}
+}
+
+// checkAnchor looks for the anchor among the positions from start to the end of records.
+func (r *recoveryProgress) checkAnchor(start eventlog.Cursor, records []eventlog.Record) {
+	if r == nil || r.Anchor == nil || r.Anchor.Seq < start.Seq || r.Anchor.Seq > start.Seq+uint64(len(records)) {
+		return
+	}
+	for _, record := range records[:r.Anchor.Seq-start.Seq] {
+		start = start.Advance(record.Bytes, 1)
+	}
+	if start == *r.Anchor {
+		r.Anchor, r.hasChanged = nil, true
+	}
+}
+
+// takeRecovery returns the state of the recovery if it has changed.
+func (m *Machine) takeRecovery() *Recovery {
+	r := m.recovery
+	if r == nil {
+		return nil
+	}
+	if m.hasBeenLive && !r.HasReachedHead {
+		r.HasReachedHead, r.hasChanged = true, true
+	}
+	if events := m.pending.events; (r.Anchor != nil || len(r.Awaited) > 0) && (len(events) == 0 || events[0].metadata.BaseSeq != nil) {
+		r.Anchor, r.Awaited, r.hasChanged = nil, nil, true
+	}
+	if !r.hasChanged {
+		return nil
+	}
+	next := r.Recovery
+	next.Awaited = nil
+	for index, awaited := range r.Awaited {
+		if index >= r.settledCounts[awaited.ClientID] {
+			next.Awaited = append(next.Awaited, awaited)
+		}
+	}
+	m.recovery = newRecoveryProgress(&next)
+	return &next
+}
+
+func (r *recoveryProgress) countUnrecoverable() int {
+	if r == nil || !r.HasReachedHead {
+		return 0
+	}
+	return r.Discarded.EventCount
+}
+
+// holdVersion reports whether result must not be sent yet: it withdraws or replaces a
+// recovered event, and the log may still lack an event that preceded it.
+func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *version) bool {
+	r := m.recovery
+	if r == nil || pending.metadata.BaseSeq != nil || bytes.Equal(result.record.Bytes, pending.original.Bytes) {
+		return false
+	}
+	isIncomplete := r.Anchor != nil
+	if len(r.Awaited) > 0 {
+		dependent := m.pending.byID[r.Awaited[0].DependentID]
+		isIncomplete = isIncomplete || dependent == nil || dependent.position <= pending.position
+	}
+	deadline := r.StartTime.Add(m.config.RecoveryTimeout)
+	if !isIncomplete || !now.Before(deadline) {
+		return false
+	}
+	m.setDeadline(deadline)
+	err := fmt.Errorf("%w until %s, because event %q does not apply to the log (%s)", ErrAwaitingRecovery,
+		deadline.UTC().Format(time.RFC3339), pending.original.ID, cmp.Or(result.dropReason, "the rebase function replaces it"))
+	// A new error value would announce a change of the status at every flush.
+	if m.pushError == nil || m.pushError.Error() != err.Error() {
+		m.pushError = err
+	}
+	return true
+}
+
+// holdReplay ends the connection if a sent version must be held. Nothing else
+// takes a chain out of the rebase queue without deciding its events.
+func (m *Machine) holdReplay(now time.Time) bool {
+	isHeld := m.recovery != nil && slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(pending *pendingEvent) bool {
+		return pending.sent != nil && m.holdVersion(now, pending, pending.sent)
+	})
+	if isHeld {
+		m.failChain(now, maxRetryDelay)
+		m.effects.Err = m.pushError
+	}
+	return isHeld
+}
+
+// DescribeHistory returns the Recovery for a new storage. retained holds the
+// confirmed events from the position start to the cursor.
+func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Record, discarded EventRange) Recovery {
+	recovery := Recovery{Anchor: &start, Discarded: discarded}
+	var dependentID string
+	for _, pending := range slices.Backward(m.pending.events) {
+		dependentID = pending.original.ID
+		if base := pending.metadata.BaseSeq; base != nil && *base > m.cursor.Seq {
+			// The events up to base are unknown, so no history must match.
+			recovery.Anchor = &eventlog.Cursor{Seq: *base}
+		}
+	}
+	// Between two own events, a client's last event stands for its earlier ones.
+	isListed := map[string]bool{}
+	for _, record := range slices.Backward(retained) {
+		if m.IsOwnClient(record.ClientID) {
+			dependentID = record.ID
+			clear(isListed)
+		} else if dependentID != "" && !isListed[record.ClientID] {
+			isListed[record.ClientID] = true
+			recovery.Awaited = append(recovery.Awaited, AwaitedEvent{record.ClientID, record.ID, dependentID})
+		}
+	}
+	slices.Reverse(recovery.Awaited)
+	if r := m.recovery; r != nil {
+		// An earlier recovery may be unfinished.
+		recovery.Anchor, recovery.Awaited = cmp.Or(r.Anchor, recovery.Anchor), slices.Concat(r.Awaited, recovery.Awaited)
+		recovery.Discarded = r.Discarded.Merge(discarded)
+	}
+	if recovery.Anchor.Seq == 0 {
+		recovery.Anchor = nil
+	}
+	return recovery
+}
