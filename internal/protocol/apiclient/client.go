@@ -121,11 +121,21 @@ func (c *Client) fetchJSON(ctx context.Context, request call, result any) error 
 		if err != nil || result == nil {
 			return err
 		}
-		if err := json.Unmarshal(body, result); err != nil {
+		switch err := json.Unmarshal(body, result); {
+		case err == nil:
+			return nil
+		case isTruncatedJSON(body):
+			return fmt.Errorf("response to %s %s ends after %d bytes: %w", request.method, request.path, len(body), io.ErrUnexpectedEOF)
+		default:
 			return permanentError{fmt.Errorf("decode response to %s %s: %w", request.method, request.path, err)}
 		}
-		return nil
 	})
+}
+
+// isTruncatedJSON detects a cut body that a proxy has forwarded as a complete one.
+func isTruncatedJSON(body []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(body)).Decode(new(json.RawMessage))
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // send returns a successful response, or an *apiwire.Error for an error status.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *Client {
@@ -111,4 +112,31 @@ func TestReadBlocksResumesAfterDamage(t *testing.T) {
 		actual = append(actual, block.Data...)
 	}
 	assert.Equal(t, expected, actual)
+}
+
+func TestOnlyCompleteResultsConfirmWrites(t *testing.T) {
+	push := apiwire.Push{ClientID: "c", Events: []eventlog.Event{{ClientID: "c", ID: "a", Type: "t", Data: []byte("1")}}}
+	const complete = `{"results":[{"id":"a","seq":7}]}`
+	client := newTestClient(t, Config{}, respondWith(http.StatusOK, ""), respondWith(http.StatusOK, complete[:20]), respondWith(http.StatusOK, complete))
+	results, err := client.Push(t.Context(), "s", push)
+	require.NoError(t, err)
+	assert.Equal(t, []apiwire.PushResult{{ID: "a", Seq: 7}}, results)
+
+	client = newTestClient(t, Config{}, respondWith(http.StatusOK, fmt.Sprintf(`{"cursor":%q,"head_seq":0}`, eventlog.StartCursor("s"))))
+	_, err = client.Push(t.Context(), "s", push)
+	require.ErrorContains(t, err, "do not confirm")
+	importer, err := client.NewImporter(t.Context(), "s", 0)
+	require.NoError(t, err)
+	require.NoError(t, importer.Add(&push.Events[0]))
+	_, err = importer.Close()
+	require.ErrorContains(t, err, "confirms only head_seq 0")
+	assert.Zero(t, importer.ConfirmedSeq())
+}
+
+func TestMessageWithoutFramingIsRefused(t *testing.T) {
+	client := newTestClient(t, Config{}, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "test/message")
+		response.Header().Set("Transfer-Encoding", "identity")
+	})
+	require.ErrorContains(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}), "may be truncated")
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -22,6 +23,12 @@ func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([
 	var response apiwire.PushResponse
 	if err := c.fetchJSON(ctx, request, &response); err != nil {
 		return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
+	}
+	isResultOf := func(result apiwire.PushResult, event eventlog.Event) bool {
+		return result.ID == event.ID && result.Seq > 0
+	}
+	if !slices.EqualFunc(response.Results, push.Events, isResultOf) {
+		return nil, fmt.Errorf("push %d events to store %q: the response's %d results do not confirm them", len(push.Events), storeID, len(response.Results))
 	}
 	return response.Results, nil
 }

@@ -183,7 +183,12 @@ func (i *Importer) compressBatches(requests chan<- importRequest) error {
 func (i *Importer) sendRequests(requests <-chan importRequest) error {
 	for request := range requests {
 		upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
-		if err := i.client.fetchJSON(i.stageContext, upload, nil); err != nil {
+		var position apiwire.Position
+		err := i.client.fetchJSON(i.stageContext, upload, &position)
+		if err == nil && position.HeadSeq < request.endSeq {
+			err = fmt.Errorf("the response confirms only head_seq %d", position.HeadSeq)
+		}
+		if err != nil {
 			return fmt.Errorf("import events %d to %d into store %q: %w", request.startSeq+1, request.endSeq, i.storeID, err)
 		}
 		i.confirmedSeq.Store(request.endSeq)

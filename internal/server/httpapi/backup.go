@@ -30,7 +30,7 @@ const (
 
 // NewBackupHandler serves backupwire.PagePath. The caller must require the admin right.
 func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.PageRequest) ([]byte, error)) http.Handler {
-	return s.newMessageHandler(maxPageRequestSize, func(ctx context.Context, body []byte) ([]byte, error) {
+	return s.newMessageHandler("backup", maxPageRequestSize, func(ctx context.Context, body []byte) ([]byte, error) {
 		request := &backupwire.PageRequest{}
 		if err := decodeMessage(body, request); err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ type RestoreTarget struct {
 // NewRestoreHandler serves backupwire.RestorePath. The caller must require the admin
 // right. A request is idempotent, and never replaces what a store already has.
 func (s *Server) NewRestoreHandler(target RestoreTarget) http.Handler {
-	return s.newMessageHandler(backupwire.MaxPageSize, func(ctx context.Context, body []byte) ([]byte, error) {
+	return s.newMessageHandler("restore", backupwire.MaxPageSize, func(ctx context.Context, body []byte) ([]byte, error) {
 		page := &backupwire.Page{}
 		if err := decodeMessage(body, page); err != nil {
 			return nil, err
@@ -94,25 +94,21 @@ func decodeMessage(body []byte, message proto.Message) error {
 }
 
 // newMessageHandler counts both bodies against the memory budget.
-func (s *Server) newMessageHandler(maxBodySize int, handle func(ctx context.Context, body []byte) ([]byte, error)) http.Handler {
+func (s *Server) newMessageHandler(endpointName string, maxBodySize int, handle func(ctx context.Context, body []byte) ([]byte, error)) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		current := &exchange{response: response, request: request}
-		current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
-		defer current.requestMemory.release()
-		body, err := readBody(request, maxBodySize, &current.requestMemory)
-		if err == nil {
-			body, err = handle(request.Context(), body)
-		}
-		if err == nil {
+		s.serveExchange(&exchange{response: response, request: request}, endpointName, func(current *exchange) error {
+			body, err := readBody(request, maxBodySize, &current.requestMemory)
+			if err == nil {
+				body, err = handle(request.Context(), body)
+			}
+			if err != nil {
+				return err
+			}
 			setContentHeaders(response, backupwire.ContentType)
 			// An empty message is valid, so a client must be able to detect a truncated one.
 			response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-			err = current.writeBody(body)
-		}
-		if err != nil && !current.hasResponded {
-			response.Header().Del("Content-Length")
-			WriteError(response, err)
-		}
+			return current.writeBody(body)
+		})
 	})
 }
 

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/gateway"
 )
 
 func TestRestoreWaitsForReleaseOfStores(t *testing.T) {
-	server := &Server{config: Config{BackendTimeout: time.Second}, requestBudget: semaphore.NewWeighted(1 << 20), responseBudget: semaphore.NewWeighted(1 << 20)}
+	server := New(Config{BackendTimeout: time.Second, Gateway: gateway.New(nil, gateway.Config{})})
 	behindCount := 0
 	handler := server.NewRestoreHandler(RestoreTarget{IsReleaseBehind: func() bool { behindCount--; return behindCount >= 0 }})
 	sendPage := func() *httptest.ResponseRecorder {

@@ -31,8 +31,7 @@ func (l logSource) findHeadAtLeast(ctx context.Context, storeID string, seq uint
 	return l.Resolve(ctx, storeID, seq, head)
 }
 
-// serveBlocks sends the blocks of a range as they are stored. A failure ends the
-// body early, which the client detects by the last block's end.
+// serveBlocks sends the blocks of a range as they are stored.
 func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	read, err := s.startBlockRead(ctx, current)
 	if err != nil {

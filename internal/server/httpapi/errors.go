@@ -63,9 +63,13 @@ func WriteError(response http.ResponseWriter, err error) {
 	case http.StatusUnauthorized:
 		response.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		response.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(failure.RetryAfter.Seconds())))))
+		response.Header().Set("Retry-After", strconv.Itoa(getRetryAfterS(failure)))
 	}
 	writeJSONStatus(response, failure.Status, apiwire.ErrorResponse{Error: failure})
+}
+
+func getRetryAfterS(failure *apiwire.Error) int {
+	return max(1, int(math.Ceil(failure.RetryAfter.Seconds())))
 }
 
 // WriteJSON responds with value and the status 200.
@@ -79,9 +83,11 @@ func writeJSONStatus(response http.ResponseWriter, status int, value any) {
 		WriteError(response, fmt.Errorf("encode %T: %w", value, err))
 		return
 	}
+	body = append(body, '\n')
 	setContentHeaders(response, jsonContentType)
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	response.WriteHeader(status)
-	_, _ = pacedWriter{response}.Write(append(body, '\n')) // It fails only if the client is gone.
+	_, _ = pacedWriter{response}.Write(body) // It fails only if the client is gone.
 }
 
 const jsonContentType = "application/json"

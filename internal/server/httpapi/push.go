@@ -53,6 +53,10 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if push.WaitForTurn {
+		// A turn for a client that has left would delay the store's other writers.
+		defer context.AfterFunc(current.request.Context(), cancel)()
+	}
 	if push.BaseCursor != nil {
 		if err := s.clusterLog.Verify(ctx, current.storeID, *push.BaseCursor, eventlog.Cursor{}); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +43,10 @@ const (
 	defaultBackendTimeout = 5 * time.Second
 	// replicaCacheSize keeps the read-ahead of a few concurrent local reads.
 	replicaCacheSize = 4 << 20
+
+	streamEndpointName = "stream"
+	// codeDisconnected counts the requests whose client closed the connection or stopped reading.
+	codeDisconnected = "disconnected"
 )
 
 // Replica reads the applied state of this node's own replicas, without asking a
@@ -80,6 +85,8 @@ type Server struct {
 	importValidators *semaphore.Weighted
 	requestCounter   *prometheus.CounterVec
 	streamTexts      textCache
+	// unframedSockets maps each *exchange with an unfinished HTTP/1.0 body to its tcpSocket.
+	unframedSockets sync.Map
 	// lifetime ends with Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -87,6 +94,7 @@ type Server struct {
 
 // exchange is an authorized request for one store, and its response.
 type exchange struct {
+	server   *Server
 	response http.ResponseWriter
 	request  *http.Request
 	storeID  string
@@ -96,6 +104,8 @@ type exchange struct {
 	requestMemory, responseMemory reservation
 	// hasResponded means that an error can no longer become the status.
 	hasResponded bool
+	// hasReportedEnd means that an endless body has told its reader why it ends.
+	hasReportedEnd bool
 }
 
 // endpoint is one method of a store's resource.
@@ -134,7 +144,7 @@ func New(config Config) *Server {
 			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush},
 		},
 		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead}},
-		"stream":     {http.MethodGet: {"stream", auth.Read, apiwire.StreamParameters, s.serveStream}},
+		"stream":     {http.MethodGet: {streamEndpointName, auth.Read, apiwire.StreamParameters, s.serveStream}},
 		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks}},
 		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock}},
 		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock}},
@@ -144,7 +154,10 @@ func New(config Config) *Server {
 }
 
 // Close ends the running requests, streams included. It does not wait for them.
-func (s *Server) Close() { s.endLifetime() }
+func (s *Server) Close() {
+	s.endLifetime()
+	s.resetUnframedSockets()
+}
 
 // EvictStore removes the blocks of a deleted store from the caches.
 func (s *Server) EvictStore(storeID string) {
@@ -166,21 +179,41 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		WriteError(response, err)
 		return
 	}
-	current := &exchange{response: response, request: request, storeID: storeID}
+	s.serveExchange(&exchange{response: response, request: request, storeID: storeID}, target.name, func(current *exchange) error {
+		return s.runEndpoint(current, target)
+	})
+}
+
+// serveExchange makes sure that the client sees a failure of handle as one. A cancelled
+// request is no exception: its client may have closed only its sending side.
+func (s *Server) serveExchange(current *exchange, endpointName string, handle func(*exchange) error) {
+	current.server = s
 	current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
 	defer current.requestMemory.release()
 	defer current.responseMemory.release()
-	code := "ok"
-	if err := s.runEndpoint(current, target); err != nil && request.Context().Err() == nil {
-		failure := classifyError(err)
-		if code = failure.Code; code == apiwire.CodeInternal && !current.hasResponded {
-			s.config.Logger.Error("HTTP request failed", "endpoint", target.name, "store", current.storeID, "error", err)
-		}
-		if !current.hasResponded {
-			WriteError(response, failure)
-		}
+	err := handle(current)
+	if err == nil {
+		s.requestCounter.WithLabelValues(endpointName, "ok").Inc()
+		current.finishBody(true)
+		return
 	}
-	s.requestCounter.WithLabelValues(target.name, code).Inc()
+	failure := classifyError(err)
+	code := failure.Code
+	if current.request.Context().Err() != nil && failure.Status == http.StatusServiceUnavailable {
+		code = codeDisconnected
+	}
+	s.requestCounter.WithLabelValues(endpointName, code).Inc()
+	if code == apiwire.CodeInternal && !current.hasResponded {
+		s.config.Logger.Error("HTTP request failed", "endpoint", endpointName, "store", current.storeID, "error", err)
+	}
+	switch {
+	case current.hasResponded:
+		current.finishBody(current.hasReportedEnd)
+	case endpointName == streamEndpointName && failure.IsTemporary() && isEventSource(current.request):
+		current.requestReconnect(failure)
+	default:
+		WriteError(current.response, failure)
+	}
 }
 
 func (s *Server) findEndpoint(response http.ResponseWriter, request *http.Request, resource string) (endpoint, error) {
@@ -216,7 +249,12 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(current.request.Context())
+	ctx := current.request.Context()
+	if current.request.Method == http.MethodPost {
+		// A client that half-closes after its body still gets the outcome. Timeouts bound the work.
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.lifetime, func() { cancel(errClosing) })()
 	if expiry := current.grant.ExpiresAt; !expiry.IsZero() {

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway"
 )
+
+const proxyBufferingHeader = "X-Accel-Buffering"
 
 // eventStream encodes the batches of a follower as Server-Sent Events.
 type eventStream struct {
@@ -46,14 +50,38 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	}
 	defer follower.Close()
 	read.setStreamHeaders(current.response, apiwire.StreamContentType)
-	current.response.Header().Set("X-Accel-Buffering", "no")
+	current.response.Header().Set(proxyBufferingHeader, "no")
 
 	stream := &eventStream{logRead: read, texts: s.streamTexts, cursor: read.start, sentCursor: read.start}
 	if err = stream.run(ctx, current, follower); err != nil && current.hasResponded {
 		reason := classifyError(cmp.Or(context.Cause(ctx), err))
-		_ = current.writeBody(apiwire.AppendStreamError(nil, reason, read.HasSignals)) // The client may be gone.
+		isSent := current.flushText(apiwire.AppendStreamError(nil, reason, read.HasSignals)) == nil
+		current.hasReportedEnd = isSent && read.UntilSeq == nil
 	}
 	return err
+}
+
+func isEventSource(request *http.Request) bool {
+	return request.Header.Get("Accept") == apiwire.StreamContentType
+}
+
+// requestReconnect reports a temporary failure as a stream that ends at once, because
+// any status but 200 stops an EventSource permanently.
+func (e *exchange) requestReconnect(failure *apiwire.Error) {
+	// Browsers add no jitter.
+	delayMs := 1000*getRetryAfterS(failure) + rand.IntN(1000)
+	body := apiwire.AppendStreamError(fmt.Appendf(nil, "retry: %d\n", delayMs), failure, e.query.HasSignals)
+	announcedSize := len(body)
+	if e.query.IsUntilHead || e.query.UntilSeq != nil {
+		// The missing byte marks the range as incomplete. After a reset, a proxy might answer 502 instead.
+		announcedSize++
+	}
+	setContentHeaders(e.response, apiwire.StreamContentType)
+	e.response.Header().Set(proxyBufferingHeader, "no")
+	e.response.Header().Set("Content-Length", strconv.Itoa(announcedSize))
+	// The next attempt may reach another node.
+	e.response.Header().Set("Connection", "close")
+	_, _ = pacedWriter{e.response}.Write(body) // It fails only if the client is gone.
 }
 
 func (s *eventStream) run(ctx context.Context, current *exchange, follower *gateway.Follower) error {

@@ -146,7 +146,7 @@ func (e *exchange) writeBody(data []byte) error {
 		return err
 	}
 	defer e.responseMemory.release()
-	e.hasResponded = true
+	e.beginBody()
 	_, err := pacedWriter{e.response}.Write(data)
 	return err
 }

@@ -78,6 +78,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	})
 	s.http = &http.Server{
 		Handler: httpapi.GuardOrigin(origins, mux), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		ConnContext: httpapi.AttachConnection,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}

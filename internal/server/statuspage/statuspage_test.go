@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/harness/testbrowser"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -37,25 +37,7 @@ type browser struct {
 	ctx context.Context
 }
 
-func startBrowser(t *testing.T) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("chromium is not installed")
-	}
-	require.NoError(t, err)
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), 4*testcluster.Timeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.WindowSize(1280, 900),
-		// The browser may reach nothing but the test's nodes.
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	ctx, cancelTab := chromedp.NewContext(ctx)
-	t.Cleanup(func() {
-		cancelTab()
-		cancelAllocator()
-		cancelTimeout()
-	})
-	return browser{t, ctx}
-}
+func startBrowser(t *testing.T) browser { return browser{t, testbrowser.Start(t)} }
 
 func (b browser) perform(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()

@@ -43,9 +43,18 @@ export class HttpClient {
     return this.#retry(() => this.#send(resource, parameters, signal), signal);
   }
 
-  /** Is like request, and also retries a body that ends early. */
+  /** Is like request, and also retries a JSON body that ends early. */
   requestText(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<string> {
-    return this.#retry(async () => readText((await this.#send(resource, parameters, signal)).body), signal);
+    return this.#retry(async () => {
+      const text = await readText((await this.#send(resource, parameters, signal)).body);
+      try {
+        // A proxy can forward a cut body as a complete one.
+        JSON.parse(text);
+      } catch (error) {
+        throw wrapError("corrupt", `decode a response of ${text.length} characters`, error);
+      }
+      return text;
+    }, signal);
   }
 
   async #retry<Result>(attempt: () => Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
