@@ -1,0 +1,75 @@
+package memory
+
+import "fmt"
+
+// Reservation is a number of bytes that one owner holds for one use. It must not be
+// copied while it holds any, and is not safe for concurrent use.
+type Reservation struct {
+	use   *Use
+	owner string
+	size  int
+}
+
+// ShortageError is the refusal of a reservation. It wraps ErrExhausted.
+type ShortageError struct {
+	UseName string
+	// Size is the refused size of the reservation, in bytes.
+	Size int
+}
+
+func (e *ShortageError) Error() string {
+	return fmt.Sprintf("reserve %d bytes for %s: %v", e.Size, e.UseName, ErrExhausted)
+}
+
+// Unwrap returns ErrExhausted.
+func (e *ShortageError) Unwrap() error { return ErrExhausted }
+
+// NewReservation returns an empty reservation.
+func (u *Use) NewReservation(owner string) Reservation { return Reservation{use: u, owner: owner} }
+
+// Size returns the reserved bytes.
+func (r *Reservation) Size() int { return r.size }
+
+// GrowTo reserves at least size bytes, or returns a *ShortageError and changes nothing.
+func (r *Reservation) GrowTo(size int) error {
+	if size <= r.size {
+		return nil
+	}
+	r.use.account.mutex.Lock()
+	defer r.use.account.unlock()
+	// A new reservation may not pass its owner's waiters, or a large one could starve.
+	isPassing := r.size == 0 && r.use.shares[r.owner].hasWaiters()
+	if isPassing || !r.canGrowTo(size) {
+		r.use.stats.RefusalCount++
+		return &ShortageError{r.use.stats.Name, size}
+	}
+	r.setSize(size)
+	return nil
+}
+
+// Resize sets the reservation to size bytes, even beyond the owner's share. It is for
+// memory that is already allocated.
+func (r *Reservation) Resize(size int) {
+	if size != r.size {
+		r.use.account.mutex.Lock()
+		defer r.use.account.unlock()
+		r.setSize(size)
+	}
+}
+
+// Release empties the reservation, which remains usable.
+func (r *Reservation) Release() { r.Resize(0) }
+
+// canGrowTo never refuses the only reservation of a use, so that a request of any size can proceed.
+func (r *Reservation) canGrowTo(size int) bool {
+	return r.use.stats.Size == r.size || r.use.shares[r.owner].getSize()+size-r.size <= r.use.getRoom()
+}
+
+func (r *Reservation) setSize(size int) {
+	owned, growth := r.use.openShare(r.owner), size-r.size
+	r.size = size
+	owned.size += growth
+	r.use.stats.Size += growth
+	r.use.account.freeSize -= growth
+	r.use.updateShare(owned)
+}
