@@ -69,6 +69,8 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
 
   /** Builds the view. It must not call the store. By default the view stays as it is. */
   readonly reduce?: Reducer<Events, Values> | undefined;
+  /** The version of `reduce`: a positive integer, by default 1. A storage of another version rebuilds its view. */
+  readonly reducerVersion?: number | undefined;
   /** Checks each pending event against those before it. It must not call the store. The default keeps all. */
   readonly rebase?: RebaseFunction<Events, Values> | undefined;
   /** Is asked whether to pass a confirmed event on which `reduce` threw. By default sync stops before it. */
@@ -85,7 +87,7 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    */
   readonly onOutcome?: ((outcome: Outcome<Events>) => void) | undefined;
 
-  /** The initial state of a new storage. An existing storage ignores it. */
+  /** The initial state of a new storage. An existing storage uses it only for a rebuild. */
   readonly start?: Snapshot<Events> | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
   readonly startOffline?: boolean | undefined;

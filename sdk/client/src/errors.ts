@@ -14,6 +14,8 @@ export type ErrorCode =
   | "storage"
   /** Another store has the SQLite file open. */
   | "locked"
+  /** A tab with a newer reducerVersion has taken over. Reload the page. */
+  | "newer_version"
   /** A commit would exceed maxPendingSize. */
   | "too_many_pending"
   /** The reducer failed on a confirmed event; see ReducerError. */

@@ -172,7 +172,7 @@ export type ConnectionState =
   | "live"
   /** The node has no contact with a majority of the replicas. */
   | "stale"
-  /** Sync has ended for good: `closed`, `storage`, `reducer`, `history_mismatch` or `store_deleted`. */
+  /** Sync has ended for good: `closed`, `storage`, `reducer`, `newer_version`, `history_mismatch` or `store_deleted`. */
   | "stopped";
 
 /** The progress of sync. A store returns the same object until a field changes. */
@@ -188,8 +188,12 @@ export interface Status {
   readonly headSeq: number;
   /** `headSeq` minus `seq`. */
   readonly lag: number;
-  /** The share, from 0 to 1, that has been read of the events that were missing when last live or opened. */
+  /** The share, from 0 to 1, that has been read of the events since the device was last live, or of a rebuild's. */
   readonly catchUpProgress: number;
+  /** Whether this storage has ever been live. Until then, the view may lack any number of events. */
+  readonly hasSynced: boolean;
+  /** Whether another `reducerVersion` built the view. Nothing is pushed until the rebuild has replaced it. */
+  readonly isViewOutdated: boolean;
   /** The number of commits without an outcome. */
   readonly pendingCount: number;
   /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
@@ -204,6 +208,8 @@ export interface Snapshot<Events = Untyped> {
   readonly cursor?: string;
   /** The reducer's state at `cursor`, as `view.scan("")` returns it. */
   readonly view?: Iterable<readonly [key: string, value: unknown]>;
+  /** The version that built `view`. A new storage assumes the store's. A rebuild needs it to start from `cursor`. */
+  readonly reducerVersion?: number;
   /** This client's events that follow `cursor`, with their IDs. */
   readonly pending?: readonly LogEvent<Events>[];
 }

@@ -2,7 +2,16 @@
 // append-only logs, so an engine needs no knowledge of events; saved-state.ts
 // defines their content.
 
-export const LOG_NAMES = ["device", "pending", "view", "confirmed", "outcomes", "drops"] as const;
+export const LOG_NAMES = [
+  "device",
+  "pending",
+  "view",
+  "rebuild",
+  "versions",
+  "confirmed",
+  "outcomes",
+  "drops",
+] as const;
 export type LogName = (typeof LOG_NAMES)[number];
 
 /** The version of the logs and of their rows. */

@@ -2,40 +2,38 @@
 // and deleted from the front.
 //
 //   device     one row of JSON with the store ID and the client ID
-//   pending    commits, in order (pending-rows.ts); the only log that all tabs write
+//   pending    commits, in order (pending-rows.ts); all tabs write it
 //   view       ViewRows, whose changes add up to the confirmed view
+//   rebuild    the same for the incomplete view of another reducer version
+//   versions   the reducer version that the tabs must have
 //   confirmed  a cursor token followed by the records after it
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
 //   drops      lists of Drops, for streams
 //
 // A checkpoint thus costs a few rows however many keys it changes, and another tab
 // follows by reading the rows that it has not seen. journal/typescript-sdk.md gives the reasons.
-import { yieldToEventLoop } from "../async.js";
 import { getMessage } from "../errors.js";
 import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
-import { parseJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
+import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
 import type { Json, OutcomeKind } from "../types.js";
 import { type Batch, type ByLog, type Database, LOG_NAMES, type LogName, type Row, type RowValue } from "./database.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
+import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
 
-/** Bounds the time that encoding or decoding one row blocks the page. */
-const VIEW_ROW_KEY_COUNT = 2048;
-/** What loading a row costs besides its bytes. It bounds the number of small rows. */
-const ROW_OVERHEAD_SIZE = 1024;
-/** The view log is rewritten when it exceeds twice the size of its last full copy by this much. */
-const VIEW_SLACK_SIZE = 1 << 20;
 const RETAINED_OUTCOME_SIZE = 1 << 20;
 const CURSOR_TOKEN_LENGTH = 23;
 
 export interface Identity {
   readonly storeId: string;
   readonly clientId: string;
+  /** The view before the first event, which the log cannot supply again. */
+  readonly initialView?: readonly (readonly [string, Json])[] | undefined;
 }
 
 export interface SavedOutcome {
@@ -53,31 +51,37 @@ interface CheckpointHeader {
   readonly resolvedKey: number;
   /** The outcomes of pending events that wait for an earlier outcome. */
   readonly deferred: readonly SavedOutcome[];
+  /** Format version 2 lacks these two. */
+  readonly reducerVersion?: number | undefined;
+  readonly progress?: Progress;
 }
 
-export interface ViewRow {
-  /** Marks the rows of a full copy of the view. Those with 0 start one. */
-  readonly copyIndex?: number | undefined;
-  /** A key without a value is deleted. */
-  readonly changes: readonly (readonly [key: string, value?: Json])[];
-  /** Is set on the last row of a checkpoint. */
-  readonly header?: CheckpointHeader | undefined;
+/** Describes the view in the rebuild log. */
+interface RebuildHeader {
+  readonly cursor: string;
+  readonly reducerVersion: number;
 }
 
 /** The rows that are new to one store. */
 export interface LoadedRows {
   readonly identity: Identity | undefined;
   readonly pending: PendingCommit[];
-  readonly view: ViewRow[];
+  readonly view: ViewRow<CheckpointHeader>[];
+  /** A last row without a header ends the rebuild. */
+  readonly rebuild: ViewRow<RebuildHeader | undefined>[];
+  /** The last new row of the versions log. */
+  readonly claimedVersion: number | undefined;
   readonly confirmed: RecordBatch[];
   readonly outcomes: SavedOutcome[];
   readonly drops: Drop[];
 }
 
 /** A checkpoint with the rest of the state at its cursor. */
-export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes"> {
-  /** The complete view. It is read before runTransaction first yields. */
-  readonly view: ReadonlyMap<string, Json>;
+export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "viewChanges">, ViewUpdate {
+  /** The version of the reducer that built the view. */
+  readonly reducerVersion: number;
+  readonly progress: Progress;
+  readonly rebuild: (ViewUpdate & { readonly header?: RebuildHeader }) | undefined;
   readonly resolvedKey: number;
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
@@ -101,40 +105,27 @@ export function decodeOutcome({ kind, seq, reason, replacement }: SavedOutcome, 
   return { kind, record, reason, isReplaced: Boolean(replacement) };
 }
 
-async function encodeViewRows(
-  entries: (readonly [string, (Json | undefined)?])[],
-  isCopy: boolean,
-  header: CheckpointHeader,
-): Promise<string[]> {
-  const rows: string[] = [];
-  for (let startIndex = 0; ; await yieldToEventLoop()) {
-    const changes = entries
-      .slice(startIndex, startIndex + VIEW_ROW_KEY_COUNT)
-      .map(([key, value]) => (value === undefined ? ([key] as const) : ([key, value] as const)));
-    startIndex += VIEW_ROW_KEY_COUNT;
-    const isLast = startIndex >= entries.length;
-    const row: ViewRow = { copyIndex: isCopy ? rows.length : undefined, changes, header: isLast ? header : undefined };
-    rows.push(JSON.stringify(row));
-    if (isLast) return rows;
-  }
-}
-
 /** Returns the rows of a new storage. */
 export async function encodeInitialRows(
   identity: Identity,
   cursor: Cursor,
   view: (readonly [string, Json])[],
   pending: readonly Commit[],
+  reducerVersion?: number,
 ): Promise<Batch["append"]> {
+  const progress = { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: false };
+  const header: CheckpointHeader = {
+    cursor: formatCursor(cursor),
+    resolvedKey: 0,
+    deferred: [],
+    reducerVersion,
+    progress,
+  };
   return {
-    device: [JSON.stringify(identity)],
-    view: await encodeViewRows(view, true, { cursor: formatCursor(cursor), resolvedKey: 0, deferred: [] }),
+    device: [JSON.stringify({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
+    view: await encodeViewRows(view, true, header),
     pending: encodePendingRows(pending),
   };
-}
-
-function weighRow(value: RowValue): number {
-  return value.length + ROW_OVERHEAD_SIZE;
 }
 
 /** Tracks the rows of a log that are worth keeping: the last, and before it enough for minWeight. */
@@ -166,10 +157,14 @@ class LogIndex {
   }
 }
 
+type IndexedLogName = Exclude<LogName, "view" | "rebuild">;
+
 /** Reads and writes one store's state in a Database. After an error it must not be used again. */
 export class SavedState {
-  readonly #indexes: Record<LogName, LogIndex>;
-  #viewCopyWeight = 0;
+  readonly #indexes: Record<IndexedLogName, LogIndex> & {
+    view: ViewLog<CheckpointHeader>;
+    rebuild: ViewLog<RebuildHeader | undefined>;
+  };
   /** The bytes of the view that the last checkpoint wrote. */
   checkpointSize = 0;
 
@@ -180,7 +175,9 @@ export class SavedState {
     this.#indexes = {
       device: new LogIndex(),
       pending: new LogIndex(),
-      view: new LogIndex(),
+      view: new ViewLog("view"),
+      rebuild: new ViewLog("rebuild"),
+      versions: new LogIndex(),
       confirmed: new LogIndex(retainedSize),
       outcomes: new LogIndex(RETAINED_OUTCOME_SIZE),
       drops: new LogIndex(MAX_DROP_COUNT),
@@ -189,21 +186,26 @@ export class SavedState {
 
   /**
    * Stores commits and checkpoint atomically, and returns the new rows, including those of commits.
-   * Only the owner passes checkpoints, so for it only the pending log can have new rows.
+   * Only the owner passes checkpoints, so for it only the logs that all tabs write can have new rows.
    */
   async runTransaction(
     commits: readonly Commit[],
     checkpoint: SavedCheckpoint | undefined,
     isOwner: boolean,
+    claimedVersion?: number,
   ): Promise<LoadedRows> {
-    const batch = {
+    const batch: Batch = {
       append: { pending: encodePendingRows(commits) },
       deleteThrough: {},
-      readAfter: {} as ByLog<number>,
+      readAfter: {},
       needsOwnership: checkpoint !== undefined,
     };
+    if (claimedVersion) {
+      batch.append.versions = [String(claimedVersion)];
+      batch.deleteThrough.versions = this.#indexes.versions.lastKey;
+    }
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
-    for (const name of isOwner ? (["pending"] as const) : LOG_NAMES)
+    for (const name of isOwner ? (["pending", "versions"] as const) : LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
     const rows = await this.database.runBatch(batch);
     return this.#decodeRows(rows).catch((cause) => {
@@ -211,9 +213,10 @@ export class SavedState {
     });
   }
 
-  async #addCheckpoint({ append, deleteThrough }: Batch, checkpoint: SavedCheckpoint): Promise<void> {
+  async #addCheckpoint(batch: Batch, checkpoint: SavedCheckpoint): Promise<void> {
+    const { append, deleteThrough } = batch;
     const { resolvedKey, outcomes, confirmed } = checkpoint;
-    const appendRow = (name: LogName, value: RowValue, weight: number) => {
+    const appendRow = (name: IndexedLogName, value: RowValue, weight: number) => {
       append[name] = [value];
       this.#indexes[name].add(weight);
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
@@ -233,55 +236,40 @@ export class SavedState {
       appendRow("confirmed", value, value.length - CURSOR_TOKEN_LENGTH);
     }
 
-    const index = this.#indexes.view;
-    const isCopy = index.totalWeight > 2 * this.#viewCopyWeight + VIEW_SLACK_SIZE;
+    const { reducerVersion, progress, rebuild } = checkpoint;
     const header = {
       cursor: formatCursor(checkpoint.cursor),
       resolvedKey,
       deferred: checkpoint.deferred.map(encodeOutcome),
+      reducerVersion,
+      progress,
     };
-    append.view = await encodeViewRows([...(isCopy ? checkpoint.view : checkpoint.viewChanges)], isCopy, header);
-    if (isCopy) {
-      deleteThrough.view = index.lastKey;
-      index.clear();
-    }
-    for (const value of append.view) index.add(weighRow(value));
-    this.checkpointSize = append.view.reduce((size, value) => size + value.length, 0);
-    if (isCopy) this.#viewCopyWeight = index.totalWeight;
+    const [viewSize, rebuildSize = 0] = await Promise.all([
+      this.#indexes.view.addUpdate(batch, checkpoint, header),
+      rebuild && this.#indexes.rebuild.addUpdate(batch, rebuild, rebuild.header),
+    ]);
+    this.checkpointSize = viewSize + rebuildSize;
   }
 
   async #decodeRows(rows: ByLog<Row[]>): Promise<LoadedRows> {
-    const parseLists = <Element>(name: LogName, weigh: (value: RowValue, list: Element[]) => number) =>
+    const parseLists = <Element>(name: IndexedLogName, weigh: (value: RowValue, list: Element[]) => number) =>
       (rows[name] ?? []).flatMap(({ key, value }) => {
         const list: Element[] = JSON.parse(value as string);
         this.#indexes[name].add(weigh(value, list), key);
         return list;
       });
-    for (const name of ["device", "pending"] as const)
+    for (const name of ["device", "pending", "versions"] as const)
       this.#indexes[name].lastKey = rows[name]?.at(-1)?.key ?? this.#indexes[name].lastKey;
     return {
       identity: rows.device?.[0] && JSON.parse(rows.device[0].value as string),
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
-      view: await this.#decodeViewRows(rows.view ?? []),
+      view: await this.#indexes.view.decodeRows(rows.view),
+      rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
+      claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,
       confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
       drops: parseLists<Drop>("drops", (_, drops) => drops.length),
     };
-  }
-
-  async #decodeViewRows(rows: readonly Row[]): Promise<ViewRow[]> {
-    const index = this.#indexes.view;
-    const decoded: ViewRow[] = [];
-    for (const { key, value } of rows) {
-      const row = parseJson(value as string) as unknown as ViewRow;
-      if (row.copyIndex === 0) index.clear();
-      else if (key !== index.lastKey + 1) throw new Error(`the view log has key ${key}, expected ${index.lastKey + 1}`);
-      index.add(weighRow(value), key);
-      if (row.copyIndex !== undefined) this.#viewCopyWeight = index.totalWeight;
-      decoded.push(row);
-      if (row.changes.length >= VIEW_ROW_KEY_COUNT / 8) await yieldToEventLoop();
-    }
-    return decoded;
   }
 
   /** The server has these events too, so a damaged row is left out. */

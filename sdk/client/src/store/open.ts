@@ -1,13 +1,16 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { Store, StoreOptions } from "../api.js";
 import { LinealError, wrapError } from "../errors.js";
-import { getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { freezeJson } from "../eventlog/json.js";
 import { createValidRecord, validateName } from "../eventlog/validate.js";
 import type { Batch, Database } from "../storage/database.js";
-import { encodeInitialRows, SavedState } from "../storage/saved-state.js";
+import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
+import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
 import { Endpoint } from "../transport/endpoint.js";
-import type { Untyped } from "../types.js";
+import { RemoteLog } from "../transport/remote-log.js";
+import type { Json, Untyped } from "../types.js";
+import { Rebuilder, type RebuildStart } from "./rebuilder.js";
 import { Replica } from "./replica.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
@@ -24,8 +27,9 @@ export async function openStore<Events = Untyped, Values = Untyped>(
 
 async function openUntypedStore(options: StoreOptions): Promise<Store> {
   const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase, skipEvent } = options;
+  const reducerVersion = validateVersion("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   const endpoint = new Endpoint(storeId, options.server);
-  const initialRows = await createInitialRows(options).catch((error) => {
+  const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
     throw wrapError("invalid", "the option start", error);
   });
   let database: Database | undefined;
@@ -44,9 +48,12 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
         `the storage belongs to client "${identity.clientId}" of store "${identity.storeId}"`,
       );
     }
-    const replica = new Replica({ ...identity, reduce, rebase, skipEvent }, retainedSize);
+    const replica = new Replica({ ...identity, reduce, rebase, skipEvent }, retainedSize, reducerVersion);
     replica.applyRows(rows, () => {});
-    const runtime = new DeviceRuntime(options, endpoint, replica, state, isOwner ? term : undefined);
+    const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
+    const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, state, isOwner ? term : undefined);
+    if (database.tabs && (rows.claimedVersion ?? DEFAULT_REDUCER_VERSION) !== reducerVersion)
+      runtime.saver.claimVersion();
     return new LocalStore(runtime, `${createRandomId()}.`);
   } catch (error) {
     term.abort();
@@ -55,11 +62,33 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
   }
 }
 
-async function createInitialRows({
-  storeId,
-  clientId = createRandomId(),
-  start = {},
-}: StoreOptions): Promise<Batch["append"]> {
+function validateVersion(name: string, version: number): number {
+  if (Number.isSafeInteger(version) && version > 0) return version;
+  throw new LinealError("invalid", `${name} is the ${typeof version} ${version}, expected a positive integer`);
+}
+
+/** The confirmed part of the option start. */
+interface StartView {
+  readonly cursor: Cursor;
+  readonly view: (readonly [string, Json])[];
+  readonly reducerVersion: number | undefined;
+}
+
+/**
+ * An app may still pass the view that its previous reducer built, so start must name the current version,
+ * unless it precedes all events. One after the replica's cursor would make the callbacks skip events.
+ */
+function chooseRebuildStart(start: StartView, { storeId, initialView = [] }: Identity, replica: Replica): RebuildStart {
+  const isUsable = start.reducerVersion
+    ? start.reducerVersion === replica.reducerVersion && start.cursor.seq <= replica.machine.cursor.seq
+    : start.cursor.seq === 0 && start.view.length > 0;
+  return isUsable ? start : { cursor: getStartCursor(storeId), view: initialView };
+}
+
+async function parseStart(
+  { storeId, clientId = createRandomId(), start = {} }: StoreOptions,
+  reducerVersion: number,
+): Promise<{ initialRows: Batch["append"]; start: StartView }> {
   validateName("clientId", clientId);
   const ids = new Set<string>();
   const pending = (start.pending ?? []).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
@@ -71,12 +100,12 @@ async function createInitialRows({
     return { record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }), metadata: {} };
   });
   const view = Array.from(start.view ?? [], ([key, value]) => [key, freezeJson(value)] as const);
-  return encodeInitialRows(
-    { storeId, clientId },
-    start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId),
-    view,
-    pending,
-  );
+  const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
+  const viewVersion = validateVersion("start.reducerVersion", start.reducerVersion ?? reducerVersion);
+  return {
+    initialRows: await encodeInitialRows({ storeId, clientId }, cursor, view, pending, viewVersion),
+    start: { cursor, view, reducerVersion: start.reducerVersion },
+  };
 }
 
 /** Returns 72 random bits as 12 characters. */

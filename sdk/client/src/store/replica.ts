@@ -1,14 +1,18 @@
 import type { RecordBatch } from "../eventlog/batch.js";
-import { areCursorsEqual, type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
 import { decodeOutcome, type LoadedRows, listDrops, type SavedCheckpoint } from "../storage/saved-state.js";
+import { applyViewRows } from "../storage/view-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
+import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
+import type { Progress } from "./progress.js";
 import { RetainedLog } from "./retained.js";
 
 /**
@@ -31,7 +35,16 @@ export class Replica {
   /** The stored commits whose outcome has not been reported, in order. */
   readonly pending: PendingCommit[] = [];
   pendingSize = 0;
+  progress: Progress = { headSeq: 0, startSeq: 0, hasSynced: false };
+  /** The incomplete view of reducerVersion, while the machine's is outdated. */
+  rebuild: Rebuild | undefined;
 
+  /** The version of the reducer that built the view. */
+  #viewVersion = DEFAULT_REDUCER_VERSION;
+  /** Whether the next checkpoint must store the whole view. */
+  #isViewReplaced = false;
+  /** Whether the storage has an incomplete view, of any version. */
+  #hasStoredRebuild = false;
   #view = new StoredView();
   /** The events that the storage holds as pending. */
   #unresolved = new IdList();
@@ -45,8 +58,17 @@ export class Replica {
   constructor(
     readonly config: MachineConfig,
     readonly retainedSize: number,
+    readonly reducerVersion = DEFAULT_REDUCER_VERSION,
   ) {
     this.machine = new Machine(config, { cursor: getStartCursor(config.storeId), view: this.#view, pending: [] });
+  }
+
+  get isViewOutdated(): boolean {
+    return this.#viewVersion !== this.reducerVersion;
+  }
+
+  get hasUnsavedChanges(): boolean {
+    return this.#unsaved !== undefined;
   }
 
   getDevice(): Device {
@@ -72,11 +94,11 @@ export class Replica {
     const header = rows.view.at(-1)?.header;
     if (!header) return;
 
-    for (const { copyIndex, changes } of rows.view) {
-      if (copyIndex === 0) this.#view.clear();
-      this.#view.applyChanges(changes);
-    }
+    applyViewRows(this.#view, rows.view);
+    this.#viewVersion = header.reducerVersion ?? DEFAULT_REDUCER_VERSION;
+    if (rows.rebuild.length > 0) this.#applyRebuildRows(rows.rebuild);
     const cursor = parseCursor(header.cursor);
+    this.progress = header.progress ?? { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: cursor.seq > 0 };
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
     this.#addDrops(rows.drops);
@@ -98,6 +120,40 @@ export class Replica {
     this.#deferred.clear();
     for (const { record, resolution } of pending) if (resolution) this.#deferred.set(record.id, resolution);
     this.machine = new Machine(this.config, { cursor, view: this.#view, pending });
+    this.machine.headSeq = Math.max(this.progress.headSeq, cursor.seq);
+  }
+
+  #applyRebuildRows(rows: LoadedRows["rebuild"]): void {
+    const header = rows.at(-1)?.header;
+    const view = this.rebuild?.view ?? new StoredView();
+    this.#hasStoredRebuild = header !== undefined;
+    this.rebuild = undefined;
+    if (header?.reducerVersion !== this.reducerVersion) return;
+    applyViewRows(view, rows);
+    this.rebuild = new Rebuild(this.config, parseCursor(header.cursor), view, true);
+  }
+
+  /** Begins to build the view of reducerVersion from its state at cursor. */
+  startRebuild(cursor: Cursor, view: StoredView): Rebuild {
+    this.progress = { ...this.progress, startSeq: cursor.seq };
+    this.rebuild = new Rebuild(this.config, cursor, view, false);
+    return this.rebuild;
+  }
+
+  /** Switches to the view of reducerVersion at the machine's cursor. One checkpoint stores all of it. */
+  replaceView(view: StoredView): void {
+    this.machine.replaceView(view);
+    this.#view = view;
+    this.#viewVersion = this.reducerVersion;
+    this.#isViewReplaced = true;
+    this.rebuild = undefined;
+    this.markUnsaved();
+  }
+
+  /** Makes the next takeCheckpoint return one. */
+  markUnsaved() {
+    this.#unsaved ??= { cursor: this.machine.cursor, viewChanges: new Map(), outcomes: [] };
+    return this.#unsaved;
   }
 
   /** Is like applyRows for all rows of the storage, and discards what only this former owner has. */
@@ -109,6 +165,8 @@ export class Replica {
     this.#view = new StoredView();
     this.#unresolved = new IdList();
     this.#drops = [];
+    this.rebuild = undefined;
+    this.#isViewReplaced = false;
     this.#unsaved = undefined;
     this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
     this.applyRows({ ...rows, pending: deleted.concat(rows.pending) }, onResolved);
@@ -136,16 +194,24 @@ export class Replica {
   /** Records the result of the owner's machine.flush. */
   applyEffects({ confirmed, checkpoint }: Effects): void {
     this.#retainBatches(confirmed);
+    this.#recordProgress();
     if (!checkpoint) return;
     this.#takePending(checkpoint.outcomes.length);
-    this.#unsaved ??= { cursor: checkpoint.cursor, viewChanges: new Map(), outcomes: [] };
-    this.#unsaved.cursor = checkpoint.cursor;
-    for (const [key, value] of checkpoint.viewChanges) this.#unsaved.viewChanges.set(key, value);
+    const unsaved = this.markUnsaved();
+    unsaved.cursor = checkpoint.cursor;
+    for (const [key, value] of checkpoint.viewChanges) unsaved.viewChanges.set(key, value);
     for (const outcome of checkpoint.deferredOutcomes) this.#deferred.set(outcome.record.id, outcome);
     for (const outcome of checkpoint.outcomes) {
       this.#deferred.delete(outcome.record.id);
-      this.#unsaved.outcomes.push(outcome);
+      unsaved.outcomes.push(outcome);
     }
+  }
+
+  #recordProgress(): void {
+    const { headSeq, cursor, isLive } = this.machine;
+    const progress = isLive ? { headSeq, startSeq: cursor.seq, hasSynced: true } : { ...this.progress, headSeq };
+    if (!areValuesEqual(progress, this.progress)) this.markUnsaved();
+    this.progress = progress;
   }
 
   /** Returns the changes since the last call, if there are any. */
@@ -155,13 +221,29 @@ export class Replica {
     const confirmed = this.retained.select(this.#savedSeq);
     this.#unsaved = undefined;
     this.#savedSeq = unsaved.cursor.seq;
+    const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
+    this.#isViewReplaced = false;
     return {
       ...unsaved,
       view: this.#view.values,
+      viewChanges,
+      reducerVersion: this.#viewVersion,
+      progress: this.progress,
+      rebuild: this.#takeRebuildUpdate(),
       resolvedKey: this.#resolvedKey,
       deferred: [...this.#deferred.values()],
       confirmed,
     };
+  }
+
+  #takeRebuildUpdate(): SavedCheckpoint["rebuild"] {
+    const { rebuild, reducerVersion } = this;
+    const wasStored = this.#hasStoredRebuild;
+    this.#hasStoredRebuild = rebuild !== undefined;
+    // An empty copy frees the space, and tells the other tabs to free their memory.
+    if (!rebuild) return wasStored ? { view: [], viewChanges: undefined } : undefined;
+    const header = { cursor: formatCursor(rebuild.cursor), reducerVersion };
+    return { view: rebuild.view.values, viewChanges: rebuild.takeChanges(), header };
   }
 
   /** Records that the storage no longer holds these events as pending. */

@@ -8,6 +8,8 @@ import type { Effects } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { Outcome, Status } from "../types.js";
+import { computeCatchUpProgress } from "./progress.js";
+import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 import { Saver } from "./saver.js";
 import { type LinkState, Syncer } from "./syncer.js";
@@ -42,7 +44,6 @@ export class DeviceRuntime {
   #isOffline: boolean;
   /** The owner's state, for a tab that is not the owner. */
   #ownerLink = INITIAL_LINK;
-  #catchUpStartSeq: number;
   #status: Status;
   readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
 
@@ -50,11 +51,11 @@ export class DeviceRuntime {
     readonly options: StoreOptions,
     readonly endpoint: Endpoint,
     readonly replica: Replica,
+    readonly rebuilder: Rebuilder,
     state: SavedState,
     ownedTerm: AbortController | undefined,
   ) {
     this.#isOffline = Boolean(options.startOffline) || endpoint.urls.length === 0;
-    this.#catchUpStartSeq = replica.machine.cursor.seq;
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
@@ -119,7 +120,7 @@ export class DeviceRuntime {
       onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects),
       onFatalError: (error: LinealError) => this.#stop(error),
     };
-    const syncer = new Syncer(this.replica.machine, this.endpoint, host, signal, this.#isOffline);
+    const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isOffline);
     this.#syncer = syncer;
     let reloaded: Promise<void> | undefined;
     term.signal.addEventListener("abort", () => {
@@ -163,7 +164,7 @@ export class DeviceRuntime {
     const { checkpoint } = effects;
     if (checkpoint && this.#tabs.hasPeers && (!isCatchingUp || checkpoint.outcomes.length > 0))
       this.saver.saveCheckpoint();
-    else if (checkpoint) this.saver.scheduleCheckpoint(isCatchingUp);
+    else if (this.replica.hasUnsavedChanges) this.saver.scheduleCheckpoint(isCatchingUp);
     if (wasCatchingUp && !isCatchingUp) this.saver.expediteCheckpoint();
     this.#saveIfDisconnected();
     this.#shareLinkState(false);
@@ -187,6 +188,9 @@ export class DeviceRuntime {
 
   #handleSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void {
     this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) => this.#resolveReceipt(id, resolution));
+    // An older version that opens beside this one must not downgrade the view.
+    if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
+      this.saver.claimVersion();
     if (rows.pending.length > 0 && !this.stopSignal.aborted) this.#syncer?.flush();
     if (hasWritten) {
       this.#tabs.send({ kind: "saved" });
@@ -239,13 +243,14 @@ export class DeviceRuntime {
   #computeStatus(): Status {
     const link = this.#syncer?.getLinkState() ?? this.#ownerLink;
     const { cursor } = this.replica.machine;
-    const headSeq = Math.max(link.headSeq, cursor.seq);
+    const { progress, rebuild, isViewOutdated } = this.replica;
+    const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
     if (this.stopSignal.aborted) state = "stopped";
     else if (this.#isOffline) state = "offline";
     else if (state === "offline") state = "connecting";
-    else if (state === "live" && cursor.seq < link.liveSeq) state = "catching_up";
-    if (state === "live") this.#catchUpStartSeq = cursor.seq;
+    else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
+    const reducedSeq = isViewOutdated ? (rebuild?.cursor.seq ?? 0) : cursor.seq;
     const lag = headSeq - cursor.seq;
     return {
       state,
@@ -254,7 +259,9 @@ export class DeviceRuntime {
       seq: cursor.seq,
       headSeq,
       lag,
-      catchUpProgress: lag > 0 && state !== "live" ? 1 - lag / (headSeq - this.#catchUpStartSeq) : 1,
+      catchUpProgress: state === "live" ? 1 : computeCatchUpProgress({ ...progress, headSeq }, reducedSeq),
+      hasSynced: progress.hasSynced || state === "live",
+      isViewOutdated,
       pendingCount: this.replica.pending.length,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       lastError: this.saver.error ?? this.stopSignal.reason ?? link.error,

@@ -1,5 +1,5 @@
 import type { Timer } from "../async.js";
-import { type LinealError, wrapError } from "../errors.js";
+import { LinealError, wrapError } from "../errors.js";
 import { OwnershipLostError } from "../storage/database.js";
 import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
@@ -19,6 +19,7 @@ export interface SaverHost {
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
   /** Must end the ownership at once. */
   onOwnershipLost(): void;
+  /** Must stop sync at once. */
   onFailure(error: LinealError): void;
 }
 
@@ -31,6 +32,9 @@ export class Saver {
   #commits: Commit[] = [];
   #isCheckpointDue = false;
   #isReloadDue = false;
+  #isClaimDue = false;
+  /** Whether a tab with a newer reducer has opened the storage. */
+  #isSuperseded = false;
   #checkpointTimer: Timer | undefined;
   /** The transaction that has not started yet. */
   #next: Promise<void> | undefined;
@@ -60,6 +64,15 @@ export class Saver {
   reload(): Promise<void> {
     this.#isReloadDue = true;
     return this.refresh();
+  }
+
+  /**
+   * Stores this tab's reducer version, no later than its next commit. So a tab with an older version
+   * stops before it can replay that commit.
+   */
+  claimVersion(): void {
+    this.#isClaimDue = true;
+    this.refresh();
   }
 
   scheduleCheckpoint(isCatchingUp: boolean): void {
@@ -109,9 +122,15 @@ export class Saver {
     const isReload = this.#isReloadDue;
     this.#isReloadDue = false;
     if (isReload) this.state = new SavedState(this.state.database, this.replica.retainedSize);
+    const claimedVersion = this.#isClaimDue ? this.replica.reducerVersion : undefined;
     let rows: LoadedRows;
     try {
-      rows = await this.state.runTransaction(commits, checkpoint, this.host.isOwner());
+      rows = await this.state.runTransaction(
+        commits,
+        checkpoint,
+        this.host.isOwner() || this.#isSuperseded,
+        claimedVersion,
+      );
     } catch (cause) {
       if (cause instanceof OwnershipLostError) return false;
       this.fail(cause);
@@ -119,8 +138,25 @@ export class Saver {
     }
     for (const { record } of commits) this.unsavedSize -= record.bytes.length;
     if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
-    this.host.onSaved(rows, commits.length > 0 || checkpoint !== undefined, isReload);
+    if (claimedVersion) this.#isClaimDue = false;
+    const hasWritten = Boolean(commits.length > 0 || checkpoint || claimedVersion);
+    this.#checkVersion(rows);
+    if (this.#isSuperseded) {
+      // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
+      rows = { ...rows, view: [], pending: rows.pending.slice(rows.pending.length - commits.length) };
+      // The unsaved changes of a former owner are discarded.
+      if (isReload) this.replica.takeCheckpoint();
+    }
+    this.host.onSaved(rows, hasWritten, isReload && !this.#isSuperseded);
     return true;
+  }
+
+  #checkVersion({ claimedVersion = 0 }: LoadedRows): void {
+    const { reducerVersion, config } = this.replica;
+    if (claimedVersion <= reducerVersion) return;
+    this.#isSuperseded = true;
+    const message = `another tab has opened store "${config.storeId}" with reducerVersion ${claimedVersion}, this one has ${reducerVersion}; reload the page`;
+    this.host.onFailure(new LinealError("newer_version", message));
   }
 
   fail(cause: unknown): void {

@@ -15,6 +15,7 @@ import { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { type DialTarget, getBackoffMs, Redialer } from "../transport/redial.js";
 import type { ConnectionState } from "../types.js";
+import type { Rebuilder } from "./rebuilder.js";
 
 /** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
 const STALE_TIMEOUT_MS = 2000;
@@ -62,6 +63,7 @@ export class Syncer {
 
   constructor(
     readonly machine: Machine,
+    readonly rebuilder: Rebuilder,
     readonly endpoint: Endpoint,
     readonly host: SyncerHost,
     readonly stopSignal: AbortSignal,
@@ -74,7 +76,8 @@ export class Syncer {
     const { machine } = this;
     let state: ConnectionState = this.#staleTimer ? "stale" : "catching_up";
     if (this.#isOffline) state = "offline";
-    else if (!machine.isWelcomed) state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
+    else if (!machine.isWelcomed && !this.rebuilder.isReading)
+      state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
     else if (machine.isLive) state = "live";
     return {
       state,
@@ -141,6 +144,13 @@ export class Syncer {
     this.flush();
     while (!this.stopSignal.aborted) {
       const version = this.#wakeup.version;
+      if (this.rebuilder.canRunOffline) {
+        // Only the reducer, a cursor of another history or the end of sync can make it fail.
+        await this.rebuilder
+          .run(this.stopSignal, () => this.flush())
+          .catch((error) => this.stopSignal.aborted || this.host.onFatalError(error));
+        continue;
+      }
       if (this.#isOffline) {
         await this.#wakeup.waitForChange(version, this.stopSignal).catch(() => {});
         continue;
@@ -185,6 +195,14 @@ export class Syncer {
     const attempt = deriveController(this.stopSignal);
     this.#attempt = attempt;
     this.#welcomeTime = undefined;
+    if (this.rebuilder.isNeeded) {
+      await this.rebuilder.run(attempt.signal, () => {
+        this.#error = undefined;
+        // Progress resets the backoff, as a lasting connection does.
+        this.#welcomeTime ??= performance.now();
+        this.flush();
+      });
+    }
     const token = await this.endpoint.getToken(attempt.signal);
     throwIfAborted(attempt.signal);
     const connection = await Connection.dial(this.endpoint.server, target, this.#marginFactor, attempt);

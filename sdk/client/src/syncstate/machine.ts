@@ -90,26 +90,32 @@ export class Machine {
   readonly #config: MachineConfig;
   #checkpointCursor: Cursor;
   /** Holds the writes since the last checkpoint. */
-  readonly #confirmed: Layer;
+  #confirmed!: Layer;
   readonly #pending: PendingList;
   /** Holds the effects of localRecords, the results for the first localCount pending events. */
-  readonly #local: Layer;
+  #local!: Layer;
   #localRecords: LogRecord[] = [];
   #localCount = 0;
   #isLocalStale = false;
-  readonly #scratch: ScratchView;
-  #connection: ConnectionState;
+  #scratch!: ScratchView;
+  #connection!: ConnectionState;
   #effects: Effects = { messages: [], confirmed: [] };
 
   constructor(config: MachineConfig, state: MachineState) {
     this.#config = config;
     this.cursor = this.#checkpointCursor = state.cursor;
     this.headSeq = state.cursor.seq;
-    this.#confirmed = new Layer(state.view);
-    this.#local = new Layer(this.#confirmed);
-    this.#scratch = new ScratchView(this.#confirmed);
     this.#pending = new PendingList(config.clientId);
     for (const { record, metadata = {}, resolution } of state.pending) this.#pending.add(record, metadata, resolution);
+    this.replaceView(state.view);
+  }
+
+  /** Makes view the state at the cursor. The machine must be disconnected and flushed. */
+  replaceView(view: StoredView): void {
+    this.#confirmed = new Layer(view);
+    this.#local = new Layer(this.#confirmed);
+    this.#scratch = new ScratchView(this.#confirmed);
+    this.#isLocalStale = true;
     this.#connection = this.#createConnectionState();
   }
 

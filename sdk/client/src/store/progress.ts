@@ -1,0 +1,15 @@
+/** What a device knows of the events that it lacks. It is stored, so that a partial view says so after a restart. */
+export interface Progress {
+  /** The last confirmed event that the device has heard of. */
+  readonly headSeq: number;
+  /** Where the current catch-up began. */
+  readonly startSeq: number;
+  /** Whether the device has ever been live. */
+  readonly hasSynced: boolean;
+}
+
+/** Returns the share of the catch-up that a view at seq has. */
+export function computeCatchUpProgress({ headSeq, startSeq, hasSynced }: Progress, seq: number): number {
+  if (headSeq > startSeq) return Math.max(seq - startSeq, 0) / (headSeq - startSeq);
+  return hasSynced && seq >= headSeq ? 1 : 0;
+}
