@@ -4,7 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
-import { getChromiumPath, servePage } from "../test/support/browser.js";
+import { getBrowserPath, servePage } from "../test/support/browser.js";
 import type { Job, JobResult } from "./page.js";
 
 const FLAGS = ["--headless", "--no-sandbox", "--no-first-run", "--disable-gpu", "--disable-background-networking"];
@@ -27,7 +27,7 @@ export async function runJob<Name extends Job["name"]>(
     },
   });
   const flags = [...FLAGS, `--user-data-dir=${profileDirectory}`, `${site.url}/#job`];
-  const browser = spawn(getChromiumPath(), flags, { stdio: ["ignore", "ignore", "pipe"] });
+  const browser = spawn(getBrowserPath("chromium"), flags, { stdio: ["ignore", "ignore", "pipe"] });
   // The helper processes outlive the browser and write to its profile. The pipe closes after the last.
   browser.stderr.resume();
   const exit = once(browser, "close").then(([code]) => JSON.stringify({ error: `exit with code ${code}` }));

@@ -1,58 +1,32 @@
-import { rmSync } from "node:fs";
-import { fileURLToPath } from "node:url";
-import type { BrowserContext, Page } from "playwright-core";
-import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
 import type { NewEvent } from "../src/index.js";
-import { launchChromium, servePage, shouldSkipBrowserTests } from "./support/browser.js";
+import { servePage } from "./support/browser.js";
+import { blockPage, describeBrowsers, openDebugSession, PAGE_PATH, type TestPage } from "./support/browser-fixture.js";
 import { openDevice, readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes, type Events } from "./support/jobs.js";
-import { createStoreId, createTemporaryDirectory } from "./support/server.js";
+import { createStoreId } from "./support/server.js";
 
-describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
-  const getNode = shareNode("--allowed-origins=*");
-  let directory: string;
-  let browser: BrowserContext;
-  let site: Awaited<ReturnType<typeof servePage>>;
-  beforeAll(async () => {
-    directory = createTemporaryDirectory();
-    site = await servePage(fileURLToPath(new URL("support/page.tsx", import.meta.url)));
-    browser = await launchChromium(directory);
-  });
-  afterAll(async () => {
-    await browser?.close();
-    site?.close();
-    rmSync(directory, { recursive: true, force: true });
-  });
+const getNode = shareNode("--allowed-origins=*");
 
-  async function loadPage(): Promise<Page> {
-    const page = await browser.newPage();
-    const errors: Error[] = [];
-    page.on("pageerror", (error) => errors.push(error));
-    onTestFinished(async () => {
-      await page.close();
-      expect(errors).toEqual([]);
-    });
-    await page.goto(site.url);
-    return page;
-  }
-
-  async function openTab(storeId: string, url: string, startOffline = false, loaded?: Page): Promise<Page> {
+describeBrowsers(({ browserName, loadPage }) => {
+  async function openTab(storeId: string, url: string, startOffline = false, loaded?: TestPage): Promise<TestPage> {
     const page = loaded ?? (await loadPage());
     await page.evaluate((parameters) => tab.open(...parameters), [storeId, url, startOffline] as const);
     return page;
   }
 
-  const commitEach = (page: Page, events: readonly NewEvent<Events>[]) =>
+  const commitEach = (page: TestPage, events: readonly NewEvent<Events>[]) =>
     page.evaluate((list) => tab.commitEach(list), events);
-  const getStatus = (page: Page) => page.evaluate(() => tab.store.getStatus());
-  const scanView = (page: Page) => page.evaluate(() => tab.store.query((view) => view.scan("")));
-  const waitUntilSynced = (page: Page) => page.evaluate(() => tab.store.waitUntilSynced());
+  const getStatus = (page: TestPage) => page.evaluate(() => tab.store.getStatus());
+  const scanView = (page: TestPage) => page.evaluate(() => tab.store.query((view) => view.scan("")));
+  const waitUntilSynced = (page: TestPage) => page.evaluate(() => tab.store.waitUntilSynced());
   const listServerIds = async (storeId: string) =>
     (await readServerLog(storeId, getNode().url)).map((event) => event.id);
 
-  async function crashPage(page: Page): Promise<void> {
-    const session = await browser.newCDPSession(page);
-    const crashed = page.waitForEvent("crash");
+  async function crashPage(page: TestPage): Promise<void> {
+    const session = await openDebugSession(page);
+    const crashed = (page as Page).waitForEvent("crash");
     // The command has no answer.
     session.send("Page.crash").catch(() => {});
     await crashed;
@@ -121,36 +95,40 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
   });
 
-  test.each([
+  test.for([
     ["closes", "discardsUpstream"],
     ["closes", "discardsDownstream"],
     ["crashes", "discardsDownstream"],
-  ] as const)("each event of two tabs commits once if the owner %s while the link %s", async (ending, fault) => {
-    const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
-    const loaded = [await loadPage(), await loadPage()];
-    const pages = await Promise.all(loaded.map((page) => openTab(storeId, proxy.url, false, page)));
-    await Promise.all(pages.map(waitUntilSynced));
-    const ownership = await Promise.all(pages.map(async (page) => (await getStatus(page)).isOwner));
-    expect([ownership.toSorted(), proxy.connectionCount]).toEqual([[false, true], 1]);
-    const [owner, follower] = (ownership[0] ? pages : pages.toReversed()) as [Page, Page];
+  ] as const)(
+    "each event of two tabs commits once if the owner %s while the link %s",
+    async ([ending, fault], { skip }) => {
+      skip(ending === "crashes" && browserName !== "chromium", "only Chromium can crash a tab on request");
+      const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+      const loaded = [await loadPage(), await loadPage()];
+      const pages = await Promise.all(loaded.map((page) => openTab(storeId, proxy.url, false, page)));
+      await Promise.all(pages.map(waitUntilSynced));
+      const ownership = await Promise.all(pages.map(async (page) => (await getStatus(page)).isOwner));
+      expect([ownership.toSorted(), proxy.connectionCount]).toEqual([[false, true], 1]);
+      const [owner, follower] = (ownership[0] ? pages : pages.toReversed()) as [TestPage, TestPage];
 
-    proxy[fault] = true;
-    const ids = (await Promise.all(pages.map((page, index) => commitEach(page, createNotes(10, 10 * index))))).flat();
-    await expect
-      .poll(async () => proxy.discardedUpstreamSize + (await listServerIds(storeId)).length)
-      .toBeGreaterThan(0);
-    const committing = commitEach(follower, createNotes(10, 20));
-    await (ending === "closes" ? owner.close() : crashPage(owner));
-    await expect.poll(() => getStatus(follower)).toMatchObject({ isOwner: true });
-    proxy.heal();
-    ids.push(...(await committing));
+      proxy[fault] = true;
+      const ids = (await Promise.all(pages.map((page, index) => commitEach(page, createNotes(10, 10 * index))))).flat();
+      await expect
+        .poll(async () => proxy.discardedUpstreamSize + (await listServerIds(storeId)).length)
+        .toBeGreaterThan(0);
+      const committing = commitEach(follower, createNotes(10, 20));
+      await (ending === "closes" ? owner.close() : crashPage(owner));
+      await expect.poll(() => getStatus(follower)).toMatchObject({ isOwner: true });
+      proxy.heal();
+      ids.push(...(await committing));
 
-    await waitUntilSynced(follower);
-    expect((await listServerIds(storeId)).toSorted()).toEqual(ids.toSorted());
-    const outcomes = await follower.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
-    expect(outcomes.map((outcome) => outcome.kind)).toEqual(Array(20).fill("confirmed"));
-    expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
-  });
+      await waitUntilSynced(follower);
+      expect((await listServerIds(storeId)).toSorted()).toEqual(ids.toSorted());
+      const outcomes = await follower.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
+      expect(outcomes.map((outcome) => outcome.kind)).toEqual(Array(20).fill("confirmed"));
+      expect(await scanView(follower)).toEqual(await replayFromStart(storeId));
+    },
+  );
 
   test("another tab takes over from a suspended owner, which follows it after it resumes", async () => {
     const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
@@ -159,26 +137,14 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     proxy.discardsDownstream = true;
     const ids = await commitEach(suspended, createNotes(3, 0));
     await expect.poll(() => listServerIds(storeId)).toHaveLength(3);
-    const session = await browser.newCDPSession(suspended);
-    await session.send("Debugger.enable");
-    const paused = new Promise((resolve) => session.once("Debugger.paused", resolve));
     // It resumes with a commit, before it can learn that its lock is gone.
-    const resumed = suspended.evaluate(
-      (events) => {
-        // biome-ignore lint/suspicious/noDebugger: This suspends the tab.
-        debugger;
-        return tab.commitEach(events);
-      },
-      createNotes(1, 3),
-    );
-    await paused;
+    const resumePage = await blockPage(suspended, () => tab.commitEach([{ type: "note", data: { index: 3 } }]));
 
     const active = await openTab(storeId, getNode().url);
     ids.push(...(await commitEach(active, createNotes(3, 4))));
     await waitUntilSynced(active);
     expect(await getStatus(active)).toMatchObject({ isOwner: true, seq: 6 });
-    await session.send("Debugger.resume");
-    ids.push(...(await resumed));
+    ids.push(...(await resumePage()));
     const outcomes = await suspended.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
     expect(outcomes.map(({ event }) => event.seq)).toEqual([1, 2, 3, 7]);
     expect(await listServerIds(storeId)).toEqual(ids);
@@ -252,16 +218,16 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     expect([await countNotes(), (await getStatus(follower)).isOwner]).toEqual([[40_001, 40_001], true]);
   });
 
-  test.each([
+  test.runIf(browserName === "chromium").each([
     ["the quota is exceeded", "Storage.overrideQuotaForOrigin"],
     ["the site's data is cleared", "Storage.clearDataForOrigin"],
   ] as const)("a commit fails explicitly when %s", async (_, method) => {
     // Chromium caches the free space of an origin that has written, so this test uses its own.
     const page = await loadPage();
-    const ownSite = await servePage(fileURLToPath(new URL("support/page.tsx", import.meta.url)));
+    const ownSite = await servePage(PAGE_PATH);
     onTestFinished(ownSite.close);
     await page.goto(ownSite.url);
-    const session = await browser.newCDPSession(page);
+    const session = await openDebugSession(page);
     if (method === "Storage.overrideQuotaForOrigin")
       await session.send(method, { origin: ownSite.url, quotaSize: 200_000 });
     await openTab(createStoreId(), getNode().url, true, page);
@@ -282,7 +248,8 @@ describe.skipIf(shouldSkipBrowserTests())("Chromium", () => {
     const storeId = createStoreId();
     const page = await openTab(storeId, getNode().url, true);
     await page.evaluate(() => tab.render());
-    const getText = () => page.locator("p").allTextContents();
+    const getText = () =>
+      page.evaluate(() => Array.from(document.querySelectorAll("p"), (element) => element.textContent));
     await expect.poll(getText).toEqual(["nobody", "offline seq=0 notes=0 pending="]);
     await commitEach(page, [{ type: "claim", data: { job: "1", by: "me" } }]);
     await expect.poll(getText).toEqual(["me", "offline seq=0 notes=0 pending=claim"]);

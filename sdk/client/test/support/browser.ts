@@ -1,4 +1,4 @@
-// Real Chromium, and a server for a page that runs one bundled script.
+// Real browsers, and a server for a page that runs one bundled script.
 import { existsSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
 import { delimiter, join } from "node:path";
@@ -7,32 +7,51 @@ import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { listenOnLoopback } from "./server.js";
 
-/** The variable CHROMIUM_PATH, or else Chromium or Chrome on PATH. */
-export const CHROMIUM_PATH =
-  process.env.CHROMIUM_PATH ||
-  ["chromium", "chromium-browser", "google-chrome"]
-    .flatMap((name) => (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, name)))
-    .find(existsSync);
+/** The names of each browser's program. A variable such as CHROMIUM_PATH takes precedence over PATH. */
+const PROGRAM_NAMES = {
+  chromium: ["chromium", "chromium-browser", "google-chrome"],
+  firefox: ["firefox-esr", "firefox"],
+  webkit: ["WebKitWebDriver"],
+};
+export type BrowserName = keyof typeof PROGRAM_NAMES;
+export const BROWSER_NAMES = Object.keys(PROGRAM_NAMES) as BrowserName[];
 
-const MISSING_MESSAGE = "Chromium is not on PATH and CHROMIUM_PATH is not set";
+function findBrowserPath(name: BrowserName): string | undefined {
+  return (
+    process.env[`${name.toUpperCase()}_PATH`] ||
+    PROGRAM_NAMES[name]
+      .flatMap((program) => (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, program)))
+      .find(existsSync)
+  );
+}
 
-/** Reports whether browser tests are skipped. In CI they fail instead. */
-export function shouldSkipBrowserTests(): boolean {
-  const isSkipped = !CHROMIUM_PATH && !process.env.CI;
-  if (isSkipped) process.stderr.write(`Skipping the browser tests: ${MISSING_MESSAGE}.\n`);
+function formatMissingMessage(name: BrowserName): string {
+  return `${PROGRAM_NAMES[name][0]} is not on PATH and ${name.toUpperCase()}_PATH is not set`;
+}
+
+/** Reports whether the tests of a browser are skipped. In CI they fail instead. */
+export function shouldSkipBrowserTests(name: BrowserName = "chromium"): boolean {
+  const isSkipped = !findBrowserPath(name) && !process.env.CI;
+  if (isSkipped) process.stderr.write(`Skipping the tests in ${name}: ${formatMissingMessage(name)}.\n`);
   return isSkipped;
 }
 
-export function getChromiumPath(): string {
-  if (!CHROMIUM_PATH) throw new Error(MISSING_MESSAGE);
-  return CHROMIUM_PATH;
+export function getBrowserPath(name: BrowserName): string {
+  const path = findBrowserPath(name);
+  if (!path) throw new Error(formatMissingMessage(name));
+  return path;
 }
 
 /** Starts Chromium with its profile in directory. A context without a profile would keep IndexedDB in memory. */
 export function launchChromium(directory: string) {
   return chromium.launchPersistentContext(directory, {
-    executablePath: getChromiumPath(),
-    args: ["--disable-gpu", "--disable-quic"],
+    executablePath: getBrowserPath("chromium"),
+    // Playwright turns off most background networking, and the resolver rule stops the rest.
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE localhost",
+    ],
   });
 }
 
@@ -58,6 +77,9 @@ export async function servePage(
   const server = createServer((request, response) => {
     const route = routes[request.url ?? ""];
     if (route) return route(request, response);
+    // SharedArrayBuffer needs both.
+    response.setHeader("Cross-Origin-Opener-Policy", "same-origin");
+    response.setHeader("Cross-Origin-Embedder-Policy", "require-corp");
     const isScript = request.url === "/page.js";
     response.setHeader("Content-Type", isScript ? "text/javascript; charset=utf-8" : "text/html");
     response.end(

@@ -1,0 +1,119 @@
+// Runs a suite in Chromium, Firefox and WebKit.
+import { once } from "node:events";
+import { rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { fileURLToPath } from "node:url";
+import type { Page } from "playwright-core";
+import { afterAll, beforeAll, describe, expect, onTestFinished } from "vitest";
+import { BROWSER_NAMES, type BrowserName, launchChromium, servePage, shouldSkipBrowserTests } from "./browser.js";
+import { launchFirefox } from "./firefox.js";
+import { createTemporaryDirectory, listenOnLoopback } from "./server.js";
+import { launchWebKit } from "./webkit.js";
+
+export const PAGE_PATH = fileURLToPath(new URL("page.tsx", import.meta.url));
+
+/** The part of Playwright's Page that every browser supports. Arguments and results must be JSON values. */
+export interface TestPage {
+  evaluate<Result, Argument = undefined>(
+    callback: (argument: Argument) => Result | Promise<Result>,
+    argument?: Argument,
+  ): Promise<Result>;
+  goto(url: string): Promise<unknown>;
+  reload(): Promise<unknown>;
+  close(): Promise<void>;
+  on(name: "pageerror", listener: (error: unknown) => void): unknown;
+}
+
+export interface TestBrowser {
+  newPage(): Promise<TestPage>;
+  close(): Promise<void>;
+}
+
+export interface BrowserFixture {
+  readonly browserName: BrowserName;
+  /** Opens url, by default the suite's page, in a new tab. */
+  loadPage(url?: string): Promise<TestPage>;
+}
+
+/** Opens url in a tab that closes with the test. An uncaught error in the tab fails the test. */
+export async function openPage(browser: TestBrowser, url: string): Promise<TestPage> {
+  const page = await browser.newPage();
+  const errors: unknown[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+  onTestFinished(async () => {
+    await page.close();
+    expect(errors).toEqual([]);
+  });
+  await page.goto(url);
+  return page;
+}
+
+/** Defines a suite for each browser. Its page runs the script at entryPath. */
+export function describeBrowsers(defineTests: (fixture: BrowserFixture) => void, entryPath = PAGE_PATH): void {
+  for (const browserName of BROWSER_NAMES) {
+    describe.skipIf(shouldSkipBrowserTests(browserName))(browserName, () => {
+      let directory: string;
+      let browser: TestBrowser;
+      let site: Awaited<ReturnType<typeof servePage>>;
+      beforeAll(async () => {
+        directory = createTemporaryDirectory();
+        site = await servePage(entryPath);
+        const launchBrowser = { chromium: launchChromium, firefox: launchFirefox, webkit: launchWebKit }[browserName];
+        browser = (await launchBrowser(directory)) as TestBrowser;
+      });
+      afterAll(async () => {
+        await browser?.close();
+        site?.close();
+        rmSync(directory, { recursive: true, force: true, maxRetries: 5 });
+      });
+      defineTests({ browserName, loadPage: (url = site.url) => openPage(browser, url) });
+    });
+  }
+}
+
+/** Needs a page of Chromium. */
+export function openDebugSession(page: TestPage) {
+  return (page as Page).context().newCDPSession(page as Page);
+}
+
+/**
+ * Blocks the main thread of page until a request is answered. The returned function unblocks it, and
+ * returns the result of onResume, which runs in the page before any other task.
+ */
+export async function blockPage<Result>(
+  page: TestPage,
+  onResume: () => Result,
+): Promise<() => Promise<Awaited<Result>>> {
+  const server = createServer();
+  onTestFinished(() => server.close().closeAllConnections());
+  const parameters = { url: await listenOnLoopback(server), source: `return (${onResume})()` };
+  const result = page.evaluate(async ({ url, source }) => {
+    if (navigator.userAgent.includes("Firefox")) {
+      // Firefox runs other tasks during a synchronous request, so a worker waits for the response.
+      const phase = new Int32Array(new SharedArrayBuffer(4));
+      const script = `onmessage = ({ data }) => {
+        postMessage(0);
+        Atomics.wait(data, 0, 0);
+        fetch("${url}").finally(() => Atomics.store(data, 0, 2));
+      }`;
+      const worker = new Worker(URL.createObjectURL(new Blob([script], { type: "text/javascript" })));
+      worker.postMessage(phase);
+      await new Promise((resolve) => (worker.onmessage = resolve));
+      Atomics.store(phase, 0, 1);
+      Atomics.notify(phase, 0);
+      while (Atomics.load(phase, 0) === 1);
+    } else {
+      const request = new XMLHttpRequest();
+      request.open("GET", url, false);
+      request.send();
+    }
+    return new Function(source)();
+  }, parameters);
+  // A test that fails while the page is blocked does not await the result.
+  result.catch(() => {});
+  const [, response] = await once(server, "request");
+  return () => {
+    response.setHeader("Access-Control-Allow-Origin", "*").end();
+    return result;
+  };
+}

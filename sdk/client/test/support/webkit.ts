@@ -1,0 +1,70 @@
+// WebKitGTK, through WebDriver.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { vi } from "vitest";
+import { getBrowserPath } from "./browser.js";
+import type { TestBrowser } from "./browser-fixture.js";
+import { findUnusedUrl } from "./server.js";
+import { createSocketPage } from "./socket-page.js";
+
+async function sendCommand(url: string, body?: object) {
+  const response = await fetch(url, body ? { method: "POST", body: JSON.stringify(body) } : { method: "DELETE" });
+  const { value } = await response.json();
+  if (!response.ok) throw new Error(`WebDriver command ${url}: ${JSON.stringify(value)}`);
+  return value;
+}
+
+/** Starts WebKit on a virtual display, with its files in directory. */
+export async function launchWebKit(directory: string): Promise<TestBrowser> {
+  const driverUrl = await findUnusedUrl();
+  const driver = spawn(
+    "xvfb-run",
+    ["--auto-servernum", getBrowserPath("webkit"), `--port=${new URL(driverUrl).port}`],
+    {
+      env: { ...process.env, XDG_CACHE_HOME: directory, XDG_DATA_HOME: directory, TMPDIR: directory },
+      stdio: "ignore",
+      detached: true,
+    },
+  );
+  await once(driver, "spawn");
+  const exited = once(driver, "exit");
+  async function close(): Promise<void> {
+    // The process group includes the display server and the browser.
+    process.kill(-(driver.pid as number));
+    await exited;
+  }
+  try {
+    await vi.waitFor(() => fetch(`${driverUrl}/status`), { timeout: 60_000 });
+    const { sessionId } = await sendCommand(`${driverUrl}/session`, { capabilities: {} });
+    const session = new Session(`${driverUrl}/session/${sessionId}`);
+    const { value: firstHandle } = await (await fetch(`${session.url}/window`)).json();
+    const newPage = async () => {
+      const { handle } = await session.runCommand(firstHandle, "window/new", { type: "window" });
+      return createSocketPage({
+        navigate: (url) => session.runCommand(handle, "url", { url }),
+        reload: () => session.runCommand(handle, "refresh", {}),
+        runScript: (script) => session.runCommand(handle, "execute/sync", { script, args: [] }),
+        close: () => session.runCommand(handle, "window"),
+      });
+    };
+    return { newPage, close };
+  } catch (error) {
+    await close();
+    throw error;
+  }
+}
+
+class Session {
+  #lastCommand: Promise<unknown> = Promise.resolve();
+
+  constructor(readonly url: string) {}
+
+  runCommand(handle: string, path: string, body?: object) {
+    const result = this.#lastCommand.then(async () => {
+      await sendCommand(`${this.url}/window`, { handle });
+      return sendCommand(`${this.url}/${path}`, body);
+    });
+    this.#lastCommand = result.catch(() => {});
+    return result;
+  }
+}
