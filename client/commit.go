@@ -39,17 +39,24 @@ func (s *Store) Commit(event Event) (*Receipt, error) {
 	return receipts[0], nil
 }
 
-// CommitAll commits events in order and stores all of them or none. Each is then
-// rebased and confirmed on its own.
-func (s *Store) CommitAll(events []Event) ([]*Receipt, error) {
-	receipts, err := s.commitEvents(events)
+// CommitAll commits independent events in order, with one write to the disk. Each has its
+// own outcome: some may be confirmed while others are dropped. For one outcome, use CommitAtomic.
+func (s *Store) CommitAll(events []Event) ([]*Receipt, error) { return s.commitEvents(events, false) }
+
+// CommitAtomic commits events with one outcome: all are confirmed, at consecutive sequence
+// numbers, or none is. If one is dropped or refused, all are, with its reason. More than
+// 256 events or 1 MiB give ErrTooLarge.
+func (s *Store) CommitAtomic(events []Event) ([]*Receipt, error) { return s.commitEvents(events, true) }
+
+func (s *Store) commitEvents(events []Event, isAtomic bool) ([]*Receipt, error) {
+	receipts, err := s.saveEvents(events, isAtomic)
 	if err != nil {
 		return nil, fmt.Errorf("commit to store %q: %w", s.options.StoreID, err)
 	}
 	return receipts, nil
 }
 
-func (s *Store) commitEvents(events []Event) ([]*Receipt, error) {
+func (s *Store) saveEvents(events []Event, isAtomic bool) ([]*Receipt, error) {
 	for index, event := range events {
 		if event.ID != "" {
 			return nil, fmt.Errorf("event has ID %.256q, but Commit assigns the ID: %w", event.ID, ErrInvalid)
@@ -60,7 +67,7 @@ func (s *Store) commitEvents(events []Event) ([]*Receipt, error) {
 			return nil, err
 		}
 	}
-	receipts, group, err := s.enqueueCommits(events)
+	receipts, group, err := s.enqueueCommits(events, isAtomic)
 	if group != nil {
 		<-group.saved
 		err = group.err
@@ -70,7 +77,7 @@ func (s *Store) commitEvents(events []Event) ([]*Receipt, error) {
 
 // enqueueCommits returns the group that will save the events, or nil if there is
 // nothing to wait for.
-func (s *Store) enqueueCommits(events []Event) ([]*Receipt, *commitGroup, error) {
+func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *commitGroup, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -89,7 +96,15 @@ func (s *Store) enqueueCommits(events []Event) ([]*Receipt, *commitGroup, error)
 		event.ID = s.idPrefix + strconv.FormatUint(s.commitCount+uint64(index)+1, 10)
 		receipts[index] = s.newReceipt(&event)
 		receipts[index].metadata.BaseSeq = &baseSeq
+		if isAtomic {
+			receipts[index].metadata.GroupID = receipts[0].ID
+		}
 		size += len(receipts[index].record.Bytes)
+	}
+	if isAtomic {
+		if err := eventlog.ValidateGroup(len(events), size-s.pendingSize); err != nil {
+			return nil, nil, err
+		}
 	}
 	if size > s.options.MaxPendingSize {
 		return nil, nil, fmt.Errorf("pending events would have %d bytes, MaxPendingSize is %d: %w",
@@ -111,7 +126,7 @@ func (s *Store) newReceipt(event *Event) *Receipt {
 func (s *Store) applyCommits(receipts []*Receipt) {
 	for _, receipt := range receipts {
 		s.addPending(receipt)
-		s.machine.Commit(receipt.record.Event)
+		s.machine.CommitToGroup(receipt.record.Event, receipt.metadata.GroupID)
 	}
 	s.flush()
 }

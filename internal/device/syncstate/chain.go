@@ -25,6 +25,8 @@ const (
 	maxRetryDelay = 5 * time.Second
 )
 
+const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"
+
 var errPushTimeout = errors.New("push timed out")
 
 // chain is the sequence of pushes that the server holds for this connection. The
@@ -43,6 +45,17 @@ type chain struct {
 	minSeq       uint64
 	retryTime    time.Time
 	failureCount int
+}
+
+func (c *chain) addVersion(pending *pendingEvent, sent *version) {
+	if c.eventCount == 0 {
+		// With nothing in flight, a new chain lets the server forget idle devices.
+		c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
+	}
+	pending.sent, pending.chainIndex = sent, c.nextIndex
+	c.nextIndex++
+	c.eventCount++
+	c.size += len(sent.record.Bytes)
 }
 
 func (c *chain) recordResolution(resolved *pendingEvent) {
@@ -112,7 +125,12 @@ func (m *Machine) receiveRestart(now time.Time, restart *wire.Restart) {
 		m.endChain()
 		return
 	}
-	m.pushError = &ServerError{Code: restart.GetCode(), Message: restart.GetMessage(), RetryAfterMs: restart.GetRetryAfterMs()}
+	message := restart.GetMessage()
+	hasGroup := slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(sent *pendingEvent) bool { return sent.hasSuccessor })
+	if hasGroup && restart.GetCode() == wire.CodeChainBroken {
+		message += oldLeaderHint
+	}
+	m.pushError = &ServerError{Code: restart.GetCode(), Message: message, RetryAfterMs: restart.GetRetryAfterMs()}
 	if restart.GetCode() == wire.CodeServerAhead {
 		c.failureCount = 0 // contention is no failure
 	}
@@ -175,7 +193,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	return hasUnsent
 }
 
-// selectUnsentEvents returns the events that may be pushed now. During catch-up,
+// selectUnsentEvents returns the whole groups that may be pushed now. During catch-up,
 // those are only the leading ones with keys, which the backlog rarely touches.
 func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	c := &m.connection.chain
@@ -183,16 +201,25 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		return nil
 	}
 	size := c.size
-	for _, pending := range m.pending.events[m.findUnsentIndex():] {
-		if pending.outcome != nil {
+	mustWait := func(pending *pendingEvent) bool {
+		return !m.hasReachedBase(pending) || (!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore())
+	}
+	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
+		if unsent[0].outcome != nil {
+			unsent = unsent[1:]
 			continue
 		}
-		if size >= c.getInFlightLimit() || c.eventCount+len(selected) >= wire.MaxChainEventCount || !m.hasReachedBase(pending) ||
-			(!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore()) {
+		members, eventCount := readGroup(unsent), c.eventCount+len(selected)
+		isFull := size >= c.getInFlightLimit() || eventCount+len(members) > wire.MaxChainEventCount
+		// A leader without atomic groups refuses the whole chain, so the earlier events go first.
+		mustStartChain := len(members) > 1 && c.failureCount > 0
+		if isFull || (mustStartChain && eventCount > 0) || slices.ContainsFunc(members, mustWait) {
 			break
 		}
-		selected = append(selected, pending)
-		size += len(pending.original.Bytes)
+		selected, unsent = append(selected, members...), unsent[len(members):]
+		for _, member := range members {
+			size += len(member.original.Bytes)
+		}
 	}
 	return selected
 }
@@ -214,27 +241,20 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	}
 	c := &m.connection.chain
 	push := &wire.Push{BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
-	for _, pending := range selected {
-		if len(push.Versions) > 0 && c.size >= c.getInFlightLimit() {
-			break // replacements are larger than their originals
-		}
-		result := m.replayStep(pending)
-		if m.holdVersion(now, pending, result) {
+	// Replacements may be larger than their originals.
+	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getInFlightLimit()) {
+		members := readGroup(selected)
+		results := m.replaySteps(members)
+		if m.holdGroup(now, members, results) {
 			break
 		}
-		if c.eventCount == 0 {
-			// With nothing in flight, a new chain lets the server forget idle devices.
-			c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
+		for index, member := range members {
+			c.addVersion(member, &results[index])
+			if scope := member.sent.record.ConflictKeys; (hasQueueInScratch || isSpeculative) && !scope.Equal(member.original.ConflictKeys) {
+				push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(scope)
+			}
 		}
-		pending.sent, pending.chainIndex = result, c.nextIndex
-		c.nextIndex++
-		c.eventCount++
-		c.size += len(pending.sent.record.Bytes)
-		message := encodeVersion(pending)
-		if message.OriginalScope != nil && (hasQueueInScratch || isSpeculative) {
-			push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(pending.sent.record.ConflictKeys)
-		}
-		push.Versions = append(push.Versions, message)
+		push.Versions, selected = members.appendVersions(push.Versions), selected[len(members):]
 	}
 	if push.Chain = c.number; len(push.Versions) > 0 {
 		m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})

@@ -58,6 +58,8 @@ type connection struct {
 	isWelcomed, isCurrent bool
 	decoder               decoding.Decoder
 	queue                 tentative.Queue
+	// incompleteGroup holds the received events after the cursor; see holdIncompleteGroup.
+	incompleteGroup []eventlog.Record
 	// waitStartTime is when the device began to wait for announced data, or zero.
 	waitStartTime time.Time
 	// baseWaitStartTime is when it began to wait for the base of a pending event, or zero.
@@ -90,8 +92,11 @@ func New(config Config, state State) *Machine {
 }
 
 // Commit adds a valid event that is already durable to the pending events.
-func (m *Machine) Commit(event eventlog.Event) {
-	m.addPending(Pending{Event: event, Metadata: Metadata{BaseSeq: new(m.cursor.Seq)}})
+func (m *Machine) Commit(event eventlog.Event) { m.CommitToGroup(event, "") }
+
+// CommitToGroup is Commit with a Metadata.GroupID. No other call may come between those for one group.
+func (m *Machine) CommitToGroup(event eventlog.Event, groupID string) {
+	m.addPending(Pending{Event: event, Metadata: Metadata{BaseSeq: new(m.cursor.Seq), GroupID: groupID}})
 }
 
 // Connect starts a new connection and queues its Hello.

@@ -12,6 +12,8 @@ type pendingEvent struct {
 	metadata Metadata
 	// position counts the events committed before this one, since New.
 	position int
+	// hasSuccessor reports that the next pending event belongs to the same atomic commit.
+	hasSuccessor bool
 	// sent is the version that the open chain has at chainIndex, or nil.
 	sent       *version
 	chainIndex uint64
@@ -40,6 +42,9 @@ func (m *Machine) addPending(pending Pending) {
 	pending.Event.ClientID, pending.Event.Seq = m.config.ClientID, 0
 	added := &pendingEvent{original: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata, position: list.nextPosition, outcome: pending.Outcome}
 	list.nextPosition++
+	if count := len(list.events); count > 0 && pending.GroupID != "" {
+		list.events[count-1].hasSuccessor = list.events[count-1].metadata.GroupID == pending.GroupID
+	}
 	list.events = append(list.events, added)
 	list.byID[added.original.ID] = added
 }

@@ -56,12 +56,14 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 
 func (m *Machine) receiveBlock(block eventlog.Block) error {
 	m.connection.queue, m.connection.waitStartTime = tentative.Queue{}, time.Time{}
-	if block.End.Seq > m.cursor.Seq {
-		records, err := m.decodeBlock(block)
+	held := m.connection.incompleteGroup
+	if received := advanceOverRecords(m.cursor, held); block.End.Seq > received.Seq {
+		records, err := m.decodeBlock(block, received)
 		if err != nil {
 			return err
 		}
-		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), block.End); err != nil {
+		records, end := m.holdIncompleteGroup(decoding.Concatenate(held, records), block.End)
+		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), end); err != nil {
 			return err
 		}
 	}
@@ -69,26 +71,26 @@ func (m *Machine) receiveBlock(block eventlog.Block) error {
 	return nil
 }
 
-// decodeBlock returns the records that follow the cursor, which precedes block.End.
-func (m *Machine) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
-	if block.Start.Seq > m.cursor.Seq {
-		return nil, fmt.Errorf("block starts after seq %d, but the cursor is at seq %d: %w", block.Start.Seq, m.cursor.Seq, eventlog.ErrInvalid)
+// decodeBlock returns the records that follow cursor, which precedes block.End.
+func (m *Machine) decodeBlock(block eventlog.Block, cursor eventlog.Cursor) ([]eventlog.Record, error) {
+	if block.Start.Seq > cursor.Seq {
+		return nil, fmt.Errorf("block starts after seq %d, but the cursor is at seq %d: %w", block.Start.Seq, cursor.Seq, eventlog.ErrInvalid)
 	}
 	records, err := m.connection.decoder.DecodeBlock(block)
 	if err != nil {
-		return nil, fmt.Errorf("read block at cursor seq %d: %w", m.cursor.Seq, err)
+		return nil, fmt.Errorf("read block at cursor seq %d: %w", cursor.Seq, err)
 	}
-	start := block.Start
-	for ; start.Seq < m.cursor.Seq; records = records[1:] {
-		start = start.Advance(records[0].Bytes, 1)
+	skipCount := cursor.Seq - block.Start.Seq
+	if start := advanceOverRecords(block.Start, records[:skipCount]); start != cursor {
+		return nil, fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", start.Hash, cursor.Seq, cursor.Hash, eventlog.ErrHistoryMismatch)
 	}
-	if start != m.cursor {
-		return nil, fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", start.Hash, m.cursor.Seq, m.cursor.Hash, eventlog.ErrHistoryMismatch)
-	}
-	return records, nil
+	return records[skipCount:], nil
 }
 
 func (m *Machine) receiveFrame(frame *wire.Frame) error {
+	if err := m.applyIncompleteGroup(); err != nil {
+		return err
+	}
 	update, err := m.connection.decoder.DecodeFrame(frame)
 	if err != nil {
 		return err
@@ -116,23 +118,39 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	m.headSeq = max(m.headSeq, end.Seq)
 	m.isLocalStale = m.isLocalStale || len(records) > firstIndex
 	m.recovery.checkAnchor(m.cursor, records[firstIndex:])
+	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
+	if err != nil {
+		records = slices.Clip(records[:firstIndex+appliedCount])
+		end = advanceOverRecords(m.cursor, records[firstIndex:])
+		m.connection.queue, m.connection.incompleteGroup = tentative.Queue{}, nil
+	}
 	for index := firstIndex; index < len(records); index++ {
-		event := &records[index].Event
-		if err := m.reduceForeign(m.confirmed, event); err != nil {
-			for _, applied := range records[firstIndex:index] {
-				m.cursor = m.cursor.Advance(applied.Bytes, 1)
-			}
-			m.effects.Confirmed, m.connection.queue = records[:index:index], tentative.Queue{}
-			return &ReducerError{Seq: event.Seq, Err: err}
-		}
-		m.scratch.confirm(&records[index])
-		m.observeConfirmed(&records[index])
-		if own := m.findUnresolved(event.ClientID, event.ID); own != nil {
-			m.resolveConfirmed(own, event)
+		record := &records[index]
+		m.scratch.confirm(record)
+		m.observeConfirmed(record)
+		if own := m.findUnresolved(record.ClientID, record.ID); own != nil {
+			m.resolveConfirmed(own, &record.Event)
 		}
 	}
 	m.cursor, m.effects.Confirmed = end, records
-	return nil
+	return err
+}
+
+// reduceConfirmed applies records to the confirmed view. A failure also undoes the
+// earlier events of an atomic commit of this device.
+func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, err error) {
+	endWrite := m.confirmed.getNextWrite()
+	for index := range records {
+		event := &records[index].Event
+		if err := m.reduceForeign(m.confirmed, event); err != nil {
+			m.confirmed.rollBack(endWrite)
+			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}
+		}
+		if !m.hasSuccessor(event) {
+			appliedCount, endWrite = index+1, m.confirmed.getNextWrite()
+		}
+	}
+	return len(records), nil
 }
 
 // reduceForeign applies an event that this device can no longer change.

@@ -184,6 +184,16 @@ func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *vers
 	return true
 }
 
+// holdGroup reports whether holdVersion applies to any of members, whose versions are results.
+func (m *Machine) holdGroup(now time.Time, members group, results []version) bool {
+	for index, member := range members {
+		if m.holdVersion(now, member, &results[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 // holdReplay ends the connection if a sent version must be held. Nothing else
 // takes a chain out of the rebase queue without deciding its events.
 func (m *Machine) holdReplay(now time.Time) bool {

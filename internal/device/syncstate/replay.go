@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
@@ -19,20 +20,21 @@ type version struct {
 	record     eventlog.Record
 	dropKind   OutcomeKind
 	dropReason string
+	endWrite   int // the next write of the view that it was applied to
 }
 
-func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) *version {
+func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) version {
 	tombstone := eventlog.Event{ClientID: original.ClientID, ID: original.ID, ConflictKeys: original.ConflictKeys}
-	return &version{record: eventlog.NewRecord(&tombstone), dropKind: kind, dropReason: reason}
+	return version{record: eventlog.NewRecord(&tombstone), dropKind: kind, dropReason: reason}
 }
 
-// replayEvent rebases original on target and applies the result to it.
-func (m *Machine) replayEvent(target *layer, original *eventlog.Record) *version {
+// replayEvent rebases original on target and applies the result to it. A drop has no record yet.
+func (m *Machine) replayEvent(target *layer, original *eventlog.Record) version {
 	decision, err := m.callRebase(target, original.Event)
 	if decision.IsDropped {
-		return newTombstone(original, Dropped, decision.Reason)
+		return version{dropKind: Dropped, dropReason: decision.Reason}
 	}
-	result := &version{record: *original}
+	result := version{record: *original}
 	if replacement := decision.Replacement; replacement != nil {
 		result.record = eventlog.NewRecord(&eventlog.Event{
 			ClientID: original.ClientID, ID: original.ID, Type: replacement.Type, Data: replacement.Data, ConflictKeys: replacement.ConflictKeys,
@@ -44,7 +46,7 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record) *version
 		err = target.reduce(m.config.Reduce, &result.record.Event)
 	}
 	if err != nil {
-		return newTombstone(original, Refused, err.Error())
+		return version{dropKind: Refused, dropReason: err.Error()}
 	}
 	return result
 }
@@ -69,15 +71,17 @@ func (m *Machine) replayLocally() {
 		m.local.clear()
 		m.localRecords, m.localCount, m.isLocalStale = nil, 0, false
 	}
-	for _, pending := range m.pending.events[m.localCount:] {
-		if pending.outcome != nil {
+	for events := m.pending.events; m.localCount < len(events); {
+		if events[m.localCount].outcome != nil {
+			m.localCount++
 			continue
 		}
-		if result := m.replayEvent(&m.local, &pending.original); !result.record.IsTombstone() {
-			m.localRecords = append(m.localRecords, result.record)
+		for _, result := range m.replayGroup(&m.local, readGroup(events[m.localCount:])) {
+			if m.localCount++; !result.record.IsTombstone() {
+				m.localRecords = append(m.localRecords, result.record)
+			}
 		}
 	}
-	m.localCount = len(m.pending.events)
 }
 
 // chainReplay walks the queue and the chain together, on m.scratch.
@@ -87,7 +91,9 @@ type chainReplay struct {
 	remaining []*pendingEvent
 	// The sent events from firstIndex on are replayed; earlier ones keep their version.
 	firstIndex uint64
-	changes    []versionChange
+	// changedGroups lists the groups with a new version, and changes all their events.
+	changedGroups []group
+	changes       []versionChange
 	// failures lists the queued events and sent versions so far that the reducer failed on.
 	failures []queueFailure
 	// hasOutdatedVersion is set once a sent version has changed or failed in the reducer.
@@ -109,7 +115,7 @@ type queueFailure struct {
 }
 
 // replayChain applies the sent events, each at its position in queue or else at
-// the end, and returns the versions that changed. If isComplete, m.scratch ends up
+// the end, and returns the groups that changed. If isComplete, m.scratch ends up
 // with all of queue, as new events need it.
 //
 // A queued event that the reducer fails on is passed over: usually it is a version
@@ -138,18 +144,20 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 			r.failures = append(r.failures, queueFailure{&entry.Event, err, r.hasOutdatedVersion})
 			continue
 		}
-		m.scratch.endStep(entry.Record, false)
+		m.scratch.endStep(entry.Record)
 	}
 	r.applyThrough(m.pending.nextPosition)
 	m.scratch.hasFailure = len(r.failures) > 0
-	for _, change := range r.changes {
-		if r.err != nil {
+	if r.err != nil {
+		for _, change := range r.changes {
 			m.setSentVersion(change.pending, change.previous)
-		} else {
-			changed = append(changed, encodeVersion(change.pending))
 		}
+		return nil, r.err
 	}
-	return changed, r.err
+	for _, members := range r.changedGroups {
+		changed = members.appendVersions(changed)
+	}
+	return changed, nil
 }
 
 func (r *chainReplay) checkDependencies(own *pendingEvent) {
@@ -173,45 +181,64 @@ func (m *Machine) setSentVersion(pending *pendingEvent, sent *version) {
 	pending.sent = sent
 }
 
+// applyThrough applies the sent events up to position, and the rest of the last one's group if it is replayed.
 func (r *chainReplay) applyThrough(position int) {
-	m := r.machine
-	for ; len(r.remaining) > 0 && r.remaining[0].position <= position; r.remaining = r.remaining[1:] {
-		pending := r.remaining[0]
-		needsReplay := pending.chainIndex >= r.firstIndex
+	for len(r.remaining) > 0 && r.remaining[0].position <= position {
+		pending, appliedCount := r.remaining[0], 1
 		switch {
-		case pending.outcome != nil || m.scratch.skipStep(&pending.sent.record, needsReplay):
-		case !needsReplay:
-			// The version is outdated, or was replayed on queued events that this view lacks.
-			if err := m.scratch.beginStep().reduce(m.config.Reduce, &pending.sent.record.Event); err != nil {
-				r.hasOutdatedVersion = true
-				r.failures = append(r.failures, queueFailure{&pending.sent.record.Event, err, false})
-			} else {
-				m.scratch.endStep(&pending.sent.record, false)
-			}
+		case pending.outcome != nil:
+		case pending.chainIndex < r.firstIndex:
+			r.applyKeptVersion(&pending.sent.record)
 		default:
-			result := m.replayStep(pending)
-			if !bytes.Equal(result.record.Bytes, pending.sent.record.Bytes) {
-				r.hasOutdatedVersion = true
-				r.changes = append(r.changes, versionChange{pending, pending.sent})
-			}
-			m.setSentVersion(pending, result)
+			members := readGroup(r.remaining)
+			r.replaySentGroup(members)
+			appliedCount = len(members)
 		}
+		r.remaining = r.remaining[appliedCount:]
 	}
 }
 
-// replayStep replays pending as the next step of m.scratch.
-func (m *Machine) replayStep(pending *pendingEvent) *version {
-	result := m.replayEvent(m.scratch.beginStep(), &pending.original)
-	m.scratch.endStep(&result.record, true)
-	return result
+func (r *chainReplay) applyKeptVersion(record *eventlog.Record) {
+	m := r.machine
+	if m.scratch.skipStep(record, false) {
+		return
+	}
+	if err := m.scratch.beginStep().reduce(m.config.Reduce, &record.Event); err != nil {
+		// The version is outdated, or was replayed on queued events that this view lacks.
+		r.hasOutdatedVersion = true
+		r.failures = append(r.failures, queueFailure{&record.Event, err, false})
+		return
+	}
+	m.scratch.endStep(record)
 }
 
-func encodeVersion(pending *pendingEvent) *wire.Version {
-	message := &wire.Version{Index: pending.chainIndex, Record: pending.sent.record.Bytes}
-	if original := pending.original.ConflictKeys; !original.Equal(pending.sent.record.ConflictKeys) {
-		message.OriginalScope = wire.EncodeScope(original)
+func (r *chainReplay) replaySentGroup(members group) {
+	m := r.machine
+	if m.scratch.skipGroup(members) {
+		return
 	}
-	return message
+	results := m.replaySteps(members)
+	hasChanged := !slices.EqualFunc(members, results, func(member *pendingEvent, result version) bool {
+		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes)
+	})
+	if hasChanged {
+		r.hasOutdatedVersion, r.changedGroups = true, append(r.changedGroups, members)
+	}
+	for index, member := range members {
+		if hasChanged {
+			r.changes = append(r.changes, versionChange{member, member.sent})
+		}
+		m.setSentVersion(member, &results[index])
+	}
+}
+
+// replaySteps replays members as the next steps of m.scratch.
+func (m *Machine) replaySteps(members group) []version {
+	results := m.replayGroup(m.scratch.beginStep(), members)
+	for index := range results {
+		m.scratch.addStep(step{&results[index].record, true, results[index].endWrite})
+	}
+	return results
 }
 
 // dependsOnQueue reports whether scope depends on a queued event of another author.

@@ -90,10 +90,14 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 	case "recover":
 		s.flushDevice()
 		s.recoverDevice(c)
-	case "commit":
-		for _, record := range parseEvents(c.words) {
-			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq)}})
-			s.machine.Commit(record.Event)
+	case "commit", "commit-atomic":
+		records, metadata := parseEvents(c.words), syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq)}
+		if c.name == "commit-atomic" {
+			metadata.GroupID = records[0].ID
+		}
+		for _, record := range records {
+			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: metadata})
+			s.machine.CommitToGroup(record.Event, metadata.GroupID)
 		}
 	case "connect":
 		s.machine.Connect(s.now, "")
@@ -283,9 +287,12 @@ func formatRecords(records []eventlog.Record) (texts []string) {
 func formatVersions(versions []*wire.Version) (texts []string) {
 	for _, version := range versions {
 		record, _ := eventlog.DecodeRecord(version.GetRecord())
-		text := fmt.Sprintf("[%d]%s", version.GetIndex(), formatEvent(&record.Event))
+		text := fmt.Sprintf("[%d]%s", version.GetChainIndex(), formatEvent(&record.Event))
 		if scope := version.GetOriginalScope(); scope != nil {
 			text += "(was" + formatScope(scope.Decode()) + ")"
+		}
+		if version.HasSuccessor() {
+			text += "&"
 		}
 		texts = append(texts, text)
 	}

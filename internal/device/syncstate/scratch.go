@@ -39,6 +39,17 @@ func (s *scratchView) skipStep(record *eventlog.Record, needsReplay bool) bool {
 	return isSame
 }
 
+// skipGroup passes the next steps if they have replayed all of members, with the sent versions as the result.
+func (s *scratchView) skipGroup(members group) bool {
+	for index, member := range members {
+		if !s.skipStep(&member.sent.record, true) {
+			s.nextIndex -= index
+			return false
+		}
+	}
+	return true
+}
+
 // beginStep rolls back the steps that the current replay has not passed.
 func (s *scratchView) beginStep() *layer {
 	start := s.firstWrite
@@ -50,8 +61,13 @@ func (s *scratchView) beginStep() *layer {
 	return &s.layer
 }
 
-func (s *scratchView) endStep(record *eventlog.Record, isReplayed bool) {
-	s.steps.push(step{record, isReplayed, s.getNextWrite()})
+// endStep follows the reducer's run on a record that was not replayed.
+func (s *scratchView) endStep(record *eventlog.Record) {
+	s.addStep(step{record, false, s.getNextWrite()})
+}
+
+func (s *scratchView) addStep(added step) {
+	s.steps.push(added)
 	s.nextIndex++
 }
 

@@ -1,0 +1,101 @@
+package syncstate
+
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// group is a run of pending events with one outcome: an atomic commit, or any other event alone.
+type group []*pendingEvent
+
+// readGroup returns the first of events and the unresolved rest of its group.
+func readGroup(events []*pendingEvent) group {
+	eventCount := 1
+	for eventCount < len(events) && events[eventCount-1].hasSuccessor && events[eventCount].outcome == nil {
+		eventCount++
+	}
+	return events[:eventCount]
+}
+
+// hasSuccessor reports whether event is an unresolved event of an atomic commit, other than its last.
+func (m *Machine) hasSuccessor(event *eventlog.Event) bool {
+	own := m.findUnresolved(event.ClientID, event.ID)
+	return own != nil && own.hasSuccessor
+}
+
+// replayGroup returns a version for each of members. If any is dropped or refused, all
+// are, and target stays unchanged.
+func (m *Machine) replayGroup(target *layer, members group) []version {
+	versions, startWrite, size := make([]version, len(members)), target.getNextWrite(), 0
+	dropGroup := func(kind OutcomeKind, reason string) []version {
+		target.rollBack(startWrite)
+		for index, member := range members {
+			versions[index] = newTombstone(&member.original, kind, reason)
+			versions[index].endWrite = startWrite
+		}
+		return versions
+	}
+	for index, member := range members {
+		result := m.replayEvent(target, &member.original)
+		if result.dropKind != "" {
+			return dropGroup(result.dropKind, result.dropReason)
+		}
+		result.endWrite = target.getNextWrite()
+		versions[index] = result
+		size += len(result.record.Bytes)
+	}
+	if err := eventlog.ValidateGroup(len(members), size); err != nil {
+		return dropGroup(Refused, err.Error())
+	}
+	return versions
+}
+
+// appendVersions appends the sent versions of g to messages.
+func (g group) appendVersions(messages []*wire.Version) []*wire.Version {
+	for index, member := range g {
+		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes}
+		if index < len(g)-1 {
+			message.Index |= wire.SuccessorFlag
+		}
+		if original := member.original.ConflictKeys; !original.Equal(member.sent.record.ConflictKeys) {
+			message.OriginalScope = wire.EncodeScope(original)
+		}
+		messages = append(messages, message)
+	}
+	return messages
+}
+
+// holdIncompleteGroup takes the records that lead from the cursor to end. If they end inside a group
+// of this device, it keeps that part until the next block, and returns the others and their end.
+func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cursor) ([]eventlog.Record, eventlog.Cursor) {
+	completeCount := len(records)
+	for completeCount > 0 && m.hasSuccessor(&records[completeCount-1].Event) {
+		completeCount--
+	}
+	if m.connection.incompleteGroup = nil; completeCount == len(records) {
+		return records, end
+	}
+	complete := slices.Clip(records[:completeCount])
+	m.connection.incompleteGroup, m.headSeq = slices.Clip(records[completeCount:]), max(m.headSeq, end.Seq)
+	return complete, advanceOverRecords(m.cursor, complete)
+}
+
+// applyIncompleteGroup is for a log that ends inside a group, because it was imported from a part of another.
+func (m *Machine) applyIncompleteGroup() error {
+	records := m.connection.incompleteGroup
+	if len(records) == 0 {
+		return nil
+	}
+	m.connection.incompleteGroup = nil
+	return m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), advanceOverRecords(m.cursor, records))
+}
+
+func advanceOverRecords(cursor eventlog.Cursor, records []eventlog.Record) eventlog.Cursor {
+	for index := range records {
+		cursor = cursor.Advance(records[index].Bytes, 1)
+	}
+	return cursor
+}

@@ -1,0 +1,63 @@
+// An atomic group is a run of pending events with one outcome. Any other event is a group of one.
+import { getMessage } from "../errors.js";
+import { type RecordBatch, sliceBatch } from "../eventlog/batch.js";
+import { validateGroup } from "../eventlog/validate.js";
+import type { Layer } from "./layer.js";
+import type { PendingEvent, PendingList, Version } from "./pending.js";
+import { type AppFunctions, createTombstone, replayEvent } from "./replay.js";
+
+/** Is set in the index of a version if the next version belongs to the same group. */
+export const SUCCESSOR_FLAG = 1n << 63n;
+
+export interface ReplayResult {
+  readonly pending: PendingEvent;
+  readonly version: Version;
+  /** The target's next write after this version. */
+  readonly endWrite: number;
+}
+
+/** Returns the event at startIndex and the unresolved rest of its group. */
+export function readGroup(events: readonly PendingEvent[], startIndex: number): PendingEvent[] {
+  let endIndex = startIndex + 1;
+  while (events[endIndex - 1]?.hasSuccessor && !events[endIndex]?.resolution) endIndex++;
+  return events.slice(startIndex, endIndex);
+}
+
+/** Replays group on target. If any event is dropped or refused, all are, and target stays unchanged. */
+export function replayGroup(app: AppFunctions, target: Layer, group: readonly PendingEvent[]): ReplayResult[] {
+  const startWrite = target.nextWrite;
+  const dropGroup = (kind: "dropped" | "refused", reason: string) => {
+    target.rollBack(startWrite);
+    return group.map((pending) => ({
+      pending,
+      version: createTombstone(pending.original, kind, reason),
+      endWrite: startWrite,
+    }));
+  };
+  const results: ReplayResult[] = [];
+  let size = 0;
+  for (const pending of group) {
+    const version = replayEvent(app, target, pending.original);
+    if (version.drop) return dropGroup(version.drop.kind, version.drop.reason);
+    results.push({ pending, version, endWrite: target.nextWrite });
+    size += version.record.bytes.length;
+  }
+  try {
+    validateGroup(group.length, size);
+  } catch (error) {
+    return dropGroup("refused", getMessage(error));
+  }
+  return results;
+}
+
+/** Splits batch before a group of this device whose last event it lacks. */
+export function splitIncompleteGroup(
+  batch: RecordBatch,
+  pending: PendingList,
+): [complete: RecordBatch, incomplete: RecordBatch | undefined] {
+  const { start, end, records } = batch;
+  const completeCount = records.findLastIndex((record) => !pending.hasSuccessor(record)) + 1;
+  if (completeCount === records.length) return [batch, undefined];
+  const complete = sliceBatch(batch, start, start.seq + completeCount);
+  return [complete, { start: complete.end, end, records: records.slice(completeCount) }];
+}
