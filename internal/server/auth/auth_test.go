@@ -234,3 +234,25 @@ func FuzzAuthenticate(f *testing.F) {
 		require.NoError(t, grant.validate())
 	})
 }
+
+func TestAudience(t *testing.T) {
+	for _, testCase := range []struct {
+		configured string
+		claim      any
+		isAccepted bool
+	}{
+		{"", nil, true},
+		{"", "lineal", true},
+		{"", []string{"billing", "lineal"}, true},
+		{"", "billing", false},
+		{"", []string{"billing", "mail"}, false},
+		{"", "", false},
+		{"sync", []string{"billing", "sync"}, true},
+		{"sync", "lineal", false},
+		{"sync", nil, false},
+	} {
+		token := signToken(t, jwt.SigningMethodHS256, testSecret, "", jwt.MapClaims{"aud": testCase.claim})
+		_, err := newAuthenticator(t, Config{Secret: testSecret, Audience: testCase.configured}).Authenticate(token)
+		assert.Equal(t, testCase.isAccepted, err == nil, "%+v: %v", testCase, err)
+	}
+}

@@ -3,13 +3,17 @@ package auth
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/time/rate"
 )
@@ -19,7 +23,23 @@ const (
 	// unknownKeyInterval limits the fetches that tokens with unknown key IDs cause.
 	unknownKeyInterval = 10 * time.Second
 	keySetTimeout      = 5 * time.Second
+	maxKeySetSize      = 1 << 20
+	maxRedirectCount   = 10
 )
+
+// keySet is a copy of the JWKS at address.
+type keySet struct {
+	// ctx bounds the fetches. They outlive the requests that cause them.
+	ctx          context.Context
+	address      *url.URL
+	logger       *slog.Logger
+	fetchLimiter *rate.Limiter
+	keys         atomic.Pointer[[]publicKey]
+
+	mutex sync.Mutex
+	// fetchDone is nil unless a fetch is running.
+	fetchDone chan struct{}
+}
 
 // followKeySet keeps a copy of the JWKS at address. A failed fetch keeps the last
 // keys and does not prevent a start: the node's replicas are needed regardless.
@@ -28,27 +48,112 @@ func followKeySet(ctx context.Context, address string, logger *slog.Logger) (jwt
 	if err != nil {
 		return nil, fmt.Errorf("JWKS URL: %w", err)
 	}
-	if parsed.Scheme != "https" && (parsed.Scheme != "http" || !isLoopbackHost(parsed.Hostname())) {
-		return nil, fmt.Errorf("JWKS URL %q must use https, or http on loopback", parsed.Redacted())
+	if err := checkKeySetURL(parsed); err != nil {
+		return nil, err
 	}
-	keySet, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{address}, keyfunc.Override{
-		HTTPTimeout:       keySetTimeout,
-		RefreshInterval:   keySetRefreshInterval,
-		RefreshUnknownKID: rate.NewLimiter(rate.Every(unknownKeyInterval), 1),
-		RateLimitWaitMax:  time.Second,
-		RefreshErrorHandlerFunc: func(string) func(context.Context, error) {
-			return func(ctx context.Context, err error) {
-				cmp.Or(logger, slog.Default()).WarnContext(ctx, "JWKS fetch failed", "url", parsed.Redacted(), "error", err)
-			}
-		},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("follow JWKS at %q: %w", parsed.Redacted(), err)
+	set := &keySet{
+		ctx: ctx, address: parsed, logger: cmp.Or(logger, slog.Default()).With("url", parsed.Redacted()),
+		fetchLimiter: rate.NewLimiter(rate.Every(unknownKeyInterval), 1),
 	}
-	return keySet.KeyfuncCtx(ctx), nil
+	set.keys.Store(new([]publicKey))
+	set.refreshKeys(false)
+	go set.refreshPeriodically()
+	return set.findKeys, nil
 }
 
-func isLoopbackHost(host string) bool {
-	address, err := netip.ParseAddr(host)
-	return host == "localhost" || (err == nil && address.IsLoopback())
+func checkKeySetURL(address *url.URL) error {
+	ip, err := netip.ParseAddr(address.Hostname())
+	isLoopback := address.Hostname() == "localhost" || (err == nil && ip.IsLoopback())
+	if address.Scheme != "https" && (address.Scheme != "http" || !isLoopback) {
+		return fmt.Errorf("JWKS URL %q must use https, or http on loopback", address.Redacted())
+	}
+	return nil
+}
+
+func (s *keySet) refreshPeriodically() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(keySetRefreshInterval):
+			s.refreshKeys(false)
+		}
+	}
+}
+
+// findKeys waits for a fetch only if no known key fits token.
+func (s *keySet) findKeys(token *jwt.Token) (any, error) {
+	selected := s.selectKeys(token)
+	if len(selected.Keys) == 0 {
+		s.refreshKeys(true)
+		selected = s.selectKeys(token)
+	}
+	if len(selected.Keys) == 0 {
+		return nil, fmt.Errorf("JWKS has no key for kid %.64q and alg %s", fmt.Sprint(token.Header["kid"]), token.Method.Alg())
+	}
+	return selected, nil
+}
+
+func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet) {
+	keyID, hasKeyID := token.Header["kid"].(string)
+	for _, key := range *s.keys.Load() {
+		if (!hasKeyID || key.id == keyID) && (key.algorithm == "" || key.algorithm == token.Method.Alg()) {
+			selected.Keys = append(selected.Keys, key.key)
+		}
+	}
+	return selected
+}
+
+// refreshKeys waits for the running fetch, or else makes one.
+func (s *keySet) refreshKeys(isRateLimited bool) {
+	s.mutex.Lock()
+	if s.fetchDone == nil && (!isRateLimited || s.fetchLimiter.Allow()) {
+		s.fetchDone = make(chan struct{})
+		go s.runFetch()
+	}
+	fetchDone := s.fetchDone
+	s.mutex.Unlock()
+	if fetchDone != nil {
+		<-fetchDone
+	}
+}
+
+func (s *keySet) runFetch() {
+	if keys, err := s.fetchKeys(); len(keys) == 0 {
+		s.logger.Warn("JWKS fetch failed; the previous keys stay in use", "error", cmp.Or(err, errors.New("response has no signature key")))
+	} else if s.keys.Store(&keys); err != nil {
+		s.logger.Warn("JWKS has unusable keys, which are skipped", "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.fetchDone)
+	s.fetchDone = nil
+}
+
+// fetchKeys may return keys together with the error of the skipped ones.
+func (s *keySet) fetchKeys() ([]publicKey, error) {
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, s.address.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Timeout: keySetTimeout, CheckRedirect: checkRedirect}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("response has status %d, expected 200", response.StatusCode)
+	}
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetSize))
+	if err != nil {
+		return nil, fmt.Errorf("read a response of at most %d bytes: %w", maxKeySetSize, err)
+	}
+	return parseKeySet(content)
+}
+
+func checkRedirect(request *http.Request, previous []*http.Request) error {
+	if len(previous) >= maxRedirectCount {
+		return fmt.Errorf("stopped after %d redirects", maxRedirectCount)
+	}
+	return checkKeySetURL(request.URL)
 }

@@ -6,11 +6,13 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	// MaxURLTokenLifetime bounds the remaining lifetime of a token in a URL, because
 	// proxies and browsers record URLs.
 	MaxURLTokenLifetime = 5 * time.Minute
+	// DefaultAudience identifies a node that has no Config.Audience.
+	DefaultAudience = "lineal"
 	// notBeforeLeeway admits a token from an issuer whose clock is ahead.
 	notBeforeLeeway = time.Minute
 )
@@ -36,7 +40,8 @@ type Config struct {
 	Secret []byte
 	// JWKSURL serves the public keys for RSA, ECDSA and EdDSA tokens.
 	JWKSURL string
-	// Issuer and Audience, if set, must match the claims "iss" and "aud".
+	// Issuer and Audience, if set, must match the claims "iss" and "aud". Without
+	// Audience, a token must name no audience, or DefaultAudience (RFC 7519, section 4.1.3).
 	Issuer, Audience string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -51,6 +56,7 @@ type claims struct {
 type Authenticator struct {
 	parser        *jwt.Parser
 	secret        []byte
+	audience      string
 	findPublicKey jwt.Keyfunc
 }
 
@@ -59,7 +65,7 @@ var unrestrictedGrant = &Grant{Permissions: AllPermissions()}
 // New returns an Authenticator, which is nil if config disables authentication.
 // It refreshes the JWKS until ctx ends.
 func New(ctx context.Context, config Config) (*Authenticator, error) {
-	authenticator := &Authenticator{secret: config.Secret}
+	authenticator := &Authenticator{secret: config.Secret, audience: cmp.Or(config.Audience, DefaultAudience)}
 	var algorithms []string
 	if len(config.Secret) > 0 {
 		if err := validateSecret(config.Secret); err != nil {
@@ -117,6 +123,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if err == nil && !time.Now().Before(content.ExpiresAt.Time) {
 		// The parser applies its leeway to the expiry too.
 		err = jwt.ErrTokenExpired
+	}
+	if err == nil && len(content.Audience) > 0 && !slices.Contains(content.Audience, a.audience) {
+		err = fmt.Errorf(`claim "aud" is %q, expected %q or the node's --jwt-audience`, []string(content.Audience), a.audience)
 	}
 	if err == nil {
 		err = content.Permissions.validate()
