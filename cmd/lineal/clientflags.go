@@ -3,20 +3,18 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/server/certificates"
 )
 
 // clientFlags is embedded by the subcommands that call a cluster.
 type clientFlags struct {
 	URL          []string      `default:"http://127.0.0.1:7400" help:"Base URLs of any nodes of the cluster."`
-	Token        string        `xor:"token" help:"JWT to send. Prefer the variable or --token-file: other users can see flags."`
+	Token        string        `xor:"token" allowempty:"" help:"JWT to send. Prefer the variable or --token-file: other users can see flags."`
 	TokenFile    string        `xor:"token" type:"existingfile" help:"File with the JWT. It is read for every request, so that it can be renewed."`
 	CAFile       string        `name:"ca-file" type:"existingfile" help:"PEM file with the certificate authorities to trust, instead of the system's."`
 	RetryTimeout time.Duration `default:"${retry_timeout=30s}" help:"Fail after this long without progress. A negative value retries for ever."`
@@ -26,21 +24,18 @@ func (f *clientFlags) newClient() (*apiclient.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	if f.CAFile != "" {
-		certificates, err := os.ReadFile(f.CAFile)
+		authorities, err := certificates.LoadAuthorities(f.CAFile)
 		if err != nil {
 			return nil, fmt.Errorf("--ca-file: %w", err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("--ca-file %q holds no PEM certificate", f.CAFile)
-		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: authorities}
 	}
 	return apiclient.New(apiclient.Config{URLs: f.URL, HTTPClient: &http.Client{Transport: transport}, GetToken: f.getToken, RetryTimeout: f.RetryTimeout})
 }
 
 func (f *clientFlags) getToken(context.Context) (string, error) {
 	if f.TokenFile == "" {
-		return strings.TrimSpace(f.Token), nil
+		return normalizeSecret(f.Token), nil
 	}
 	return readSecretFile(f.TokenFile)
 }

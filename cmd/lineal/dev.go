@@ -55,7 +55,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
 		return fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
 	}
-	if err := os.MkdirAll(c.DataDirectory, 0o750); err != nil {
+	if err := os.MkdirAll(c.DataDirectory, 0o700); err != nil {
 		return err
 	}
 	unlock, err := lockDirectory(c.DataDirectory)
@@ -175,7 +175,7 @@ func lockDirectory(path string) (unlock func(), err error) {
 }
 
 func (n *devNode) start() error {
-	logFile, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	logFile, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -247,7 +247,7 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o640); err != nil {
+	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o600); err != nil {
 		return err
 	}
 	return os.Rename(path+".tmp", path)

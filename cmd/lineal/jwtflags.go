@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"strings"
+	"unicode/utf8"
 
+	"github.com/wistera/lineal/internal/base/textfile"
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
@@ -13,30 +15,42 @@ type jwtFlags struct {
 	JWTSecret     string `name:"jwt-secret" xor:"jwt-secret" help:"Shared secret of HS256 tokens, at least 32 bytes. Prefer the variable or --jwt-secret-file: other users can see flags."`
 	JWTSecretFile string `name:"jwt-secret-file" xor:"jwt-secret" type:"existingfile" help:"File with the shared secret."`
 	JWTIssuer     string `name:"jwt-issuer" help:"The \"iss\" claim of tokens."`
-	JWTAudience   string `name:"jwt-audience" help:"The \"aud\" claim of tokens."`
+	JWTAudience   string `name:"jwt-audience" help:"The \"aud\" claim of tokens. By default, a token must have none, or \"lineal\"."`
 }
 
 func (f *jwtFlags) loadAuthConfig() (auth.Config, error) {
-	secret := f.JWTSecret
+	secret := normalizeSecret(f.JWTSecret)
+	if secret == "" && f.JWTSecret != "" {
+		return auth.Config{}, errors.New("--jwt-secret or LINEAL_JWT_SECRET is empty except for a byte order mark")
+	}
 	if f.JWTSecretFile != "" {
 		var err error
 		if secret, err = readSecretFile(f.JWTSecretFile); err != nil {
 			return auth.Config{}, fmt.Errorf("--jwt-secret-file: %w", err)
 		}
 	}
-	return auth.Config{Secret: []byte(secret), Issuer: f.JWTIssuer, Audience: f.JWTAudience}, nil
+	return auth.Config{Secret: []byte(secret), Issuer: strings.TrimSpace(f.JWTIssuer), Audience: strings.TrimSpace(f.JWTAudience)}, nil
 }
 
-// readSecretFile drops the byte order mark and the line break that editors add.
-// An empty file is an error, so that it cannot disable authentication.
+// readSecretFile refuses an empty file, so that it cannot disable authentication.
 func readSecretFile(path string) (string, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
+	content, err := textfile.Read(path)
+	switch secret := normalizeSecret(content); {
+	case err != nil:
 		return "", err
-	}
-	secret := strings.TrimSpace(strings.TrimPrefix(string(content), "\uFEFF"))
-	if secret == "" {
+	case secret == "":
 		return "", fmt.Errorf("file %q is empty", path)
+	case strings.Count(secret, "\x00") >= max(len(secret)/2, 1):
+		return "", fmt.Errorf("half of file %q is zero bytes, as in UTF-16 without a byte order mark; save it as UTF-8", path)
+	default:
+		return secret, nil
 	}
-	return secret, nil
+}
+
+// normalizeSecret drops what editors and shells add. A secret of random bytes keeps its CRLF.
+func normalizeSecret(secret string) string {
+	if utf8.ValidString(secret) {
+		secret = strings.ReplaceAll(secret, "\r\n", "\n")
+	}
+	return strings.TrimSpace(strings.TrimPrefix(secret, "\uFEFF"))
 }

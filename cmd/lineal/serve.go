@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/certificates"
@@ -55,8 +57,8 @@ func hideExperimentalFlags(parser *kong.Kong) error {
 type securityFlags struct {
 	Auth                        jwtFlags `embed:""`
 	JWKSURL                     string   `name:"jwks-url" placeholder:"URL" help:"URL of the public keys that verify tokens."`
-	AllowedOrigins              []string `placeholder:"ORIGIN" help:"Web origins, such as https://app.example.com, whose pages may use this node; * allows all."`
-	AllowedHosts                []string `placeholder:"NAME" help:"Host names, besides localhost, under which a node without authentication answers."`
+	AllowedOrigins              []string `allowempty:"" placeholder:"ORIGIN" help:"Web origins, such as https://app.example.com, whose pages may use this node; * allows all."`
+	AllowedHosts                []string `allowempty:"" placeholder:"NAME" help:"Host names, besides localhost, under which a node without authentication answers."`
 	PublicMetrics               bool     `help:"Serve /metrics without a token."`
 	TLSCert                     string   `name:"tls-cert" and:"tls" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain for clients. It is reloaded when it changes."`
 	TLSKey                      string   `name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"PEM key of --tls-cert."`
@@ -87,6 +89,11 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	}
 	if err := c.openListeners(&config); err != nil {
 		return err
+	}
+	// Pebble has no option for the modes of its files.
+	syscall.Umask(filemode.GroupAndOthers)
+	if err := node.RestrictDataDirectory(config.DataDirectory); err != nil {
+		config.Logger.Warn("cannot restrict the data files to their owner", "error", err)
 	}
 	node.TuneHeap(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
@@ -137,7 +144,7 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 	if config.Auth, err = security.Auth.loadAuthConfig(); err != nil {
 		return config, err
 	}
-	config.Auth.JWKSURL = security.JWKSURL
+	config.Auth.JWKSURL = strings.TrimSpace(security.JWKSURL)
 	if security.TLSCert != "" {
 		if config.TLS, err = certificates.NewServerConfig(security.TLSCert, security.TLSKey, config.Logger); err != nil {
 			return config, fmt.Errorf("--tls-cert: %w", err)

@@ -18,6 +18,7 @@ type tokenCommand struct {
 	AllStores      bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
 	ClientID       []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
 	ClientIDPrefix []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
+	AllClients     bool          `env:"-" help:"Let the bearer write as any client."`
 	Subject        string        `env:"-" help:"The \"sub\" claim."`
 	Lifetime       time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
 }
@@ -36,13 +37,18 @@ func (c *tokenCommand) Run(context.Context) error {
 	case slices.Contains(c.StorePrefix, ""):
 		// An unset shell variable must not widen a token.
 		return errors.New("--store-prefix is empty; use --all-stores to match every store")
-	case right == auth.Write && len(c.ClientID)+len(c.ClientIDPrefix) == 0:
-		return errors.New("--right=write needs --client-id or --client-id-prefix")
+	case slices.Contains(c.ClientIDPrefix, ""):
+		return errors.New("--client-id-prefix is empty; use --all-clients to match every client")
+	case right == auth.Write && len(c.ClientID)+len(c.ClientIDPrefix) == 0 && !c.AllClients:
+		return errors.New("--right=write needs --client-id, --client-id-prefix or --all-clients")
 	case c.Lifetime < time.Second:
 		return fmt.Errorf("--lifetime is %s, minimum 1s", c.Lifetime)
 	}
 	grant := auth.Grant{Subject: c.Subject, ExpiresAt: time.Now().Add(c.Lifetime)}
 	grant.ClientIDs, grant.ClientIDPrefixes = c.ClientID, c.ClientIDPrefix
+	if c.AllClients {
+		grant.ClientIDPrefixes = []string{""}
+	}
 	for _, storeID := range c.Store {
 		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID})
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wistera/lineal/internal/base/atomicfile"
+	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -123,6 +124,12 @@ func (f *ExportFile) GetResumeCursor() (cursor eventlog.Cursor, isResumed bool) 
 // Start discards the bytes beyond the checkpoint. The caller has verified cursor,
 // which is the resume cursor if there is one.
 func (f *ExportFile) Start(cursor eventlog.Cursor) error {
+	if !f.isResumed {
+		// An existing file has kept its mode. That of another owner, or on a file system without modes, cannot change.
+		if err := filemode.RestrictToOwner(f.file.Name()); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	f.written = f.saved
 	f.written.Cursor = cursor
 	if err := f.saveCheckpoint(f.written); err != nil {

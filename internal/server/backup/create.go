@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
@@ -98,6 +99,8 @@ func claimDirectory(directory string) error {
 	if err := cmp.Or(checkEmpty(directory), os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
+	// An existing directory may be a mount point with another owner. The files protect themselves.
+	_ = filemode.RestrictToOwner(directory)
 	marker, err := os.OpenFile(filepath.Join(directory, markerName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 )
@@ -39,8 +38,8 @@ func loadKeyPair(certificateFile, keyFile string, logger *slog.Logger) (*keyPair
 
 func (p *keyPair) load() error {
 	p.loadTime = time.Now()
-	certificatePEM, certificateErr := os.ReadFile(p.certificateFile)
-	keyPEM, keyErr := os.ReadFile(p.keyFile)
+	certificatePEM, certificateErr := readPEMFile(p.certificateFile)
+	keyPEM, keyErr := readPEMFile(p.keyFile)
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return err
 	}
@@ -126,7 +125,7 @@ func verifyPeerCertificate(certificate *tls.Certificate, authorities *x509.CertP
 
 // LoadAuthorities reads the PEM certificates in a file.
 func LoadAuthorities(authorityFile string) (*x509.CertPool, error) {
-	encoded, err := os.ReadFile(authorityFile)
+	encoded, err := readPEMFile(authorityFile)
 	if err != nil {
 		return nil, err
 	}
