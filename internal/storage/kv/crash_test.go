@@ -28,12 +28,20 @@ func (w logWriter) buildEntryKey(step int) []byte {
 
 func (w logWriter) buildStateKey() string { return fmt.Sprintf("\xf0bucket-%dh", w) }
 
-// buildStep returns the keys that step sets. Some steps set only transient keys.
+// stepCache saves half of the test's time, because every image is compared with up to 1,500 steps.
+var stepCache sync.Map
+
+// buildStep returns the keys that step sets, which must not be modified. Some steps set only transient keys.
 func (w logWriter) buildStep(step int) map[string]string {
+	cacheKey := [2]int{int(w), step}
+	if cached, isCached := stepCache.Load(cacheKey); isCached {
+		return cached.(map[string]string)
+	}
 	values := map[string]string{w.buildStateKey(): fmt.Sprint(step), string(w.buildEntryKey(step)): string(buildValue(step)[:step*37%4000])}
 	if step%5 == 0 {
 		values[fmt.Sprintf("k%d-%d", w, step%70)] = strings.Repeat(fmt.Sprint(step), 500)
 	}
+	stepCache.Store(cacheKey, values)
 	return values
 }
 
@@ -76,7 +84,7 @@ type crashImage struct {
 // file: within a recovery, a flush, a release, a rotation or a compaction. Each round starts from such a disk.
 func TestPowerLossBeforeAnyFileOperation(t *testing.T) {
 	random, start := rand.New(rand.NewPCG(4, 0)), crashImage{files: vfs.NewCrashableMem()}
-	for range 3 {
+	for range 4 {
 		images := collectCrashImages(t, rand.New(rand.NewPCG(random.Uint64(), 0)), start)
 		for _, image := range images {
 			engine := mustOpenPebble(t, image.files.CrashClone(vfs.CrashCloneCfg{}))
@@ -88,32 +96,38 @@ func TestPowerLossBeforeAnyFileOperation(t *testing.T) {
 }
 
 func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (images []crashImage) {
+	const roundStepCount = 600
 	var mutex sync.Mutex
 	var syncedSteps [3]atomic.Int64
 	for index, stepCount := range start.minStepCounts {
 		syncedSteps[index].Store(int64(stepCount))
 	}
+	// captureImage requires mutex.
+	captureImage := func(unsyncedDataPercent int) {
+		var image crashImage
+		for index := range syncedSteps {
+			image.minStepCounts[index] = int(syncedSteps[index].Load())
+		}
+		image.files = start.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedDataPercent, RNG: random})
+		images = append(images, image)
+	}
 	engine := mustOpenPebble(t, errorfs.Wrap(start.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		interval := 25
+		interval := 10
 		if strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileSyncData) {
-			interval = 400
+			interval = 100
 		}
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(interval) == 0 {
-			var image crashImage
-			for index := range syncedSteps {
-				image.minStepCounts[index] = int(syncedSteps[index].Load())
-			}
-			image.files = start.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random})
-			images = append(images, image)
+			captureImage(random.IntN(3) * 50)
 		}
 		return nil
 	})))
 	var writers sync.WaitGroup
-	for index, stepCount := range requireSteps(t, engine, start.minStepCounts) {
+	stepCounts := requireSteps(t, engine, start.minStepCounts)
+	for index, stepCount := range stepCounts {
 		writers.Go(func() {
-			for step := stepCount + 1; step <= stepCount+600; step++ {
+			for step := stepCount + 1; step <= stepCount+roundStepCount; step++ {
 				shouldSync := step%(index*4+3) == 0
 				err := logWriter(index).writeStep(engine, step, shouldSync)
 				if shouldSync && err == nil {
@@ -130,6 +144,17 @@ func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (imag
 		})
 	}
 	writers.Wait()
+
+	// Above, another writer's sync soon hides a table that is ahead of the log. Here nothing but
+	// the flush can sync it. One of five steps sets a key that reaches the table.
+	for offset := range 5 {
+		require.NoError(t, logWriter(0).writeStep(engine, stepCounts[0]+roundStepCount+1+offset, false))
+	}
+	require.NoError(t, engine.db.Flush())
+	mutex.Lock()
+	captureImage(0)
+	mutex.Unlock()
+
 	_, err := (&reclaimer{Pebble: engine, samplePosition: engine.log.End()}).runPass(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, engine.Close())
