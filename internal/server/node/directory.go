@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,8 @@ func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembers
 	}
 	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
 	if _, err := n.askCluster(ctx, startRequest{Kind: requestRebuild, ClusterID: clusterID, Node: n.config.describeSelf()}); err != nil {
+		// A read error may pass, so the next start tries the database again.
+		err = errors.Join(err, n.config.FileSystem.RemoveAll(n.getPath(damageMarkerName)))
 		return storedMembership{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			n.config.DataDirectory, damage, err)
 	}
@@ -73,8 +76,11 @@ func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembers
 func (n *Node) quarantineDatabase() error {
 	files := n.config.FileSystem
 	if _, err := files.Stat(n.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
-		if err := files.RemoveAll(n.getPath(quarantineName)); err != nil {
-			return err
+		if previous := n.getPath(quarantineName); files.RemoveAll(previous) != nil {
+			// An unreadable file or directory may be impossible to delete.
+			if err := files.Rename(previous, previous+"."+rand.Text()); err != nil {
+				return err
+			}
 		}
 		if err := files.Rename(n.getPath(databaseName), n.getPath(quarantineName)); err != nil {
 			return err
@@ -101,7 +107,7 @@ func (n *Node) readDamageMarker() error {
 	}
 	defer marker.Close()
 	reason, _ := io.ReadAll(marker) // The marker counts even without its text.
-	return fmt.Errorf("the file %s, whose deletion makes the node try the database again, records %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
+	return fmt.Errorf("the file %s recorded %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
 func (n *Node) openDatabase() (stored storedMembership, err error) {

@@ -76,7 +76,11 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.closeOnce = sync.OnceValue(n.close)
 	defer func() {
-		if err != nil {
+		if n.db != nil && errors.Is(err, eventlog.ErrCorrupt) {
+			// The database opened, so the next start needs the marker that Close writes.
+			n.stop(err)
+			err = n.Close()
+		} else if err != nil {
 			err = errors.Join(err, n.Close())
 		}
 	}()

@@ -103,7 +103,8 @@ func (m *failureMonitor) logError(message string, err error) {
 // flush or compaction without delay, and stall writes in the end.
 func (m *failureMonitor) reportBackgroundError(err error) {
 	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
-		if errors.Is(err, cause) {
+		// A failed read is damage, which is fatal only in a compaction.
+		if errors.Is(err, cause) && !pebble.IsCorruptionError(err) {
 			m.fail(err)
 		}
 	}

@@ -51,7 +51,12 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 		CacheSize: cmp.Or(options.CacheSize, defaultCacheSize), MemTableSize: cmp.Or(options.MemTableSize, defaultMemTableSize),
 	}
 	p := &Pebble{failureMonitor: newFailureMonitor(options.Logger), maxLogSize: min(maxLogFactor*options.MemTableSize, maxLogSize), flushTime: time.Now()}
+	options.FS = readErrorFS{options.FS, p.failureMonitor}
 	if err := p.runUntilFailure(func() error { return convertError(p.recoverDirectory(directory, options)) }); err != nil {
+		if !errors.Is(err, eventlog.ErrCorrupt) {
+			// Pebble keeps only the text of some causes.
+			err = errors.Join(err, p.Damage())
+		}
 		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
 	}
 	var ctx context.Context

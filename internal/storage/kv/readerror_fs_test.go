@@ -1,0 +1,83 @@
+package kv
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const storedKeyCount = 36
+
+// buildDatabase returns files with keys in two tables and in the write-ahead log.
+func buildDatabase(t *testing.T) *vfs.MemFS {
+	files := vfs.NewCrashableMem()
+	engine := mustOpenPebble(t, files)
+	for index := range storedKeyCount {
+		require.NoError(t, writeKey(engine, index, true))
+		if index%15 == 14 {
+			require.NoError(t, engine.db.Flush())
+		}
+	}
+	require.NoError(t, engine.Close())
+	return files
+}
+
+func TestErrorOfAnySingleReadLosesNoKey(t *testing.T) {
+	checkKeys := func(files vfs.FS) error {
+		engine, err := openTestPebble(files)
+		if err != nil {
+			return err
+		}
+		for index := 0; index < storedKeyCount && err == nil; index++ {
+			var value []byte
+			if value, _, err = engine.Get([]byte(buildKey(index))); err == nil {
+				require.Equal(t, buildValue(index), value)
+			}
+		}
+		return errors.Join(err, engine.Close())
+	}
+	readKinds := []errorfs.OpKind{errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpList, errorfs.OpStat, errorfs.OpFileStat, errorfs.OpFileRead, errorfs.OpFileReadAt}
+	original := buildDatabase(t)
+	for failingNumber := int64(1); ; failingNumber++ {
+		files := original.CrashClone(vfs.CrashCloneCfg{})
+		var readCount atomic.Int64
+		err := checkKeys(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if slices.Contains(readKinds, operation.Kind) && readCount.Add(1) == failingNumber {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		if err != nil {
+			require.ErrorIs(t, err, eventlog.ErrCorrupt, "read %d", failingNumber)
+		}
+		require.NoError(t, checkKeys(files.CrashClone(vfs.CrashCloneCfg{})), "after read %d", failingNumber)
+		if readCount.Load() < failingNumber {
+			return
+		}
+	}
+}
+
+func TestOnlyMediaErrorsAreDamage(t *testing.T) {
+	files := buildDatabase(t)
+	for cause, isDamage := range map[error]bool{syscall.EIO: true, syscall.EBADMSG: true, syscall.EACCES: false, syscall.EMFILE: false, syscall.ENOMEM: false} {
+		for _, extension := range []string{".wal", ".sst"} {
+			_, err := openTestPebble(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpOpen && filepath.Ext(operation.Path) == extension {
+					return cause
+				}
+				return nil
+			})))
+			require.ErrorIs(t, err, cause, extension)
+			require.Equal(t, isDamage, errors.Is(err, eventlog.ErrCorrupt), "%v", err)
+		}
+	}
+}

@@ -1,0 +1,6 @@
+package kv
+
+import "syscall"
+
+// ext4 and XFS report damaged metadata as EUCLEAN.
+var platformMediaErrors = []error{syscall.EUCLEAN}
