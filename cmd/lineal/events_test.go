@@ -43,7 +43,7 @@ func (f *clientFixture) newCommand(arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(f.t, err)
 	command := exec.CommandContext(f.t.Context(), executable, arguments...)
-	command.Dir, command.Env = f.directory, []string{runsMainVariable + "=1", "LINEAL_URL=" + f.URL(0), "GORACE=atexit_sleep_ms=0"}
+	command.Dir, command.Env = f.directory, []string{runsMainVariable + "=1", "LINEAL_URL=" + f.URL(0), "HOME=" + f.directory, "GORACE=atexit_sleep_ms=0"}
 	return command
 }
 

@@ -33,28 +33,21 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if _, err := client.ReadHead(ctx, c.Store); err != nil {
 		return err
 	}
-	info, err := c.File.Stat()
+	input, err := sliceRegularFile(c.File)
 	if err != nil {
 		return err
 	}
 	var totalCount uint64
 	lines := c.readLines(ctx, c.File)
-	if info.Mode().IsRegular() {
-		offset, err := c.File.Seek(0, io.SeekCurrent)
-		if err != nil {
-			return err
-		}
-		// Every pass reads the same bytes, even if the file grows.
-		lines = func(yield func(*jsonlines.Line, error) bool) {
-			c.readLines(ctx, io.NewSectionReader(c.File, offset, info.Size()-offset))(yield)
-		}
+	if input != nil {
+		lines = func(yield func(*jsonlines.Line, error) bool) { c.readLines(ctx, startPass(input))(yield) }
 		if totalCount, err = checkLines(lines); err != nil {
 			return fmt.Errorf("%w (nothing was imported)", err)
 		}
 	}
 	err = c.importLines(ctx, client, lines, totalCount)
 	if errors.Is(err, eventlog.ErrHistoryMismatch) {
-		return fmt.Errorf("%w; import into an empty store, or append with --after-seq set to the store's head", err)
+		return fmt.Errorf("%w; import into an empty store, append with --after-seq set to the store's head, or add only the missing events with lineal push", err)
 	}
 	return err
 }

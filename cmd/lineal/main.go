@@ -26,8 +26,8 @@ type commandLine struct {
 	Admin   adminCommand   `cmd:"" help:"Change the cluster."`
 }
 
-func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
-	return kong.Must(&commandLine{}, append(options,
+func newParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&commandLine{},
 		kong.Name("lineal"),
 		kong.Description("Lineal gives every device of an app one shared, totally ordered event history."),
 		kong.DefaultEnvars("LINEAL"),
@@ -35,7 +35,7 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.PostBuild(hideExperimentalFlags),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)...)
+	)
 }
 
 func main() {

@@ -3,10 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 
@@ -18,16 +18,17 @@ import (
 )
 
 type pushCommand struct {
-	Store       string      `arg:"" help:"ID of the store."`
-	File        *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
-	Type        string      `and:"event" env:"-" help:"Push one event of this type."`
-	Data        string      `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
-	ID          string      `env:"-" help:"Its ID; random by default. With an ID, repeating the command is safe."`
-	ConflictKey []string    `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
-	NoConflicts bool        `xor:"scope" env:"-" help:"It conflicts with no event."`
-	ClientID    string      `default:"cli" env:"-" help:"Client ID of the events that have none."`
-	BaseSeq     *uint64     `env:"-" placeholder:"SEQ" help:"Fail if a conflicting event follows SEQ. By default the events are appended whatever precedes them."`
-	Client      clientFlags `embed:""`
+	Store          string      `arg:"" help:"ID of the store."`
+	File           *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
+	Type           string      `and:"event" env:"-" help:"Push one event of this type."`
+	Data           string      `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
+	ID             *string     `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
+	ConflictKey    []string    `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
+	NoConflicts    bool        `xor:"scope" env:"-" help:"It conflicts with no event."`
+	ClientID       string      `default:"cli" env:"-" help:"Client ID of the events that have none."`
+	BaseSeq        *uint64     `env:"-" placeholder:"SEQ" help:"Fail if a conflicting event follows SEQ. By default the events are appended whatever precedes them."`
+	StateDirectory string      `name:"state-dir" type:"path" help:"Directory in which an interrupted push leaves its generated IDs, so that running it again resumes it (default: lineal in the user's cache directory)."`
+	Client         clientFlags `embed:""`
 }
 
 func (c *pushCommand) Run(ctx context.Context) error {
@@ -41,63 +42,68 @@ func (c *pushCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.pushEvents(ctx, client, []eventlog.Event{event})
+		return c.pushLines(ctx, client, func(yield func(*jsonlines.Line, error) bool) { yield(&jsonlines.Line{Event: event}, nil) })
 	}
-	if c.ID != "" || c.ConflictKey != nil || c.NoConflicts {
+	if c.ID != nil || c.ConflictKey != nil || c.NoConflicts {
 		return errors.New("--id, --conflict-key and --no-conflicts need --type and --data")
 	}
-	return c.pushFile(ctx, client)
+	input, err := readWholeInput(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	return c.pushLines(ctx, client, func(yield func(*jsonlines.Line, error) bool) {
+		jsonlines.Read(ctx, startPass(input), jsonlines.Defaults{ClientID: c.ClientID, IsIDOptional: true})(yield)
+	})
 }
 
 func (c *pushCommand) buildEvent() (eventlog.Event, error) {
 	if c.File != os.Stdin {
 		return eventlog.Event{}, fmt.Errorf("--type and the file %q exclude each other", c.File.Name())
 	}
-	event := eventlog.Event{ClientID: c.ClientID, ID: cmp.Or(c.ID, rand.Text()), Type: c.Type, Data: []byte(strings.TrimSpace(c.Data)), ConflictKeys: c.ConflictKey}
+	event := eventlog.Event{ClientID: c.ClientID, Type: c.Type, Data: []byte(strings.TrimSpace(c.Data)), ConflictKeys: c.ConflictKey}
 	if c.NoConflicts {
 		event.ConflictKeys = eventlog.Scope{}
 	}
-	return event, event.Validate()
+	if c.ID != nil {
+		event.ID = *c.ID
+	}
+	return event, jsonlines.Defaults{IsIDOptional: c.ID == nil}.ValidateEvent(event)
 }
 
-// pushFile makes as few pushes as the limits and the client IDs allow.
-func (c *pushCommand) pushFile(ctx context.Context, client *apiclient.Client) error {
-	var events []eventlog.Event
-	var size int
-	for line, err := range jsonlines.Read(ctx, c.File, jsonlines.Defaults{ClientID: c.ClientID, NewID: rand.Text}) {
-		if err != nil {
-			return fmt.Errorf("%s: %w", c.File.Name(), err)
+// sendBatches prints the result of each event. headSeq is a recent head of the store.
+func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client, headSeq uint64, batches iter.Seq2[[]eventlog.Event, error]) error {
+	var addedCount, duplicateCount int
+	defer func() {
+		if duplicateCount > 0 {
+			fmt.Fprintf(os.Stderr, "Added %d events to store %q. It already had %d, with the same IDs or from an interrupted push of equal events.\n", addedCount, c.Store, duplicateCount)
 		}
-		eventSize := len(eventlog.NewRecord(&line.Event).Bytes)
-		if len(events) == eventlog.MaxPushEventCount || size+eventSize > eventlog.MaxPushSize || (len(events) > 0 && line.ClientID != events[0].ClientID) {
-			if c.BaseSeq != nil {
-				return fmt.Errorf("%s: line %d: --base-seq needs events of one client that fit one push (%d events, %d bytes)",
-					c.File.Name(), line.Number, eventlog.MaxPushEventCount, eventlog.MaxPushSize)
-			}
-			if err := c.pushEvents(ctx, client, events); err != nil {
-				return err
-			}
-			events, size = events[:0], 0
-		}
-		events, size = append(events, line.Event), size+eventSize
-	}
-	if len(events) == 0 {
-		return fmt.Errorf("%s has no events", c.File.Name())
-	}
-	return c.pushEvents(ctx, client, events)
-}
-
-func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, events []eventlog.Event) error {
-	push := apiwire.Push{ClientID: events[0].ClientID, Events: events, WaitForTurn: c.BaseSeq == nil}
-	if c.BaseSeq != nil {
-		push.BaseSeq = *c.BaseSeq
-	} else {
-		head, err := client.ReadHead(ctx, c.Store)
+	}()
+	output := json.NewEncoder(os.Stdout)
+	output.SetEscapeHTML(false)
+	for events, err := range batches {
 		if err != nil {
 			return err
 		}
-		push.BaseSeq = head.Seq
+		results, err := c.pushEvents(ctx, client, headSeq, events)
+		if err != nil {
+			return err
+		}
+		for _, result := range results {
+			if err := output.Encode(result); err != nil {
+				return err
+			}
+			if headSeq = max(headSeq, result.Seq); result.IsDuplicate {
+				duplicateCount++
+			} else {
+				addedCount++
+			}
+		}
 	}
+	return nil
+}
+
+func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, headSeq uint64, events []eventlog.Event) ([]apiwire.PushResult, error) {
+	push := apiwire.Push{ClientID: events[0].ClientID, BaseSeq: *cmp.Or(c.BaseSeq, &headSeq), Events: events, WaitForTurn: c.BaseSeq == nil}
 	results, err := client.Push(ctx, c.Store, push)
 	for c.BaseSeq == nil && apiwire.HasCode(err, wire.CodeServerAhead) {
 		// The events depend on no state, so replaying them changes only the base.
@@ -105,10 +111,5 @@ func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, 
 		push.BaseSeq, push.Turn = *cmp.Or(rejection.HeadSeq, &push.BaseSeq), rejection.Turn
 		results, err = client.Push(ctx, c.Store, push)
 	}
-	output := json.NewEncoder(os.Stdout)
-	output.SetEscapeHTML(false)
-	for index := 0; index < len(results) && err == nil; index++ {
-		err = output.Encode(results[index])
-	}
-	return err
+	return results, err
 }

@@ -19,7 +19,9 @@ func CheckUniqueIDs(lines iter.Seq2[*Line, error]) error {
 		if err != nil {
 			return err
 		}
-		hashes = append(hashes, maphash.Comparable(seed, line.Key()))
+		if line.ID != "" {
+			hashes = append(hashes, maphash.Comparable(seed, line.Key()))
+		}
 	}
 	slices.Sort(hashes)
 	var repeatedHashes []uint64
@@ -36,7 +38,7 @@ func CheckUniqueIDs(lines iter.Seq2[*Line, error]) error {
 		if err != nil {
 			return err
 		}
-		if _, isRepeated := slices.BinarySearch(repeatedHashes, maphash.Comparable(seed, line.Key())); !isRepeated {
+		if _, isRepeated := slices.BinarySearch(repeatedHashes, maphash.Comparable(seed, line.Key())); !isRepeated || line.ID == "" {
 			continue
 		}
 		if firstNumber, isFound := numberByKey[line.Key()]; isFound {

@@ -41,8 +41,8 @@ type Line struct {
 // Defaults supplies the fields that a line may omit.
 type Defaults struct {
 	ClientID string
-	// NewID, if set, returns a unique event ID. It is called concurrently.
-	NewID func() string
+	// IsIDOptional accepts lines without an event ID. Their ID stays empty.
+	IsIDOptional bool
 }
 
 // chunk holds whole lines, as text and then parsed.
@@ -126,10 +126,15 @@ func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {
 		return event, err
 	}
 	event.ClientID = cmp.Or(event.ClientID, defaults.ClientID)
-	if event.ID == "" && defaults.NewID != nil {
-		event.ID = defaults.NewID()
+	return event, defaults.ValidateEvent(event)
+}
+
+// ValidateEvent is like event.Validate, but honors IsIDOptional.
+func (d Defaults) ValidateEvent(event eventlog.Event) error {
+	if d.IsIDOptional {
+		event.ID = cmp.Or(event.ID, "without id")
 	}
-	return event, event.Validate()
+	return event.Validate()
 }
 
 // AppendLine appends event and a line break. cursor may be nil.
