@@ -130,8 +130,16 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
    * after any other error it was not committed.
    */
   commit(event: NewEvent<Events>): Promise<Receipt<Events>>;
-  /** Commits events in order and stores all of them or none. Each is then rebased and confirmed on its own. */
+  /**
+   * Commits independent events in order, with one write to the local storage. Each has its own
+   * outcome: some may be confirmed while others are dropped. For one outcome, use commitAtomic.
+   */
   commitAll(events: readonly NewEvent<Events>[]): Promise<Receipt<Events>[]>;
+  /**
+   * Commits events with one outcome: all are confirmed, at consecutive sequence numbers, or none is.
+   * If one is dropped or refused, all are, with its reason. The limits are 256 events and 1 MiB.
+   */
+  commitAtomic(events: readonly NewEvent<Events>[]): Promise<Receipt<Events>[]>;
 
   /** Returns the result of query on the view of the confirmed and the pending events. */
   query<Result>(query: (view: View<Values>) => Result): Result;

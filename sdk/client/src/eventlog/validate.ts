@@ -11,6 +11,16 @@ export const MAX_NAME_SIZE = 256;
 export const MAX_KEY_COUNT = 64;
 export const MAX_PUSH_SIZE = 4 << 20;
 export const MAX_PUSH_EVENT_COUNT = 1024;
+const MAX_GROUP_EVENT_COUNT = 256;
+const MAX_GROUP_SIZE = MAX_DATA_SIZE;
+
+/** Checks an atomic commit of eventCount events whose records have size bytes. A single event has only its own limits. */
+export function validateGroup(eventCount: number, size: number): void {
+  if (eventCount > MAX_GROUP_EVENT_COUNT)
+    throw new LinealError("too_large", `atomic commit has ${eventCount} events, maximum ${MAX_GROUP_EVENT_COUNT}`);
+  if (eventCount > 1 && size > MAX_GROUP_SIZE)
+    throw new LinealError("too_large", `atomic commit has ${size} bytes, maximum ${MAX_GROUP_SIZE}`);
+}
 
 /** Checks a store ID, client ID, event ID, type or conflict key. The error calls the value field. */
 export function validateName(field: string, value: unknown): void {

@@ -3,7 +3,7 @@ import { raceSignal, throwIfAborted } from "../async.js";
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
-import { createValidRecord } from "../eventlog/validate.js";
+import { createValidRecord, validateGroup } from "../eventlog/validate.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type {
   LogEvent,
@@ -52,13 +52,22 @@ export class LocalStore implements Store {
     return (await this.commitAll([event]))[0] as Receipt;
   }
 
-  async commitAll(events: readonly NewEvent[]): Promise<Receipt[]> {
+  commitAll(events: readonly NewEvent[]): Promise<Receipt[]> {
+    return this.#commitEvents(events, false);
+  }
+
+  commitAtomic(events: readonly NewEvent[]): Promise<Receipt[]> {
+    return this.#commitEvents(events, true);
+  }
+
+  async #commitEvents(events: readonly NewEvent[], isAtomic: boolean): Promise<Receipt[]> {
     const { replica, saver, isClosed, options } = this.#runtime;
     if (isClosed) throw new LinealError("closed", `store "${this.storeId}" is closed`);
     if (saver.error) throw saver.error;
     const records = events.map((event, index) =>
       createValidRecord(this.clientId, this.#idPrefix + (this.#commitCount + index + 1), event),
     );
+    if (isAtomic) validateGroup(records.length, measureRecords(records));
     const { maxPendingSize = DEFAULT_MAX_PENDING_SIZE } = options;
     const size = replica.pendingSize + saver.unsavedSize + measureRecords(records);
     if (size > maxPendingSize) {
@@ -69,7 +78,8 @@ export class LocalStore implements Store {
     }
     this.#commitCount += records.length;
     const receipts = records.map((record) => this.#createReceipt(record.id));
-    await saver.saveCommits(records.map((record) => ({ record, metadata: {} })));
+    const metadata = isAtomic && records[0] ? { groupId: records[0].id } : {};
+    await saver.saveCommits(records.map((record) => ({ record, metadata })));
     return receipts;
   }
 

@@ -5,9 +5,10 @@ import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
 import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
 import type { ClientMessage, Offer, Restart, Version as VersionMessage } from "../generated/lineal/v1/sync_pb.js";
+import { type ReplayResult, readGroup, replayGroup, SUCCESSOR_FLAG } from "./group.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
-import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
+import { type AppFunctions, reduceForeign } from "./replay.js";
 import type { ScratchView } from "./scratch.js";
 
 // Pushing pauses at a number of unresolved bytes that starts at the minimum on each connection
@@ -20,6 +21,7 @@ const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
 // The delays between consecutive failed chains double between these bounds.
 const MIN_RETRY_DELAY_MS = 25;
 const MAX_RETRY_DELAY_MS = 5000;
+const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
 
@@ -109,7 +111,10 @@ export class Chain {
       this.end();
       return;
     }
-    this.#context.reportError(new ServerError(restart));
+    const needsHint = restart.code === "chain_broken" && this.#listSentEvents().some((sent) => sent.hasSuccessor);
+    this.#context.reportError(
+      new ServerError({ ...restart, message: restart.message + (needsHint ? OLD_LEADER_HINT : "") }),
+    );
     // Contention is no failure.
     if (restart.code === "server_ahead") this.#failureCount = 0;
     this.#fail(now, restart.retryAfterMs);
@@ -156,29 +161,34 @@ export class Chain {
     return hasUnsent;
   }
 
-  /** Returns the events that may be pushed now. During catch-up, only the leading ones with a list of keys. */
-  #selectUnsentEvents(now: number, cursorSeq: number): PendingEvent[] {
+  /** Returns the groups that may be pushed now. During catch-up, only the leading ones with lists of keys. */
+  #selectUnsentGroups(now: number, cursorSeq: number): PendingEvent[][] {
     const { queue, pending: list } = this.#context;
-    const selected: PendingEvent[] = [];
+    const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
-    let size = this.#size;
+    const canPush = (pending: PendingEvent) => queue.isInStep || pending.original.conflictKeys !== null;
+    let [size, eventCount] = [this.#size, this.#eventCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
-      const pending = list.events[index] as PendingEvent;
-      if (pending.resolution) continue;
-      const isFull = size >= this.#inFlightLimit || this.#eventCount + selected.length >= MAX_PUSH_EVENT_COUNT;
-      if (isFull || (!queue.isInStep && pending.original.conflictKeys === null)) break;
-      selected.push(pending);
-      size += pending.original.bytes.length;
+      if (list.events[index]?.resolution) continue;
+      const group = readGroup(list.events, index);
+      const isFull = size >= this.#inFlightLimit || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
+      // A leader without atomic groups refuses the whole chain, so the earlier events go first.
+      const mustStartChain = group.length > 1 && this.#failureCount > 0;
+      if (isFull || (mustStartChain && eventCount > 0) || !group.every(canPush)) break;
+      selected.push(group);
+      for (const { original } of group) size += original.bytes.length;
+      eventCount += group.length;
+      index += group.length - 1;
     }
     return selected;
   }
 
   #pushUnsentEvents(now: number, cursorSeq: number, hasQueueInScratch: boolean): void {
-    const selected = this.#selectUnsentEvents(now, cursorSeq);
+    const selected = this.#selectUnsentGroups(now, cursorSeq);
     if (selected.length === 0) return;
     // Replaying on the queue before the first push makes it likely that the version
     // survives its offer, and a changed version costs everyone behind it a replay.
-    let isSpeculative = selected.some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
+    let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
     isSpeculative ||= this.#context.scratch.hasFailure;
     if (this.#eventCount === 0) {
@@ -188,16 +198,17 @@ export class Chain {
       this.#progressTime = undefined;
     }
     const versions: VersionMessage[] = [];
-    for (const pending of selected) {
+    for (const group of selected) {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#inFlightLimit) break;
-      const sent = this.#replayStep(pending);
-      this.#setSentVersion(pending, sent);
-      pending.chainIndex = this.#nextIndex++;
-      this.#eventCount++;
-      const message = encodeVersion(pending, sent);
-      if (message.originalScope && hasQueueInScratch) isSpeculative ||= this.#dependsOnQueue(sent.record.conflictKeys);
-      versions.push(message);
+      for (const { pending, version } of this.#replaySteps(group)) {
+        this.#setSentVersion(pending, version);
+        pending.chainIndex = this.#nextIndex++;
+        this.#eventCount++;
+        if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, version.record.conflictKeys))
+          isSpeculative ||= this.#dependsOnQueue(version.record.conflictKeys);
+      }
+      versions.push(...encodeGroup(group));
     }
     this.#context.send({
       $case: "push",
@@ -207,7 +218,7 @@ export class Chain {
 
   /**
    * Applies the sent events to scratch, each at its position in entries or else at the end, and returns
-   * the versions that changed. Those before firstIndex keep their version. If isComplete, scratch ends up
+   * the groups that changed. Those before firstIndex keep their version. If isComplete, scratch ends up
    * with all entries, as new events need it.
    *
    * An entry or kept version that the reducer fails on is passed over: usually it is outdated. If a
@@ -217,7 +228,9 @@ export class Chain {
    */
   #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
     const { app, scratch, pending: list } = this.#context;
-    const remaining = this.#listSentEvents().reverse();
+    const sentEvents = this.#listSentEvents();
+    let appliedCount = 0;
+    const changedGroups: PendingEvent[][] = [];
     const previousVersions = new Map<PendingEvent, Version>();
     const failures: { record: LogRecord; cause: unknown; isCircular: boolean }[] = [];
     let hasKeptVersionFailure = false;
@@ -234,21 +247,29 @@ export class Chain {
       }
     };
     const applyThrough = (position: number) => {
-      for (let next = remaining.at(-1); next && next.position <= position; next = remaining.at(-1)) {
-        const { sent, chainIndex } = remaining.pop() as PendingEvent;
-        if (!sent || scratch.skipStep(sent.record, chainIndex >= firstIndex)) continue;
-        if (chainIndex < firstIndex) {
-          applyRecord(sent.record, true);
+      for (let next = sentEvents[appliedCount]; next && next.position <= position; next = sentEvents[appliedCount]) {
+        if (!next.sent || next.chainIndex < firstIndex) {
+          if (next.sent && !scratch.skipStep(next.sent.record, false)) applyRecord(next.sent.record, true);
+          appliedCount++;
           continue;
         }
-        const version = this.#replayStep(next);
-        this.#setSentVersion(next, version);
-        if (!areBytesEqual(version.record.bytes, sent.record.bytes)) previousVersions.set(next, sent);
+        const group = readGroup(sentEvents, appliedCount);
+        appliedCount += group.length;
+        if (scratch.skipGroup(group)) continue;
+        const results = this.#replaySteps(group);
+        const hasChanged = results.some(
+          ({ pending, version }) => !areBytesEqual(version.record.bytes, (pending.sent as Version).record.bytes),
+        );
+        if (hasChanged) changedGroups.push(group);
+        for (const { pending, version } of results) {
+          if (hasChanged) previousVersions.set(pending, pending.sent as Version);
+          this.#setSentVersion(pending, version);
+        }
       }
     };
     scratch.rewind();
     for (const { record } of entries) {
-      if (remaining.length === 0 && !isComplete) break;
+      if (appliedCount === sentEvents.length && !isComplete) break;
       if (scratch.skipStep(record, false)) continue;
       const own = list.findUnresolved(record.id, record.clientId);
       if (!own) {
@@ -267,8 +288,7 @@ export class Chain {
     }
     applyThrough(Infinity);
     scratch.hasFailure = failures.length > 0;
-    if (!blockingFailure)
-      return [...previousVersions.keys()].map((pending) => encodeVersion(pending, pending.sent as Version));
+    if (!blockingFailure) return changedGroups.flatMap(encodeGroup);
     for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
     if (isWaitCircular) this.end();
     const { record, cause } = blockingFailure;
@@ -282,11 +302,11 @@ export class Chain {
     pending.sent = version;
   }
 
-  #replayStep(pending: PendingEvent): Version {
+  #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
     const { app, scratch } = this.#context;
-    const version = replayEvent(app, scratch.beginStep(), pending.original);
-    scratch.endStep(version.record, true);
-    return version;
+    const results = replayGroup(app, scratch.beginStep(), group);
+    for (const { version, endWrite } of results) scratch.endStep(version.record, true, endWrite);
+    return results;
   }
 
   /** Reports whether scope depends on a queued event of another author. */
@@ -304,10 +324,14 @@ export class Chain {
   }
 }
 
-function encodeVersion(pending: PendingEvent, { record }: Version): VersionMessage {
-  const scope = pending.original.conflictKeys;
-  const originalScope = areValuesEqual(scope, record.conflictKeys)
-    ? undefined
-    : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
-  return { index: BigInt(pending.chainIndex), record: record.bytes, originalScope };
+function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
+  return group.map(({ original, sent, chainIndex }, offset) => {
+    const { record } = sent as Version;
+    const scope = original.conflictKeys;
+    const originalScope = areValuesEqual(scope, record.conflictKeys)
+      ? undefined
+      : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
+    const index = BigInt(chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
+    return { index, record: record.bytes, originalScope };
+  });
 }

@@ -8,7 +8,7 @@
 //
 // This directory does no I/O and reads no clock. Times are in milliseconds.
 import { LinealError, ReducerError, ServerError } from "../errors.js";
-import { advanceOverRecords, decodeBlock, type RecordBatch } from "../eventlog/batch.js";
+import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
@@ -16,10 +16,11 @@ import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
+import { readGroup, replayGroup, splitIncompleteGroup } from "./group.js";
 import { Layer } from "./layer.js";
 import { type Metadata, type PendingEvent, PendingList, type Resolution } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
-import { type AppFunctions, reduceForeign, replayEvent } from "./replay.js";
+import { type AppFunctions, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 
@@ -75,6 +76,8 @@ interface ConnectionState {
   readonly chain: Chain;
   /** When the device began to wait for announced data. */
   waitStartTime: number | undefined;
+  /** The first events of an atomic group of this device, until the next block completes it. */
+  incompleteGroup?: RecordBatch | undefined;
 }
 
 /** Synchronizes one store on one device. */
@@ -187,6 +190,9 @@ export class Machine {
         break;
       case "frame":
         connection.waitStartTime = undefined;
+        // The log ends inside a group only if it was imported from a part of another.
+        if (connection.incompleteGroup) this.#applyConfirmed(connection.incompleteGroup);
+        connection.incompleteGroup = undefined;
         this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
         break;
       case "offer":
@@ -214,9 +220,19 @@ export class Machine {
   }
 
   #receiveBlock(block: Block): void {
-    this.#connection.queue.invalidate();
-    this.#connection.waitStartTime = undefined;
-    if (block.endSeq > this.cursor.seq) this.#applyConfirmed(decodeBlock(block, this.cursor));
+    const connection = this.#connection;
+    connection.queue.invalidate();
+    connection.waitStartTime = undefined;
+    const held = connection.incompleteGroup ?? { end: this.cursor, records: [] };
+    if (block.endSeq > held.end.seq) {
+      const { end, records } = decodeBlock(block, held.end);
+      const batch = { start: this.cursor, end, records: [...held.records, ...records] };
+      const [complete, incomplete] = splitIncompleteGroup(batch, this.#pending);
+      connection.incompleteGroup = undefined;
+      this.#raiseHead(end.seq);
+      this.#applyConfirmed(complete);
+      connection.incompleteGroup = incomplete;
+    }
     this.#send({ $case: "progress", value: { seq: block.endSeq } });
   }
 
@@ -224,24 +240,32 @@ export class Machine {
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
+    // A failure also undoes the earlier events of an atomic group of this device.
+    let [completeSeq, completeWrite] = [batch.start.seq, this.#confirmed.nextWrite];
     for (const record of batch.records) {
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {
-        const records = batch.records.slice(0, record.seq - batch.start.seq - 1);
-        this.#advanceCursor({ start: batch.start, end: advanceOverRecords(batch.start, records), records });
+        this.#confirmed.rollBack(completeWrite);
+        this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq));
         this.#connection.queue.invalidate();
         throw new ReducerError(record.seq, error);
       }
-      this.#scratch.confirm(record);
-      const own = this.#pending.findUnresolved(record.id, record.clientId);
-      if (own) this.#resolveConfirmed(own, record);
+      if (this.#pending.hasSuccessor(record)) continue;
+      completeSeq = record.seq;
+      completeWrite = this.#confirmed.nextWrite;
     }
     this.#advanceCursor(batch);
   }
 
+  /** Follows the confirmed view, which has just applied batch. */
   #advanceCursor(batch: RecordBatch): void {
     if (batch.records.length === 0) return;
+    for (const record of batch.records) {
+      this.#scratch.confirm(record);
+      const own = this.#pending.findUnresolved(record.id, record.clientId);
+      if (own) this.#resolveConfirmed(own, record);
+    }
     this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
     this.#isLocalStale = true;
@@ -343,10 +367,12 @@ export class Machine {
       this.#localCount = 0;
       this.#isLocalStale = false;
     }
-    for (const { original, resolution } of this.#pending.events.slice(this.#localCount)) {
-      const version = resolution ? undefined : replayEvent(this.#config, this.#local, original);
-      if (version && !version.drop) this.#localRecords.push(version.record);
+    const { events } = this.#pending;
+    while (this.#localCount < events.length) {
+      const group = events[this.#localCount]?.resolution ? [] : readGroup(events, this.#localCount);
+      for (const { version } of replayGroup(this.#config, this.#local, group))
+        if (!version.drop) this.#localRecords.push(version.record);
+      this.#localCount += Math.max(group.length, 1);
     }
-    this.#localCount = this.#pending.events.length;
   }
 }

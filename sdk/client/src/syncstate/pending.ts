@@ -37,6 +37,8 @@ export interface PendingEvent {
   readonly metadata: Metadata;
   /** Counts the events that were added before it. */
   readonly position: number;
+  /** Whether the next pending event belongs to the same atomic group. */
+  hasSuccessor: boolean;
   /** The version that the open chain has at chainIndex. */
   sent: Version | undefined;
   chainIndex: number;
@@ -57,7 +59,18 @@ export class PendingList {
   add(original: LogRecord, metadata: Metadata, resolution?: Resolution): void {
     if (this.#byId.has(original.id)) return;
     const position = this.#nextPosition++;
-    const pending = { original, metadata, position, sent: undefined, chainIndex: 0, resolution, resolutionSeq: 0 };
+    const previous = this.events.at(-1);
+    if (previous && metadata.groupId) previous.hasSuccessor = previous.metadata.groupId === metadata.groupId;
+    const pending = {
+      original,
+      metadata,
+      position,
+      hasSuccessor: false,
+      sent: undefined,
+      chainIndex: 0,
+      resolution,
+      resolutionSeq: 0,
+    };
     this.events.push(pending);
     this.#byId.set(original.id, pending);
   }
@@ -66,6 +79,11 @@ export class PendingList {
   findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
     const found = clientId === this.clientId ? this.#byId.get(id) : undefined;
     return found?.resolution ? undefined : found;
+  }
+
+  /** Reports whether record is an unresolved event of an atomic group, other than its last. */
+  hasSuccessor({ id, clientId }: LogRecord): boolean {
+    return this.findUnresolved(id, clientId)?.hasSuccessor ?? false;
   }
 
   /** Returns the index of the first event that needs a push, or the number of events. */

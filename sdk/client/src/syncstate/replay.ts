@@ -40,7 +40,7 @@ function removeStalePayload(replacement: NewEvent, original: LogEvent): NewEvent
   return dataJson === original.dataJson ? { ...rest, data } : replacement;
 }
 
-function createTombstone(
+export function createTombstone(
   { clientId, id, conflictKeys }: LogRecord,
   kind: "dropped" | "refused",
   reason: string,

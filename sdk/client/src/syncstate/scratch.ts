@@ -1,6 +1,7 @@
 import { areBytesEqual } from "../eventlog/bytes.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { Layer } from "./layer.js";
+import type { PendingEvent } from "./pending.js";
 
 /** One applied version. */
 interface Step {
@@ -39,6 +40,14 @@ export class ScratchView {
     return isSame;
   }
 
+  /** Passes the next steps if they have replayed all of group, with the sent versions as the result. */
+  skipGroup(group: readonly PendingEvent[]): boolean {
+    const startIndex = this.#nextIndex;
+    const isSame = group.every(({ sent }) => sent && this.skipStep(sent.record, true));
+    if (!isSame) this.#nextIndex = startIndex;
+    return isSame;
+  }
+
   /** Rolls back the steps that the current replay has not passed. */
   beginStep(): Layer {
     this.#steps.length = this.#nextIndex;
@@ -46,8 +55,8 @@ export class ScratchView {
     return this.#layer;
   }
 
-  endStep(record: LogRecord, isReplayed: boolean): void {
-    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite: this.#layer.nextWrite });
+  endStep(record: LogRecord, isReplayed: boolean, endWrite = this.#layer.nextWrite): void {
+    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite });
   }
 
   /** Follows the confirmed view, which has just applied record. */

@@ -2,7 +2,7 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "vitest";
-import { decodeRecord, type LogRecord } from "../../src/eventlog/record.js";
+import { decodeRecord } from "../../src/eventlog/record.js";
 import { advancePosition, type Drop } from "../../src/eventstream/advance.js";
 import { IdList } from "../../src/eventstream/id-list.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
@@ -10,8 +10,9 @@ import type { Version } from "../../src/generated/lineal/v1/sync_pb.js";
 import { LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
 import { listDrops } from "../../src/storage/saved-state.js";
 import type { OutgoingMessage } from "../../src/syncstate/chain.js";
+import { SUCCESSOR_FLAG } from "../../src/syncstate/group.js";
 import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
-import type { Resolution } from "../../src/syncstate/pending.js";
+import type { Commit, Resolution } from "../../src/syncstate/pending.js";
 import { StoredView } from "../../src/syncstate/stored-view.js";
 import { REPOSITORY_DIRECTORY } from "../support/server.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
@@ -36,7 +37,7 @@ class Scenario {
   readonly #saved = {
     cursor: this.#server.getCursor(0),
     view: new StoredView(),
-    pending: [] as { record: LogRecord; resolution?: Resolution }[],
+    pending: [] as (Commit & { resolution?: Resolution })[],
   };
   #unsaved: Checkpoint[] = [];
   readonly #drops: Drop[] = [];
@@ -70,11 +71,15 @@ class Scenario {
         this.#machine = this.#openDevice(command);
         break;
       case "commit":
-        for (const record of parseEvents(command.words)) {
-          this.#saved.pending.push({ record });
-          machine.commit(record);
+      case "commit-atomic": {
+        const records = parseEvents(command.words);
+        const metadata = command.name === "commit" ? {} : { groupId: records[0]?.id };
+        for (const record of records) {
+          this.#saved.pending.push({ record, metadata });
+          machine.commit(record, metadata);
         }
         break;
+      }
       case "connect":
         machine.connect("");
         break;
@@ -221,7 +226,7 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
 
 function formatVersion({ index, record, originalScope }: Version): string {
   const scope = originalScope ? `(was${formatScope(originalScope.isKeyed ? originalScope.keys : null)})` : "";
-  return `[${index}]${formatRecord(decodeRecord(record))}${scope}`;
+  return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record))}${scope}${index & SUCCESSOR_FLAG ? "&" : ""}`;
 }
 
 function formatView(view: View): string[] {
