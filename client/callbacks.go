@@ -25,6 +25,7 @@ func (s *Store) deliverEffects() {
 	}
 	clear(s.undelivered)
 	s.undelivered = s.undelivered[:0]
+	s.recordProgress()
 }
 
 func (s *Store) runCallbacks(effects *syncstate.Effects) {

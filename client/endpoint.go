@@ -119,6 +119,23 @@ func (e *endpoint) getAPI() *apiclient.Client {
 	return e.api
 }
 
+// readRecords calls handleBlock for each block of query. The slice records is valid until it returns.
+func (e *endpoint) readRecords(ctx context.Context, query apiwire.Query, handleBlock func(block eventlog.Block, records []Record) error) error {
+	var records []Record
+	for block, err := range e.getAPI().ReadBlocks(ctx, e.storeID, query) {
+		if err == nil {
+			records, err = block.AppendRecords(records[:0], block.Start.Seq)
+		}
+		if err == nil {
+			err = handleBlock(block, records)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RoundTrip makes the request after a rejected one ask for a new token.
 func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := e.transport.Load().RoundTrip(request)

@@ -50,6 +50,9 @@ type Options struct {
 
 	// Reduce builds the view. Nil leaves the view as it is.
 	Reduce Reducer
+	// ReducerVersion is the version of Reduce. The default is 1. A storage of another
+	// version rebuilds its view; see Status.IsViewOutdated.
+	ReducerVersion int
 	// Rebase checks each pending event against the events before it. Nil keeps all.
 	Rebase RebaseFunc
 	// SkipEvent is asked whether to pass a confirmed event on which Reduce failed.
@@ -65,7 +68,7 @@ type Options struct {
 	// has returned, so a crash can repeat the latest outcomes but never loses one.
 	OnOutcome func(outcome Outcome)
 
-	// Start is the initial state of a new storage. An existing storage ignores it.
+	// Start is the initial state of a new storage. An existing storage uses it only for a rebuild.
 	Start *Snapshot
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool
@@ -93,6 +96,9 @@ type Snapshot struct {
 	Cursor Cursor
 	// View is the reducer's state at Cursor. Open copies the map but not the values.
 	View map[string][]byte
+	// ReducerVersion is the version that built View. If it is 0, a new storage assumes
+	// Options.ReducerVersion. A rebuild needs it to start from Cursor.
+	ReducerVersion int
 	// Pending holds this client's events that follow Cursor, with their IDs. They
 	// are pushed once the Store has reached the head of the log.
 	Pending []Event

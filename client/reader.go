@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 var errPendingNeedsStore = fmt.Errorf("IncludePending needs a Store: %w", ErrInvalid)
@@ -77,20 +78,8 @@ func (r *Reader) follow(c *consumer, isLive bool) (err error) {
 }
 
 func (r *Reader) followBlocks(c *consumer) error {
-	var records []Record
 	query := apiwire.Query{}.ResumeAt(c.position.Confirmed)
-	for block, err := range r.endpoint.getAPI().ReadBlocks(c.ctx, r.endpoint.storeID, query) {
-		if err == nil {
-			records, err = block.AppendRecords(records[:0], block.Start.Seq)
-		}
-		if err == nil {
-			err = c.advance(records, nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.endpoint.readRecords(c.ctx, query, func(_ eventlog.Block, records []Record) error { return c.advance(records, nil) })
 }
 
 func (r *Reader) followEvents(c *consumer, isLive bool) error {

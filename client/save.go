@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
-	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
@@ -22,10 +21,9 @@ const (
 // summedCheckpoint is the sum of consecutive checkpoints.
 type summedCheckpoint struct {
 	syncstate.Checkpoint
-	// viewChanges may repeat keys, so that the saver and not the sync goroutine merges them.
-	viewChanges []keyvalue.Entry
-	// mergedSize is what changesSize was after the last merge.
-	changesSize, mergedSize int
+	summedChanges
+	// rebuild precedes the changes to the view.
+	rebuild rebuildChange
 }
 
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
@@ -33,12 +31,7 @@ func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 	c.Recovery = cmp.Or(next.Recovery, c.Recovery)
 	c.Outcomes = append(c.Outcomes, next.Outcomes...)
 	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
-	c.viewChanges, c.changesSize = append(c.viewChanges, next.ViewChanges...), c.changesSize+measureEntries(next.ViewChanges)
-	if c.changesSize > 2*c.mergedSize+viewChangesSlackSize {
-		c.viewChanges = keepLastEntries(c.viewChanges, true)
-		c.changesSize = measureEntries(c.viewChanges)
-		c.mergedSize = c.changesSize
-	}
+	c.addChanges(next.ViewChanges)
 }
 
 // saveState is the work that waits for the storage. The Store's mutex guards it.
@@ -77,12 +70,20 @@ func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
 		s.forgetOutcomes(checkpoint.Outcomes)
 		return
 	}
+	s.openCheckpoint().add(checkpoint)
+	s.saveCheckpointIfDisconnected()
+}
+
+// openCheckpoint schedules a checkpoint and returns it. That of an InMemory storage is discarded.
+func (s *Store) openCheckpoint() *summedCheckpoint {
+	if s.database == nil {
+		return &summedCheckpoint{}
+	}
 	if s.checkpoint == nil {
-		s.checkpoint = &summedCheckpoint{}
+		s.checkpoint = &summedCheckpoint{Checkpoint: syncstate.Checkpoint{Cursor: s.machineStatus.Cursor}}
 		time.AfterFunc(checkpointDelay, s.requestCheckpoint)
 	}
-	s.checkpoint.add(checkpoint)
-	s.saveCheckpointIfDisconnected()
+	return s.checkpoint
 }
 
 // saveCheckpointIfDisconnected stores the view no later than the next commit that is made
@@ -140,7 +141,7 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 		change.commits = group.receipts
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
-		change.checkpoint, s.checkpoint = s.checkpoint, nil
+		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
 		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.own.takeUnsaved()
 		s.savedSeq = change.checkpoint.Cursor.Seq

@@ -22,7 +22,7 @@ import (
 )
 
 func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedState, error) {
-	database := &sqliteDatabase{path: path}
+	database := &sqliteDatabase{path: path, views: newViewTables()}
 	state, err := database.open(initial)
 	if err == nil {
 		return database, state, nil
@@ -42,7 +42,7 @@ type sqliteDatabase struct {
 	pool *sql.DB
 	// connection is the only one. It holds the file's lock until close.
 	connection *sql.Conn
-	view       viewLog
+	views      viewTables
 }
 
 func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
@@ -71,12 +71,12 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	err = d.runTransaction(func(t *sqliteTransaction) {
 		if tableCount == 0 {
 			t.createState(initial)
-			d.view.appendChanges(t, initial.View.Entries())
+			d.views.createViews(t, initial)
 		} else {
 			t.migrateSchema(version)
 			state = t.loadState(initial.storeID)
 			t.adoptClientID(state, initial)
-			state.View = d.view.loadView(t)
+			d.views.loadViews(t, state, initial.reducerVersion)
 		}
 	})
 	return state, err
@@ -125,7 +125,7 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 		}
 		if checkpoint := change.checkpoint; checkpoint != nil {
 			t.saveCheckpoint(&checkpoint.Checkpoint)
-			d.view.saveChanges(t, checkpoint.viewChanges, checkpoint.ViewSize)
+			d.views.saveViews(t, checkpoint, change.header)
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
 			t.saveOwnLog(change.own)
 		}

@@ -33,6 +33,9 @@ func TestMain(m *testing.M) {
 
 // runChild commits until it fails or is killed, and prints commits and outcomes.
 func runChild(mode, path string, urls []string) error {
+	if mode == "rebuild" {
+		return runRebuildChild(path, urls)
+	}
 	store, err := client.Open(client.Options{
 		StoreID: storeID, Storage: client.SQLite(path), Server: client.Server{URLs: urls}, Reduce: reduce, Rebase: rebase,
 		OnOutcome: func(outcome client.Outcome) {

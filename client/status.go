@@ -52,8 +52,14 @@ type Status struct {
 	// Lag is HeadSeq minus Cursor.Seq.
 	Lag uint64
 	// CatchUpProgress is the share, from 0 to 1, that the device has read of the
-	// events that it was missing when it was last live or opened.
+	// events since it was last live, or of those of a rebuild.
 	CatchUpProgress float64
+	// HasSynced reports that this storage has been live. Until then, the view may
+	// lack any number of events.
+	HasSynced bool
+	// IsViewOutdated reports that another ReducerVersion built the view. Nothing is
+	// pushed until the rebuild has replaced it.
+	IsViewOutdated bool
 	// PendingCount is the number of commits without an outcome.
 	PendingCount int
 	// UnrecoverableCount is the number of this client's confirmed events that the server
@@ -71,14 +77,16 @@ func (s *Store) Status() Status {
 }
 
 func (s *Store) getStatus() Status {
-	core := &s.machineStatus
+	core, progress := &s.machineStatus, s.getProgress()
 	status := Status{
-		Cursor: core.Cursor, HeadSeq: max(core.HeadSeq, core.Cursor.Seq), CatchUpProgress: 1, PendingCount: len(s.pending),
-		UnrecoverableCount: core.UnrecoverableCount,
-		LastError:          cmp.Or(s.storageErr, context.Cause(s.ctx), s.callbackErr, s.connectionErr, core.PushError),
+		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
+		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
+		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.callbackErr, s.connectionErr, core.PushError),
 	}
-	if status.Lag = status.HeadSeq - status.Cursor.Seq; status.Lag > 0 && !core.IsLive {
-		status.CatchUpProgress = 1 - float64(status.Lag)/float64(status.HeadSeq-s.catchUpStartSeq)
+	if status.IsViewOutdated {
+		status.CatchUpProgress = progress.computeShare(s.header.RebuildCursor.Seq)
+	} else if !core.IsLive {
+		status.CatchUpProgress = progress.computeShare(core.Cursor.Seq)
 	}
 	if s.connection != nil {
 		status.URL = s.connection.url
@@ -90,7 +98,7 @@ func (s *Store) getStatus() Status {
 		status.State = StateOffline
 	case !core.IsWelcomed && isAuthenticationError(s.connectionErr):
 		status.State = StateUnauthenticated
-	case !core.IsWelcomed:
+	case !core.IsWelcomed && !s.isRebuilding:
 		status.State = StateConnecting
 	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
 		status.State = StateForbidden

@@ -41,7 +41,13 @@ func (s Storage) open(initial *storedState) (*sqliteDatabase, *storedState, erro
 type storedState struct {
 	storeID, clientID string
 	origin            identityOrigin
+	// reducerVersion is the option, which is not stored.
+	reducerVersion int
 	syncstate.State
+	header viewHeader
+	// rebuildView and initialView are loaded only if a rebuild for reducerVersion needs them.
+	rebuildView    *keyvalue.Table
+	initialView    []keyvalue.Entry
 	own            ownLog
 	isStoreDeleted bool
 	retained       retainedLog
@@ -54,6 +60,7 @@ type storageChange struct {
 	isStoreDeleted *bool
 	// checkpoint may be nil. The fields below belong to it.
 	checkpoint *summedCheckpoint
+	header     viewHeader
 	// confirmed holds consecutive batches that end at the checkpoint's cursor.
 	confirmed []confirmedBatch
 	// retainedAfterSeq is the last confirmed event that need not be kept.
@@ -85,6 +92,17 @@ func newStoredState(options *Options) (*storedState, error) {
 		entries = append(entries, keyvalue.Entry{Key: key, Value: value})
 	}
 	state.View = keyvalue.NewTable(entries)
+	if state.Cursor.Seq == 0 {
+		state.initialView = entries
+	}
+	if version := min(options.ReducerVersion, start.ReducerVersion); version < 0 {
+		return nil, fmt.Errorf("ReducerVersion is %d, expected a positive number: %w", version, ErrInvalid)
+	}
+	state.reducerVersion = cmp.Or(options.ReducerVersion, defaultReducerVersion)
+	state.header = viewHeader{
+		progress:       progress{HeadSeq: state.Cursor.Seq, StartSeq: state.Cursor.Seq},
+		ReducerVersion: cmp.Or(start.ReducerVersion, state.reducerVersion),
+	}
 	isUsed := make(map[string]bool, len(start.Pending))
 	for _, event := range start.Pending {
 		if err := event.Validate(); err != nil {

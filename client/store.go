@@ -71,6 +71,7 @@ type Store struct {
 	// fetched holds the events that a read last had to get from the server.
 	fetched retainedLog
 
+	rebuildState
 	saveState
 	syncState
 }
@@ -98,7 +99,8 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.ClientID, options.Start = state.clientID, nil
+	start := options.Start
+	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)
 	options.RecoverySize = cmp.Or(options.RecoverySize, max(defaultRecoverySize, options.RetainedSize))
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
@@ -109,7 +111,7 @@ func openStore(options Options) (*Store, error) {
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.shutDown)
-	s.savedSeq, s.catchUpStartSeq = state.Cursor.Seq, state.Cursor.Seq
+	s.savedSeq, state.HeadSeq = state.Cursor.Seq, state.header.HeadSeq
 	s.isStoreDeleted, s.isDeletionSaved = state.isStoreDeleted, state.isStoreDeleted
 	for _, pending := range state.Pending {
 		if s.formerClientID != "" && (pending.Event.ClientID == s.formerClientID || pending.BaseSeq == nil) {
@@ -129,6 +131,9 @@ func openStore(options Options) (*Store, error) {
 	s.loadOwnEvents(state.own)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup = make(chan struct{}, 1)
+	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.
+	defer s.mutex.Unlock()
+	s.prepareRebuild(state, initial, start)
 	// Stored outcomes may be ready for OnOutcome without a connection.
 	s.flush()
 	s.syncer.Go(s.runSync)
@@ -193,9 +198,7 @@ func (s *Store) flush() {
 		s.undelivered = append(s.undelivered, effects)
 	}
 	if hasDelivery || status != s.machineStatus {
-		if s.machineStatus = status; status.IsLive {
-			s.catchUpStartSeq = status.Cursor.Seq
-		}
+		s.machineStatus = status
 		s.notifyChange()
 	}
 

@@ -38,7 +38,6 @@ type syncState struct {
 	isNodeStale   bool
 	// staleTimer and refreshTimer belong to the connection and may be nil.
 	staleTimer, refreshTimer *time.Timer
-	catchUpStartSeq          uint64
 }
 
 // GoOffline closes the connection and keeps it closed until GoOnline.
@@ -109,6 +108,9 @@ func stopTimer(timer **time.Timer) {
 }
 
 func (s *Store) runSync() {
+	if s.rebuildView != nil {
+		s.rebuildFromRetained()
+	}
 	redialer := &redialer{urls: s.endpoint.urls}
 	for s.ctx.Err() == nil {
 		ctx := s.beginAttempt()
@@ -181,6 +183,11 @@ func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
 
 // runConnection returns how long the connection lasted after its Welcome, and why it ended.
 func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
+	if s.rebuildView != nil {
+		if uptime, err := s.rebuildFromServer(ctx); err != nil {
+			return uptime, err
+		}
+	}
 	if err := s.delayFormerEvents(ctx); err != nil {
 		return 0, err
 	}

@@ -28,6 +28,11 @@ const (
 // Each key belongs to one shard. The shards are compacted in turn, so that no transaction
 // rewrites the whole view while a commit waits.
 type viewLog struct {
+	table string
+	viewIndex
+}
+
+type viewIndex struct {
 	shards    [viewShardCount]viewShard
 	totalSize int
 	// lastPosition is the greatest row ID so far.
@@ -99,6 +104,10 @@ func encodeViewRow(entries []keyvalue.Entry, keepsDeletions bool) []byte {
 	return row
 }
 
+func (l *viewLog) createTable(t *sqliteTransaction) {
+	t.execute(`CREATE TABLE IF NOT EXISTS ` + l.table + ` (position INTEGER PRIMARY KEY, shard INTEGER NOT NULL, changes BLOB NOT NULL)`)
+}
+
 func (l *viewLog) recordRow(position int64, shardIndex int, row []byte) {
 	shard, size := &l.shards[shardIndex], len(row)+viewRowOverhead
 	shard.positions, shard.size = append(shard.positions, position), shard.size+size
@@ -108,7 +117,7 @@ func (l *viewLog) recordRow(position int64, shardIndex int, row []byte) {
 func (l *viewLog) insertRow(t *sqliteTransaction, shardIndex int, row []byte) {
 	if len(row) > 0 {
 		l.recordRow(l.lastPosition+1, shardIndex, row)
-		t.execute(`INSERT INTO view VALUES (?, ?, ?)`, l.lastPosition, shardIndex, row)
+		t.execute(`INSERT INTO `+l.table+` VALUES (?, ?, ?)`, l.lastPosition, shardIndex, row)
 	}
 }
 
@@ -144,7 +153,7 @@ func (l *viewLog) compactShard(t *sqliteTransaction, shardIndex int) {
 	var row []byte
 	shard := l.shards[shardIndex]
 	for _, position := range shard.positions {
-		t.scanRows(`DELETE FROM view WHERE position = ? RETURNING changes`, []any{&row}, func() (err error) {
+		t.scanRows(`DELETE FROM `+l.table+` WHERE position = ? RETURNING changes`, []any{&row}, func() (err error) {
 			entries, err = decodeViewRow(entries, row)
 			return err
 		}, position)
@@ -163,7 +172,7 @@ func (l *viewLog) loadView(t *sqliteTransaction) *keyvalue.Table {
 	)
 	// Short runs of an app must not all compact the same shards.
 	l.nextShardIndex = rand.IntN(viewShardCount)
-	t.scanRows(`SELECT position, shard, changes FROM view ORDER BY position`, []any{&position, &shardIndex, &row}, func() (err error) {
+	t.scanRows(`SELECT position, shard, changes FROM `+l.table+` ORDER BY position`, []any{&position, &shardIndex, &row}, func() (err error) {
 		l.recordRow(position, int(shardIndex), row)
 		entries, err = decodeViewRow(entries[:0], row)
 		for index, entry := range entries {

@@ -81,7 +81,7 @@ func New(config Config, state State) *Machine {
 		state.View = new(keyvalue.Table)
 	}
 	m := &Machine{
-		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: state.Cursor.Seq,
+		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: max(state.HeadSeq, state.Cursor.Seq),
 		confirmed: &layer{stored: state.View}, recovery: newRecoveryProgress(state.Recovery),
 	}
 	m.local.base, m.scratch.base = m.confirmed, m.confirmed

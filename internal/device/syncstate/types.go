@@ -93,6 +93,8 @@ type Pending struct {
 // State is what a device stores.
 type State struct {
 	Cursor eventlog.Cursor
+	// HeadSeq is the last confirmed event that the device had heard of. It may be 0.
+	HeadSeq uint64
 	// View is the reducer's state at Cursor. The Machine takes ownership of it. It may be nil.
 	View *keyvalue.Table
 	// Pending is in commit order.
