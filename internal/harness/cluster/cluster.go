@@ -31,6 +31,10 @@ type Config struct {
 	// UsesProxies routes the traffic between nodes through this process, which
 	// Partition requires.
 	UsesProxies bool
+	// UsesClientProxies does the same for clients. Isolate, Delay and LimitBandwidth require both.
+	UsesClientProxies bool
+	// InterceptsDisks routes each file read and sync through this process, which SlowDisk requires.
+	InterceptsDisks bool
 	// Credentials, if not nil, turns on TLS and tokens.
 	Credentials *Credentials
 }
@@ -39,7 +43,8 @@ type Config struct {
 type Cluster struct {
 	nodes []*Node
 	// proxies[a][b] carries the connections that node a dials to node b.
-	proxies [][]*proxy
+	proxies       [][]*proxy
+	clientProxies []*proxy
 }
 
 // Start starts the nodes. It does not wait until they are ready. onCrash is called
@@ -57,10 +62,20 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 	}
 	clientAddresses, peerAddresses := addresses[:config.NodeCount], addresses[config.NodeCount:]
 	for index := range config.NodeCount {
-		node := &Node{
-			URL:           "http://" + clientAddresses[index],
-			dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)),
-			onCrash:       onCrash,
+		c.nodes = append(c.nodes, &Node{dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)), onCrash: onCrash})
+	}
+	for index, node := range c.nodes {
+		address := clientAddresses[index]
+		if config.UsesClientProxies {
+			proxy, err := startProxy(address, new(networkInterface), &node.network)
+			if err != nil {
+				return nil, err
+			}
+			c.clientProxies, address = append(c.clientProxies, proxy), proxy.listener.Addr().String()
+		}
+		node.URL = "http://" + address
+		if config.InterceptsDisks {
+			node.diskDelays = new(settings)
 		}
 		if config.Cores != "" {
 			node.command = []string{"taskset", "--cpu-list", config.Cores}
@@ -76,7 +91,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 			node.command = append(node.command, "--peer-dial", formatPeers(proxyAddresses))
 		}
 		if config.Credentials != nil {
-			node.URL = "https://" + clientAddresses[index]
+			node.URL = "https://" + address
 			node.command = append(node.command, config.Credentials.listFlags()...)
 		}
 		node.command = append(node.command, config.Flags...)
@@ -97,7 +112,7 @@ func (c *Cluster) startProxies(source int, peerAddresses []string) ([]string, er
 			continue
 		}
 		var err error
-		if proxies[index], err = startProxy(address); err != nil {
+		if proxies[index], err = startProxy(address, &c.nodes[source].network, &c.nodes[index].network); err != nil {
 			return nil, err
 		}
 		addresses[index] = proxies[index].listener.Addr().String()
@@ -129,16 +144,32 @@ func (c *Cluster) Partition(targets []int, isOneWay bool) (heal func(), err erro
 		for destination, proxy := range proxies {
 			isFromTarget := slices.Contains(targets, source)
 			if isFromTarget != slices.Contains(targets, destination) && (isFromTarget || !isOneWay) {
-				proxy.block()
 				blocked = append(blocked, proxy)
 			}
 		}
 	}
+	return blockProxies(blocked), nil
+}
+
+// Isolate discards all traffic of node index target, with nodes and clients, until heal is called.
+func (c *Cluster) Isolate(target int) (heal func()) {
+	network := &c.nodes[target].network
+	return blockProxies(slices.DeleteFunc(c.listProxies(), func(p *proxy) bool { return p.source != network && p.target != network }))
+}
+
+func (c *Cluster) listProxies() []*proxy {
+	return slices.DeleteFunc(append(slices.Concat(c.proxies...), c.clientProxies...), func(p *proxy) bool { return p == nil })
+}
+
+func blockProxies(proxies []*proxy) (unblock func()) {
+	for _, proxy := range proxies {
+		proxy.block()
+	}
 	return func() {
-		for _, proxy := range blocked {
+		for _, proxy := range proxies {
 			proxy.unblock()
 		}
-	}, nil
+	}
 }
 
 // Close kills the nodes and waits for them. It leaves the directory as it is.
@@ -146,9 +177,7 @@ func (c *Cluster) Close() {
 	for _, node := range c.nodes {
 		node.Kill()
 	}
-	for _, proxy := range slices.Concat(c.proxies...) {
-		if proxy != nil {
-			proxy.close()
-		}
+	for _, proxy := range c.listProxies() {
+		proxy.close()
 	}
 }

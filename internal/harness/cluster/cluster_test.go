@@ -16,7 +16,7 @@ func startTestCluster(t *testing.T, nodeCount int) *Cluster {
 	directory := t.TempDir()
 	executable := filepath.Join(directory, "server")
 	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\nexec sleep 600\n"), 0o755))
-	c, err := Start(Config{Executable: executable, Directory: directory, NodeCount: nodeCount, UsesProxies: true}, func(err error) { t.Error(err) })
+	c, err := Start(Config{Executable: executable, Directory: directory, NodeCount: nodeCount, UsesProxies: true, UsesClientProxies: true}, func(err error) { t.Error(err) })
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	return c
@@ -70,11 +70,21 @@ func TestPartitionSelectsDirections(t *testing.T) {
 	}
 }
 
+func TestIsolationBlocksClientsAndPeers(t *testing.T) {
+	c := startTestCluster(t, 4)
+	heal := c.Isolate(0)
+	require.Equal(t, []int{1, 1, 1, 0, 0}, []int{
+		c.clientProxies[0].blockCount, c.proxies[0][1].blockCount, c.proxies[1][0].blockCount, c.proxies[1][2].blockCount, c.clientProxies[1].blockCount,
+	})
+	heal()
+	require.Zero(t, c.clientProxies[0].blockCount)
+}
+
 func TestBlockedProxyDiscardsBytesUntilUnblocked(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	p, err := startProxy(listener.Addr().String())
+	p, err := startProxy(listener.Addr().String(), new(networkInterface), new(networkInterface))
 	require.NoError(t, err)
 	defer p.close()
 	for range 2 {

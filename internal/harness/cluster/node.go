@@ -25,6 +25,9 @@ type Node struct {
 	dataDirectory string
 	command       []string
 	onCrash       func(error)
+	network       networkInterface
+	// diskDelays is nil unless the disk calls of the node are intercepted.
+	diskDelays *settings
 
 	mutex sync.Mutex
 	// process is nil while the node is killed.
@@ -55,7 +58,12 @@ func (n *Node) start() error {
 	defer logFile.Close()
 	p := &process{NewChildCommand(n.command...), make(chan struct{}), make(chan struct{})}
 	p.Stdout, p.Stderr = logFile, logFile
-	if err := p.Start(); err != nil {
+	if n.diskDelays != nil {
+		err = startIntercepted(p, n.diskDelays.getMaximum)
+	} else {
+		err = p.Start()
+	}
+	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.URL, err)
 	}
 	n.process = p

@@ -8,11 +8,15 @@ import (
 	"sync/atomic"
 )
 
+// receiveBufferSize keeps the kernel from queueing megabytes ahead of a limited interface.
+const receiveBufferSize = 128 << 10
+
 // proxy forwards TCP connections to one address. While it is blocked it discards
 // their bytes and hides their ends, as a network that drops packets would.
 type proxy struct {
-	listener      net.Listener
-	targetAddress string
+	listener       net.Listener
+	targetAddress  string
+	source, target *networkInterface
 
 	mutex      sync.Mutex
 	blockCount int
@@ -26,12 +30,12 @@ type tunnel struct {
 	isBlocked atomic.Bool
 }
 
-func startProxy(targetAddress string) (*proxy, error) {
+func startProxy(targetAddress string, source, target *networkInterface) (*proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, fmt.Errorf("start proxy to %s: %w", targetAddress, err)
 	}
-	p := &proxy{listener: listener, targetAddress: targetAddress, tunnels: map[*tunnel]struct{}{}}
+	p := &proxy{listener: listener, targetAddress: targetAddress, source: source, target: target, tunnels: map[*tunnel]struct{}{}}
 	go func() {
 		for {
 			source, err := listener.Accept()
@@ -50,6 +54,9 @@ func (p *proxy) serve(source net.Conn) {
 		source.Close()
 		return
 	}
+	for _, socket := range []net.Conn{source, target} {
+		_ = socket.(*net.TCPConn).SetReadBuffer(receiveBufferSize) // A failure only lengthens the queue.
+	}
 	t := &tunnel{source: source, target: target}
 	p.mutex.Lock()
 	p.tunnels[t] = struct{}{}
@@ -58,11 +65,11 @@ func (p *proxy) serve(source net.Conn) {
 		p.closeTunnel(t)
 	}
 	p.mutex.Unlock()
-	go p.forward(t, source, target)
-	p.forward(t, target, source)
+	go p.forward(t, &shapedWriter{target: source, sender: p.target, receiver: p.source}, target)
+	p.forward(t, &shapedWriter{target: target, sender: p.source, receiver: p.target}, source)
 }
 
-func (p *proxy) forward(t *tunnel, to io.Writer, from io.Reader) {
+func (p *proxy) forward(t *tunnel, to *shapedWriter, from io.Reader) {
 	buffer := make([]byte, 64<<10)
 	for err := error(nil); err == nil; {
 		var size int
@@ -70,6 +77,7 @@ func (p *proxy) forward(t *tunnel, to io.Writer, from io.Reader) {
 			_, err = to.Write(buffer[:size])
 		}
 	}
+	to.drain()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !t.isBlocked.Load() {

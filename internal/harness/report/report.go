@@ -79,23 +79,6 @@ type Server struct {
 	MaxNodeRSSBytes int64 `json:"max_node_rss_bytes"`
 }
 
-// Fault is one fault as it was carried out.
-type Fault struct {
-	AtS    float64 `json:"at_s"`
-	ForS   float64 `json:"for_s"`
-	Action string  `json:"action"`
-	// Group is the group for whose store 0 the targets were resolved.
-	Group string `json:"group,omitempty"`
-	// Targets lists the roles, and Nodes the indexes that they resolved to.
-	Targets []string `json:"targets"`
-	Nodes   []int    `json:"nodes"`
-	// IsExternal means that an operator was to inject the fault, at the stated time.
-	IsExternal bool `json:"is_external,omitempty"`
-	// LongestAckGapMs is the longest interval without an acknowledgement that
-	// overlaps the fault, in the store for which the targets were resolved.
-	LongestAckGapMs float64 `json:"longest_ack_gap_ms"`
-}
-
 // GetGroup returns the statistics of a group, and creates them if necessary.
 func (r *Report) GetGroup(name string) *Group { return getOrCreate(&r.Groups, name) }
 
@@ -143,7 +126,7 @@ func (r *Report) Finish() {
 	}
 	for index, fault := range r.Faults {
 		if group := r.Groups[fault.Group]; group != nil {
-			r.Faults[index].LongestAckGapMs = group.findLongestAckGap(fault.AtS, fault.AtS+fault.ForS)
+			r.Faults[index].summarizeWaits(group)
 		}
 	}
 }

@@ -52,6 +52,8 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 		}
 		fmt.Fprintf(text, "Fault at %.1f s for %.1f s: %s of %v (%s); longest acknowledgement gap %.0f ms\n",
 			fault.AtS, fault.ForS, fault.Action, fault.Targets, nodes, fault.LongestAckGapMs)
+		fmt.Fprintf(text, "  excess p99 of the worst window: %.0f ms (latency %.0f ms); from %d s after the start: %.0f ms\n",
+			fault.WorstWindow.ExcessP99Ms, fault.WorstWindow.LatencyP99Ms, settlingS, fault.SettledWindow.ExcessP99Ms)
 	}
 	fmt.Fprintf(text, "Servers: %.2f cores, %d MiB peak memory (largest node %d MiB), %d MiB on disk\n",
 		r.Server.CPUCores, r.Server.PeakRSSBytes/mebibyte, r.Server.MaxNodeRSSBytes/mebibyte, r.Server.DiskBytes/mebibyte)

@@ -21,17 +21,24 @@ func (p *Period) Extend(other Period) {
 	}
 }
 
-// WorstWindow describes the window with the highest p99 excess after the warm-up.
+// WorstWindow describes the window with the highest p99 excess.
 type WorstWindow struct {
-	StartS      float64 `json:"start_s"`
-	ExcessP99Ms float64 `json:"excess_p99_ms"`
-	MaxLagMs    float64 `json:"max_lag_ms"`
+	StartS       float64 `json:"start_s"`
+	ExcessP99Ms  float64 `json:"excess_p99_ms"`
+	LatencyP99Ms float64 `json:"latency_p99_ms"`
+	MaxLagMs     float64 `json:"max_lag_ms"`
+}
+
+func (w *WorstWindow) addWindow(window *Window) {
+	if excessMs := roundFigure(window.ExcessMs.Quantile(0.99)); excessMs > w.ExcessP99Ms {
+		*w = WorstWindow{window.StartS, excessMs, roundFigure(window.LatencyMs.Quantile(0.99)), window.MaxLagMs}
+	}
 }
 
 // listDisturbances returns the periods of the faults and of the groups' catch-up.
 func (r *Report) listDisturbances() (periods []Period) {
 	for _, fault := range r.Faults {
-		periods = append(periods, Period{fault.AtS - leadS, fault.AtS + fault.ForS + recoveryS})
+		periods = append(periods, fault.getDisturbance())
 	}
 	for _, group := range r.Groups {
 		if period := group.CatchUpPeriod; period != (Period{}) {
@@ -44,13 +51,15 @@ func (r *Report) listDisturbances() (periods []Period) {
 func (g *Group) summarizeWindows(warmupS float64, disturbances []Period) {
 	g.WorstWindow, g.SteadyExcessMs = WorstWindow{}, Distribution{}
 	for _, window := range g.Windows {
-		endS := window.StartS + WindowDuration.Seconds()
-		if excessMs := roundFigure(window.ExcessMs.Quantile(0.99)); endS > warmupS && excessMs > g.WorstWindow.ExcessP99Ms {
-			g.WorstWindow = WorstWindow{window.StartS, excessMs, window.MaxLagMs}
+		if window.StartS+WindowDuration.Seconds() > warmupS {
+			g.WorstWindow.addWindow(window)
 		}
-		isDisturbed := slices.ContainsFunc(disturbances, func(period Period) bool { return period.StartS < endS && window.StartS < period.EndS })
-		if window.StartS >= warmupS && !isDisturbed {
+		if window.StartS >= warmupS && !slices.ContainsFunc(disturbances, window.overlaps) {
 			g.SteadyExcessMs.Merge(&window.ExcessMs)
 		}
 	}
+}
+
+func (w *Window) overlaps(period Period) bool {
+	return period.StartS < w.StartS+WindowDuration.Seconds() && w.StartS < period.EndS
 }

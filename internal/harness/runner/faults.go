@@ -89,7 +89,7 @@ func (f *faultInjector) runFault(ctx context.Context, fault *workload.Fault) (re
 	}
 	result.AtS = f.clock.Now().Seconds()
 	f.logger.Info("starting a fault", "time_s", int(result.AtS), "action", fault.Action, "targets", fault.Targets, "node_indexes", result.Nodes)
-	endFault, err := f.startFault(fault.Action, result.Nodes, diskCopies)
+	endFault, err := f.startFault(fault, result.Nodes, diskCopies)
 	if err != nil {
 		return result, err
 	}
@@ -100,31 +100,52 @@ func (f *faultInjector) runFault(ctx context.Context, fault *workload.Fault) (re
 	return result, endFault()
 }
 
-func (f *faultInjector) startFault(action workload.Action, indexes []int, diskCopies map[*cluster.Node]string) (end func() error, err error) {
+func (f *faultInjector) startFault(fault *workload.Fault, indexes []int, diskCopies map[*cluster.Node]string) (end func() error, err error) {
+	if fault.Action == workload.Partition || fault.Action == workload.PartitionOutbound {
+		heal, err := f.cluster.Partition(indexes, fault.Action == workload.PartitionOutbound)
+		return func() error { heal(); return nil }, err
+	}
 	// The targets of one fault fail at the same time.
-	applyToTargets := func(apply func(*cluster.Node) error) error {
+	applyToTargets := func(apply func(position int) error) error {
 		errs := make([]error, len(indexes))
 		var group sync.WaitGroup
-		for position, index := range indexes {
-			group.Go(func() { errs[position] = apply(f.cluster.Nodes()[index]) })
+		for position := range indexes {
+			group.Go(func() { errs[position] = apply(position) })
 		}
 		group.Wait()
 		return errors.Join(errs...)
 	}
-	switch action {
-	case workload.Partition, workload.PartitionOutbound:
-		heal, err := f.cluster.Partition(indexes, action == workload.PartitionOutbound)
-		return func() error { heal(); return nil }, err
+	ends := make([]func() error, len(indexes))
+	err = applyToTargets(func(position int) (err error) {
+		ends[position], err = f.startNodeFault(fault, indexes[position], diskCopies)
+		return err
+	})
+	return func() error { return applyToTargets(func(position int) error { return ends[position]() }) }, err
+}
+
+func (f *faultInjector) startNodeFault(fault *workload.Fault, index int, diskCopies map[*cluster.Node]string) (end func() error, err error) {
+	var undo func()
+	switch node := f.cluster.Nodes()[index]; fault.Action {
+	case workload.Isolate:
+		undo = f.cluster.Isolate(index)
+	case workload.Delay:
+		undo = node.Delay(fault.Delay)
+	case workload.LimitBandwidth:
+		undo = node.LimitBandwidth(fault.MbitRate)
+	case workload.SlowDisk:
+		undo = node.SlowDisk(fault.Delay)
+	case workload.LimitCPU:
+		return node.LimitCPU(fault.CPUShare), nil
 	case workload.Pause:
-		return func() error { return applyToTargets((*cluster.Node).Resume) }, applyToTargets((*cluster.Node).Pause)
+		return node.Resume, node.Pause()
+	case workload.WipeDisk, workload.RestoreDisk:
+		node.Kill()
+		return node.Restart, node.ReplaceDisk(diskCopies[node])
 	default:
-		return func() error { return applyToTargets((*cluster.Node).Restart) }, applyToTargets(func(node *cluster.Node) error {
-			if node.Kill(); action == workload.WipeDisk || action == workload.RestoreDisk {
-				return node.ReplaceDisk(diskCopies[node])
-			}
-			return nil
-		})
+		node.Kill()
+		return node.Restart, nil
 	}
+	return func() error { undo(); return nil }, nil
 }
 
 // resolveTargets returns the sorted indexes of the nodes that have the fault's roles.

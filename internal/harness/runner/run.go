@@ -198,8 +198,10 @@ func (r *run) cleanUp(hasPassed bool) {
 func (r *run) startCluster() (err error) {
 	config := cluster.Config{
 		Directory: r.directory, NodeCount: r.workload.ServerCount, ReplicaCount: r.workload.ReplicaCount, Flags: r.config.ServerFlags,
-		Cores: r.config.ServerCores, UsesProxies: r.hasFault(workload.Partition, workload.PartitionOutbound),
+		Cores: r.config.ServerCores, UsesClientProxies: r.hasFault(workload.Isolate, workload.Delay, workload.LimitBandwidth),
+		InterceptsDisks: r.hasFault(workload.SlowDisk),
 	}
+	config.UsesProxies = config.UsesClientProxies || r.hasFault(workload.Partition, workload.PartitionOutbound)
 	if config.Executable, err = findServerExecutable(r.config.ServerExecutable); err != nil {
 		return err
 	}

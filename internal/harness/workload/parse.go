@@ -255,15 +255,29 @@ func (w *Workload) readReaderRule(group *Group, v value) ReaderRule {
 }
 
 func (w *Workload) readFault(v value) Fault {
-	o := v.readObject("at_s", "for_s", "action", "targets", "group", "resolve_at_s")
+	o, knownKeys := v.readObject(), []string{"at_s", "for_s", "action", "targets", "group", "resolve_at_s"}
+	readParameter := func(key string, low, high float64) float64 {
+		knownKeys = append(knownKeys, key)
+		return o.getRequired(key).readNumber(low, high)
+	}
 	start := o.getRequired("at_s")
 	group := o.getOptional("group", w.Groups[0].Name)
 	fault := Fault{
 		Start:       start.readSeconds(),
 		ResolveTime: o.getOptional("resolve_at_s", start.content).readSeconds(),
-		Action:      readOption(o.getRequired("action"), Kill, Pause, PowerLoss, Partition, PartitionOutbound, WipeDisk, RestoreDisk),
-		GroupIndex:  w.findGroupIndex(group.readString()),
+		Action: readOption(o.getRequired("action"), Kill, Pause, PowerLoss, Partition, PartitionOutbound, WipeDisk, RestoreDisk,
+			Isolate, Delay, LimitBandwidth, LimitCPU, SlowDisk),
+		GroupIndex: w.findGroupIndex(group.readString()),
 	}
+	switch fault.Action {
+	case Delay, SlowDisk:
+		fault.Delay = ToDuration(readParameter("delay_ms", 0, 3.6e6) / 1000)
+	case LimitBandwidth:
+		fault.MbitRate = readParameter("mbit_s", 0.001, 1e6)
+	case LimitCPU:
+		fault.CPUShare = readParameter("cpu_share", 0, 1)
+	}
+	v.readObject(knownKeys...)
 	fault.End = fault.Start + o.getRequired("for_s").readSeconds()
 	group.checkKind(fault.GroupIndex >= 0, "the name of a group")
 	o.check(fault.ResolveTime <= fault.Start, "resolve_at_s is after at_s")

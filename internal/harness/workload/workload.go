@@ -126,6 +126,11 @@ const (
 	PartitionOutbound Action = "partition_outbound"
 	WipeDisk          Action = "wipe_disk"
 	RestoreDisk       Action = "restore_disk"
+	Isolate           Action = "isolate"
+	Delay             Action = "delay"
+	LimitBandwidth    Action = "limit_bandwidth"
+	LimitCPU          Action = "limit_cpu"
+	SlowDisk          Action = "slow_disk"
 )
 
 // Role selects the nodes that a fault affects.
@@ -147,6 +152,9 @@ type Fault struct {
 	Targets                 []Role
 	// GroupIndex selects the group whose store 0 defines the roles.
 	GroupIndex int
+	// Each action has at most one of these parameters.
+	Delay              time.Duration
+	MbitRate, CPUShare float64
 }
 
 // Scale applies the run parameter scale to the store counts and the server count.

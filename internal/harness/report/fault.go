@@ -1,0 +1,42 @@
+package report
+
+// settlingS is the time that the cluster gets to move its work off a faulty node.
+const settlingS = 5
+
+// Fault is one fault as it was carried out.
+type Fault struct {
+	AtS    float64 `json:"at_s"`
+	ForS   float64 `json:"for_s"`
+	Action string  `json:"action"`
+	// Group is the group for whose store 0 the targets were resolved.
+	Group string `json:"group,omitempty"`
+	// Targets lists the roles, and Nodes the indexes that they resolved to.
+	Targets []string `json:"targets"`
+	Nodes   []int    `json:"nodes"`
+	// IsExternal means that an operator was to inject the fault, at the stated time.
+	IsExternal bool `json:"is_external,omitempty"`
+	// LongestAckGapMs is the longest interval without an acknowledgement that
+	// overlaps the fault, in the store for which the targets were resolved.
+	LongestAckGapMs float64 `json:"longest_ack_gap_ms"`
+	// WorstWindow covers the windows of Group from the fault's start to the end of the
+	// recovery, and SettledWindow those of them from settlingS after the start.
+	WorstWindow   WorstWindow `json:"worst_window"`
+	SettledWindow WorstWindow `json:"settled_window"`
+}
+
+func (f *Fault) getDisturbance() Period { return Period{f.AtS - leadS, f.AtS + f.ForS + recoveryS} }
+
+// summarizeWaits records what the devices of group waited.
+func (f *Fault) summarizeWaits(group *Group) {
+	f.LongestAckGapMs = group.findLongestAckGap(f.AtS, f.AtS+f.ForS)
+	f.WorstWindow, f.SettledWindow = WorstWindow{}, WorstWindow{}
+	for _, window := range group.Windows {
+		if !window.overlaps(f.getDisturbance()) {
+			continue
+		}
+		// A fault starts slightly after its time, which must not exclude one more window.
+		if f.WorstWindow.addWindow(window); window.StartS >= f.AtS+settlingS-leadS {
+			f.SettledWindow.addWindow(window)
+		}
+	}
+}
