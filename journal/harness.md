@@ -127,3 +127,21 @@ The final read was the peak of a long run. Each replica's log had its own list o
 | After | 2,935 MiB | 3,918 MiB | 20 s |
 
 That run drained. The fleet's two did not, so their devices held more, and I have not reproduced their deaths.
+
+## Degraded nodes, the links' limit and stages
+
+The gap in acknowledgements said 0.1 to 1.1 s for faults in which devices waited for seconds, and nothing said why the slowest 1% were slow.
+
+**A slow disk without privileges.** The options were a delay hook in the server, FUSE, a cgroup's I/O limit and a seccomp listener. A hook ships test code and cannot slow a released binary for comparison; FUSE and cgroups need rights that CI may lack. Only the listener was built. It sees `pread64`, `fsync` and `fdatasync`, but not `read`, which sockets share.
+
+Commit 4a471a4 under each new fault on the leader (a depot in key scope, fast links, 10 s each, one run on a busy machine):
+
+| Fault | Acknowledgement gap, ms | Excess p99 of the worst window, ms |
+|---|---|---|
+| `isolate` | 1,074 | 2,800 |
+| `delay` of 150 ms | 308 | 572 |
+| `limit_bandwidth` to 100 Mbit/s | 466 | 9,792 |
+| `limit_cpu` to 0.1 | 111 | 1,020 |
+| `slow_disk` by 100 ms | 120 | 398 |
+
+**Stages.** Timestamps in the protocol would be exact, but would cost bytes on every delivery and need synchronized clocks. The link emulation already knows when a device dials and when each byte enters and leaves, so the stages come from there and hold for any client. The price is that queue, replication and flush are estimates. The first result, for a depot in key scope (90 s, one run): the slowest 1% took 8.5 s on average, of which the writer spent 5.4 s downloading its backlog and the receiver 1.3 s. Detection and connecting together were 0.4 s.

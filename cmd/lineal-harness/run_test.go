@@ -66,6 +66,9 @@ func requireSmokeResults(t *testing.T, result *report.Report) {
 		require.Less(t, group.ExcessMs.Quantile(0.5), group.LatencyMs.Quantile(0.5))
 	}
 	depot := result.Groups["depot"]
+	require.Positive(t, depot.LimitMs.Count())
+	require.Greater(t, depot.Slowest.MeanMs, depot.LatencyMs.Quantile(0.5))
+	require.NotEmpty(t, result.Server.Windows)
 	require.Positive(t, depot.DroppedCount)
 	require.Positive(t, depot.RewrittenCount)
 	require.EqualValues(t, 4, depot.CatchUpS.Count())
@@ -144,6 +147,25 @@ func TestShortChaosPasses(t *testing.T) {
 			require.Greater(t, result.Faults[7].LongestAckGapMs, 500.0)
 			require.Contains(t, strings.Join(result.Notes, " "), "power_loss ran as kill")
 		})
+	}
+}
+
+func TestDegradedNodesDelayDevices(t *testing.T) {
+	// Each fault hits all nodes, so that the cluster cannot avoid it.
+	faults := []string{`"isolate"`, `"delay", "delay_ms": 600`, `"limit_bandwidth", "mbit_s": 0.02`, `"limit_cpu", "cpu_share": 0`}
+	if runtime.GOOS == "linux" {
+		faults = append(faults, `"slow_disk", "delay_ms": 600`)
+	}
+	t.Parallel()
+	arguments := []string{"run", smokePath, "--conflict-scope", "keys", "--duration", "30s", "--drain-timeout", "60s"}
+	for index, fault := range faults {
+		arguments = append(arguments, "--fault", fmt.Sprintf(`{"at_s": %d, "for_s": 2, "targets": ["all"], "action": %s}`, 3+6*index, fault))
+	}
+	result := runExpectingPass(t, arguments...)
+	require.Len(t, result.Faults, len(faults))
+	for _, fault := range result.Faults {
+		require.Greater(t, fault.LongestAckGapMs, 90.0, fault.Action)
+		require.Greater(t, fault.WorstWindow.ExcessP99Ms, 90.0, fault.Action)
 	}
 }
 

@@ -95,7 +95,6 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 			node.command = append(node.command, config.Credentials.listFlags()...)
 		}
 		node.command = append(node.command, config.Flags...)
-		c.nodes = append(c.nodes, node)
 		if err := node.start(); err != nil {
 			return nil, err
 		}

@@ -30,6 +30,7 @@ type delayedConn struct {
 	readDeadline, writeDeadline      time.Time
 	// writeSize is the number of bytes for which a Write waits.
 	writeSize int
+	readCount int
 	// timerTime is when the earliest timer is due, or Forever.
 	timerTime time.Duration
 
@@ -81,6 +82,10 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 			if c.down.discard(size); c.isReadable {
 				c.updateTimer(now)
 			}
+			if size > 0 {
+				c.readCount++
+				c.link.trace.recordRead(now, c.down.entryTime, c.readCount)
+			}
 			return size, err
 		}
 		c.isReaderWaiting = true
@@ -109,7 +114,9 @@ func (c *delayedConn) Write(data []byte) (int, error) {
 			c.changed.Wait()
 			continue
 		}
-		c.up.add(now, part)
+		if c.up.add(now, part); c.up.queue.idleTime > now+minUploadDelay {
+			c.link.trace.addPeriod(Uploading, now, c.up.queue.idleTime)
+		}
 		c.link.byteCount.Add(int64(len(part)))
 		c.updateTimer(now)
 		writtenSize += len(part)

@@ -33,6 +33,7 @@ type Link struct {
 	outageCount int
 	outageTimer *time.Timer
 	isClosed    bool
+	trace       trace
 }
 
 // connection is the part of a net.Conn that its Link uses, with the mutex locked.
@@ -43,7 +44,7 @@ type connection interface {
 
 // New returns a link without connections.
 func New(model *Model, clock *Clock) *Link {
-	return &Link{model: model, clock: clock, queues: [2]Queue{model.NewQueue(Up), model.NewQueue(Down)}}
+	return &Link{model: model, clock: clock, queues: [2]Queue{model.NewQueue(Up), model.NewQueue(Down)}, trace: trace{entryTime: Forever}}
 }
 
 // Start schedules the outages. The clock's origin must be set.
@@ -86,6 +87,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	newDownError := func() error { return fmt.Errorf("dial %s: link is down: %w", address, syscall.ENETUNREACH) }
 	l.mutex.Lock()
 	now, outageCount := l.clock.Now(), l.outageCount
+	l.trace.recordDial(now)
 	l.mutex.Unlock()
 	if l.model.IsDown(now) {
 		return nil, newDownError()

@@ -23,20 +23,20 @@ func getSizeClass(size int) int { return max(bits.Len(uint(size-1)), minSizeClas
 
 // segment is data in transit or, if err is set, the end of the stream.
 type segment struct {
-	arrival time.Duration
+	entryTime, arrival time.Duration
 	// data is part of buffer.
 	data   []byte
 	buffer *[]byte
 	err    error
 }
 
-func newSegment(arrival time.Duration, data []byte) segment {
+func newSegment(entryTime, arrival time.Duration, data []byte) segment {
 	sizeClass := getSizeClass(len(data))
 	buffer, isFound := bufferPools[sizeClass].Get().(*[]byte)
 	if !isFound {
 		buffer = new(make([]byte, 1<<sizeClass))
 	}
-	return segment{arrival: arrival, data: append((*buffer)[:0], data...), buffer: buffer}
+	return segment{entryTime: entryTime, arrival: arrival, data: append((*buffer)[:0], data...), buffer: buffer}
 }
 
 // pipe holds the segments of one direction of one connection.
@@ -44,6 +44,8 @@ type pipe struct {
 	queue    *Queue
 	segments []segment
 	size     int
+	// entryTime is that of the last byte that was discarded.
+	entryTime time.Duration
 }
 
 // getSendDelay returns how long a sender must wait before it adds size bytes. It is
@@ -58,7 +60,7 @@ func (p *pipe) getSendDelay(now time.Duration, size int) time.Duration {
 // add copies data.
 func (p *pipe) add(now time.Duration, data []byte) {
 	for part := range slices.Chunk(data, min(max(p.queue.GetByteCount(segmentPeriod), minSegmentSize), maxSegmentSize)) {
-		p.segments = append(p.segments, newSegment(p.queue.Send(now, len(part)), part))
+		p.segments = append(p.segments, newSegment(now, p.queue.Send(now, len(part)), part))
 	}
 	p.size += len(data)
 }
@@ -93,6 +95,7 @@ func (p *pipe) discard(size int) {
 	emptyCount := 0
 	for size > 0 {
 		first := &p.segments[emptyCount]
+		p.entryTime = first.entryTime
 		partSize := min(size, len(first.data))
 		if first.data, size = first.data[partSize:], size-partSize; len(first.data) == 0 {
 			bufferPools[getSizeClass(len(*first.buffer))].Put(first.buffer)

@@ -1,5 +1,7 @@
 package report
 
+import "slices"
+
 // settlingS is the time that the cluster gets to move its work off a faulty node.
 const settlingS = 5
 
@@ -18,8 +20,8 @@ type Fault struct {
 	// LongestAckGapMs is the longest interval without an acknowledgement that
 	// overlaps the fault, in the store for which the targets were resolved.
 	LongestAckGapMs float64 `json:"longest_ack_gap_ms"`
-	// WorstWindow covers the windows of Group from the fault's start to the end of the
-	// recovery, and SettledWindow those of them from settlingS after the start.
+	// WorstWindow covers the windows of Group from the fault's start until another
+	// disturbance follows its recovery, and SettledWindow those of them from settlingS after the start.
 	WorstWindow   WorstWindow `json:"worst_window"`
 	SettledWindow WorstWindow `json:"settled_window"`
 }
@@ -27,12 +29,16 @@ type Fault struct {
 func (f *Fault) getDisturbance() Period { return Period{f.AtS - leadS, f.AtS + f.ForS + recoveryS} }
 
 // summarizeWaits records what the devices of group waited.
-func (f *Fault) summarizeWaits(group *Group) {
+func (f *Fault) summarizeWaits(group *Group, disturbances []Period) {
 	f.LongestAckGapMs = group.findLongestAckGap(f.AtS, f.AtS+f.ForS)
 	f.WorstWindow, f.SettledWindow = WorstWindow{}, WorstWindow{}
+	own := f.getDisturbance()
 	for _, window := range group.Windows {
-		if !window.overlaps(f.getDisturbance()) {
+		if !window.overlaps(own) && window.StartS < own.StartS {
 			continue
+		}
+		if !window.overlaps(own) && slices.ContainsFunc(disturbances, window.overlaps) {
+			break
 		}
 		// A fault starts slightly after its time, which must not exclude one more window.
 		if f.WorstWindow.addWindow(window); window.StartS >= f.AtS+settlingS-leadS {

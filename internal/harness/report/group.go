@@ -1,6 +1,9 @@
 package report
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Counts are numbers of events, by their scheduled time.
 type Counts struct {
@@ -94,7 +97,12 @@ type Group struct {
 	DeliveryCount int64 `json:"delivery_count"`
 	// Latencies and those of Windows cover only pairs on Run.ReportNetworks.
 	Latencies
-	CatchUpS Distribution `json:"catch_up_s"`
+	// LimitMs is the latency of an ideal protocol on the same links; see package linklimit.
+	LimitMs Distribution `json:"limit_ms"`
+	Slowest Attribution  `json:"slowest"`
+	// OutcomeMs is the time from a commit until its author has the outcome, on all networks.
+	OutcomeMs Distribution `json:"outcome_ms"`
+	CatchUpS  Distribution `json:"catch_up_s"`
 	// CatchUpPeriod runs from the first return of a device to the end of the last catch-up.
 	CatchUpPeriod Period `json:"catch_up_period,omitzero"`
 	// LagMs is the generator's lag for the events of the group.
@@ -102,7 +110,28 @@ type Group struct {
 	Readers Readers      `json:"readers"`
 	// Networks covers all pairs, by "<writer network>><receiver network>".
 	Networks map[string]*Latencies `json:"networks,omitempty"`
-	Windows  []*Window             `json:"windows,omitempty"`
+	// Writers covers all receivers, by the network of the writer.
+	Writers map[string]*WriterNetwork `json:"writers,omitempty"`
+	Windows []*Window                 `json:"windows,omitempty"`
+}
+
+// WriterNetwork holds the latencies from the writers on one network. Report.Finish computes Latencies.
+type WriterNetwork struct {
+	Latencies
+	LimitMs Distribution `json:"limit_ms"`
+}
+
+// GetWriterNetwork returns the entry of Writers for a network.
+func (g *Group) GetWriterNetwork(name string) *WriterNetwork { return getOrCreate(&g.Writers, name) }
+
+func (g *Group) summarizeWriters() {
+	for _, writers := range g.Writers {
+		writers.Latencies = Latencies{}
+	}
+	for pair, latencies := range g.Networks {
+		name, _, _ := strings.Cut(pair, ">")
+		g.GetWriterNetwork(name).Merge(latencies)
+	}
 }
 
 // GetWindow returns the window that contains the time at, which is not negative.
@@ -127,6 +156,12 @@ func (g *Group) Merge(other *Group) {
 	g.LinkBytes += other.LinkBytes
 	g.DeliveryCount += other.DeliveryCount
 	g.Latencies.Merge(&other.Latencies)
+	g.LimitMs.Merge(&other.LimitMs)
+	g.Slowest.Merge(&other.Slowest)
+	g.OutcomeMs.Merge(&other.OutcomeMs)
+	for name, writers := range other.Writers {
+		g.GetWriterNetwork(name).LimitMs.Merge(&writers.LimitMs)
+	}
 	g.CatchUpS.Merge(&other.CatchUpS)
 	g.CatchUpPeriod.Extend(other.CatchUpPeriod)
 	g.LagMs.Merge(&other.LagMs)

@@ -76,7 +76,16 @@ type Server struct {
 	PeakRSSBytes int64   `json:"peak_rss_bytes"`
 	DiskBytes    int64   `json:"disk_bytes"`
 	// MaxNodeRSSBytes is the highest peak of a single node.
-	MaxNodeRSSBytes int64 `json:"max_node_rss_bytes"`
+	MaxNodeRSSBytes int64        `json:"max_node_rss_bytes"`
+	Windows         []NodeWindow `json:"windows,omitempty"`
+}
+
+// NodeWindow holds the non-zero metrics of one node in one WindowDuration: the increase
+// of each counter, and each gauge at the end.
+type NodeWindow struct {
+	NodeIndex int                `json:"node_index"`
+	StartS    float64            `json:"start_s"`
+	Metrics   map[string]float64 `json:"metrics"`
 }
 
 // GetGroup returns the statistics of a group, and creates them if necessary.
@@ -101,6 +110,7 @@ func (r *Report) Merge(other *Report) {
 	r.Server.PeakRSSBytes += other.Server.PeakRSSBytes
 	r.Server.DiskBytes += other.Server.DiskBytes
 	r.Server.MaxNodeRSSBytes = max(r.Server.MaxNodeRSSBytes, other.Server.MaxNodeRSSBytes)
+	r.Server.Windows = append(r.Server.Windows, other.Server.Windows...)
 	for name, group := range other.Groups {
 		r.GetGroup(name).Merge(group)
 	}
@@ -123,10 +133,12 @@ func (r *Report) Finish() {
 	for _, group := range r.Groups {
 		group.computeRates(r.Run.DurationS - r.Run.WarmupS)
 		group.summarizeWindows(r.Run.WarmupS, disturbances)
+		group.summarizeWriters()
+		group.Slowest.computeMeans()
 	}
 	for index, fault := range r.Faults {
 		if group := r.Groups[fault.Group]; group != nil {
-			r.Faults[index].summarizeWaits(group)
+			r.Faults[index].summarizeWaits(group, disturbances)
 		}
 	}
 }

@@ -77,6 +77,12 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 	if steady := &g.SteadyExcessMs; steady.Count() > 0 {
 		fmt.Fprintf(text, "  windows without faults and catch-up: excess p99 %.1f ms in %d samples\n", steady.Quantile(0.99), steady.Count())
 	}
+	if g.Slowest.MeanMs > 0 {
+		fmt.Fprintf(text, "  slowest 1%%: %v\n", &g.Slowest)
+	}
+	if outcomes := &g.OutcomeMs; outcomes.Count() > 0 {
+		fmt.Fprintf(text, "  commit to outcome: p50 %.1f ms, p99 %.1f ms\n", outcomes.Quantile(0.5), outcomes.Quantile(0.99))
+	}
 	if catchUp := &g.CatchUpS; catchUp.Count() > 0 {
 		fmt.Fprintf(text, "  catch-up of %d devices: p50 %.2f s, p99 %.2f s, maximum %.2f s\n",
 			catchUp.Count(), catchUp.Quantile(0.5), catchUp.Quantile(0.99), catchUp.Max())
@@ -88,19 +94,25 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 	}
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
-	writeRow := func(label string, latencies *Latencies) {
+	writeRow := func(label string, latencies *Latencies, limitMs *Distribution) {
 		fmt.Fprintf(table, "%s\t%d\t", label, latencies.LatencyMs.Count())
 		for _, distribution := range []*Distribution{&latencies.LatencyMs, &latencies.ExcessMs} {
 			fmt.Fprintf(table, "%.1f\t%.1f\t%.1f\t", distribution.Quantile(0.5), distribution.Quantile(0.99), distribution.Max())
 		}
+		if limitMs != nil && limitMs.Count() > 0 {
+			fmt.Fprintf(table, "%.1f\t%.1f\t", limitMs.Quantile(0.5), limitMs.Quantile(0.99))
+		}
 		fmt.Fprintln(table)
 	}
-	fmt.Fprintln(table, "writer>receiver\tsamples\tp50 ms\tp99\tmax\texcess p50\tp99\tmax\t")
+	fmt.Fprintln(table, "writer>receiver\tsamples\tp50 ms\tp99\tmax\texcess p50\tp99\tmax\tlimit p50\tp99\t")
 	if len(reportNetworks) == 0 {
 		reportNetworks = []string{"all"}
 	}
-	writeRow(strings.Join(reportNetworks, ","), &g.Latencies)
+	writeRow(strings.Join(reportNetworks, ","), &g.Latencies, &g.LimitMs)
+	for _, network := range slices.Sorted(maps.Keys(g.Writers)) {
+		writeRow(network+">all", &g.Writers[network].Latencies, &g.Writers[network].LimitMs)
+	}
 	for _, pair := range slices.Sorted(maps.Keys(g.Networks)) {
-		writeRow(pair, g.Networks[pair])
+		writeRow(pair, g.Networks[pair], nil)
 	}
 }

@@ -44,6 +44,7 @@ type device struct {
 	firstWaitTime time.Duration
 	// hasOutcome describes the measured interval.
 	hasOutcome bool
+	isLagging  bool
 }
 
 // catchUp tracks the return of a device from one offline period.
@@ -215,7 +216,7 @@ func (d *device) recordOutcome(outcome client.Outcome) {
 	d.unresolvedTimes = d.unresolvedTimes[1:]
 	d.hasOutcome = d.hasOutcome || (now >= d.store.Workload.Warmup && now < d.store.Workload.Duration)
 	d.updateCatchUps(now)
-	d.store.statistics.addOutcome(now, scheduledTime, counts)
+	d.store.statistics.addOutcome(now, scheduledTime, counts, !d.model.IsDown(scheduledTime))
 }
 
 // isStarved requires that the device has stopped. A writer's wait counts from the end of
@@ -252,6 +253,10 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, events
 	shard := d.store.statistics.lockShard()
 	defer d.store.statistics.unlockShard(shard)
 	pairs, firstSeq := shard.pairs[d.Network.Index], d.store.timeline.preloadCount+1
+	entryTime := d.link.GetEntryTime()
+	if offset := max(records[0].Seq, firstSeq) - firstSeq; offset < uint64(len(events)) {
+		d.updateLag(events[offset].confirmedTime, entryTime, now)
+	}
 	for index := range records {
 		// The offset of a preloaded event wraps around.
 		offset := records[index].Seq - firstSeq
@@ -260,6 +265,10 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, events
 		}
 		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
 			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
+			if event.stages != nil && pairs[event.network].isReported {
+				stages := d.splitReceiverTime(event.confirmedTime, entryTime, now)
+				shard.Slowest.Add(toMilliseconds(now-event.scheduledTime), event.stages, &stages)
+			}
 		}
 	}
 }

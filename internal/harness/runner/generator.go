@@ -230,6 +230,7 @@ func (g *generator) addResults() {
 			isLagging = isLagging || (group.ExcessMs.Count() > 0 && group.LagMs.Quantile(0.99) > lagLimitMs)
 		}
 	}
+	g.addLinkLimits()
 	share := &g.share
 	share.StoreCount, share.DeviceCount = g.report.Run.StoreCount, g.report.Run.DeviceCount
 	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)

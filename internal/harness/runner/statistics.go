@@ -36,17 +36,18 @@ type networkPair struct {
 	isReported bool
 }
 
+func isReported(reportNetworks []string, network *workload.Network) bool {
+	return len(reportNetworks) == 0 || slices.Contains(reportNetworks, network.Name)
+}
+
 func newGroupStatistics(w *workload.Workload, reportNetworks []string) *groupStatistics {
-	isReported := func(network *workload.Network) bool {
-		return len(reportNetworks) == 0 || slices.Contains(reportNetworks, network.Name)
-	}
 	statistics := &groupStatistics{}
 	for range min(runtime.GOMAXPROCS(0), maxShardCount) {
 		shard := &statisticsShard{warmup: w.Warmup}
 		for _, receiver := range w.Networks {
 			pairs := make([]networkPair, len(w.Networks))
 			for index, writer := range w.Networks {
-				pairs[index].isReported = isReported(writer) && isReported(receiver)
+				pairs[index].isReported = isReported(reportNetworks, writer) && isReported(reportNetworks, receiver)
 			}
 			shard.pairs = append(shard.pairs, pairs)
 		}
@@ -107,10 +108,13 @@ func (g *groupStatistics) addScheduledEvent(scheduledTime, lag time.Duration) {
 	}
 }
 
-func (g *groupStatistics) addOutcome(now, scheduledTime time.Duration, counts report.Counts) {
+func (g *groupStatistics) addOutcome(now, scheduledTime time.Duration, counts report.Counts, wasOnline bool) {
 	shard := g.lockShard()
 	defer g.unlockShard(shard)
 	shard.GetWindow(max(0, now)).AcknowledgedCount++
+	if wasOnline && scheduledTime >= shard.warmup {
+		shard.OutcomeMs.Add(toMilliseconds(now - scheduledTime))
+	}
 	if scheduledTime >= 0 {
 		shard.addCounts(scheduledTime, counts)
 	}

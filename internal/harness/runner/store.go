@@ -66,6 +66,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
 	}
+	s.timeline.splitWriterTime = s.splitWriterTime
 	if source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders {
 		s.batchDigests = new(history.BatchDigests)
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))

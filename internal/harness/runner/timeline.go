@@ -23,8 +23,10 @@ type timedEvent struct {
 	serverTime time.Duration
 	// confirmedTime is when the first device received the event.
 	confirmedTime time.Duration
-	writer        int32
-	network       int16
+	// stages is set for a share of the sampled events, with confirmedTime.
+	stages  *report.StageTimes
+	writer  int32
+	network int16
 	// isSampled is false for initially pending events, and if the writer's link was down.
 	isSampled bool
 }
@@ -34,11 +36,16 @@ type timedEvent struct {
 // It is safe for concurrent use.
 type timeline struct {
 	preloadCount uint64
-	mutex        sync.Mutex
+	// splitWriterTime, if set, is called with the mutex locked.
+	splitWriterTime func(event *timedEvent, minServerTime, gap time.Duration) report.StageTimes
+
+	mutex sync.Mutex
 	// unconfirmed is keyed by the id in the payload.
 	unconfirmed map[[workload.UUIDSize]byte]timedEvent
 	// confirmed only grows, so a reader may keep a slice of it without the mutex.
 	confirmed []timedEvent
+	// usualServerTime follows the quickest events of recent deliveries, and ignores single slow ones.
+	usualServerTime time.Duration
 }
 
 func getPayloadKey(payload []byte) (key [workload.UUIDSize]byte) {
@@ -75,8 +82,29 @@ func (t *timeline) addDelivery(now time.Duration, records []client.Record) []tim
 			event.confirmedTime = now
 			t.confirmed = append(t.confirmed, event)
 		}
+		t.attributeEvents(now, int(nextSeq-t.preloadCount-1))
 	}
 	return t.confirmed
+}
+
+// attributeEvents sets the stages of the events from firstIndex on, which were just confirmed.
+func (t *timeline) attributeEvents(now time.Duration, firstIndex int) {
+	if t.splitWriterTime == nil || firstIndex == len(t.confirmed) {
+		return
+	}
+	minServerTime, gap := link.Forever, now
+	if firstIndex > 0 {
+		gap -= t.confirmed[firstIndex-1].confirmedTime
+	}
+	for _, event := range t.confirmed[firstIndex:] {
+		minServerTime = min(minServerTime, now-event.serverTime)
+	}
+	t.usualServerTime = max(0, min(minServerTime, t.usualServerTime+time.Millisecond))
+	for index := firstIndex; index < len(t.confirmed); index++ {
+		if event := &t.confirmed[index]; event.isSampled && index%attributionInterval == 0 {
+			event.stages = new(t.splitWriterTime(event, minServerTime, gap))
+		}
+	}
 }
 
 // getHeadSeq returns the last event that any device has received.

@@ -3,18 +3,14 @@ package runner
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/wistera/lineal/internal/harness/cluster"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
-	"github.com/wistera/lineal/internal/server/auth"
 )
 
 const (
@@ -34,11 +30,14 @@ type nodeUsage struct {
 // is local, and else from its metrics. An error names a node without samples.
 func (r *run) measureServers(ctx context.Context, clock *link.Clock) (server report.Server, err error) {
 	usages := make([]nodeUsage, len(r.config.URLs))
+	windows := make([][]report.NodeWindow, len(usages))
 	var group sync.WaitGroup
 	for index := range usages {
 		group.Go(func() { usages[index] = r.measureNode(ctx, clock, index) })
+		group.Go(func() { windows[index] = r.recordNodeWindows(ctx, clock, index) })
 	}
 	group.Wait()
+	server.Windows = slices.Concat(windows...)
 	for index, usage := range usages {
 		if usage.sampleCount < 2 {
 			err = fmt.Errorf("node %s gave %d samples: %w", r.config.URLs[index], usage.sampleCount, usage.err)
@@ -82,36 +81,10 @@ func (r *run) measureNode(ctx context.Context, clock *link.Clock, index int) (us
 }
 
 func (r *run) scrapeUsage(ctx context.Context, index int, diskSize *int64) (usage cluster.Usage, err error) {
-	ctx, cancel := context.WithTimeout(ctx, remoteSampleInterval)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.config.URLs[index]+"/metrics", nil)
+	metrics, err := r.scrapeMetrics(ctx, index)
 	if err != nil {
 		return usage, err
 	}
-	if getToken := r.endpoint.newTokenSource(auth.AllPermissions()); getToken != nil {
-		token, err := getToken(ctx)
-		if err != nil {
-			return usage, err
-		}
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := r.endpoint.httpClient.Do(request)
-	if err != nil {
-		return usage, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	const cpuMetric = "process_cpu_seconds_total"
-	if err != nil || families[cpuMetric] == nil {
-		return usage, fmt.Errorf("/metrics (%s) has no %s", response.Status, cpuMetric)
-	}
-	sumMetric := func(name string) (sum float64) {
-		for _, metric := range families[name].GetMetric() {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-		}
-		return sum
-	}
-	*diskSize = int64(sumMetric(diskSizeMetric))
-	return cluster.Usage{CPUTime: time.Duration(sumMetric(cpuMetric) * 1e9), ResidentSize: int64(sumMetric("process_resident_memory_bytes"))}, nil
+	*diskSize = int64(metrics.gauges[diskSizeMetric])
+	return cluster.Usage{CPUTime: time.Duration(metrics.counters[cpuMetric] * 1e9), ResidentSize: int64(metrics.gauges[residentSizeMetric])}, nil
 }

@@ -1,0 +1,32 @@
+package runner
+
+import (
+	"github.com/wistera/lineal/internal/harness/app"
+	"github.com/wistera/lineal/internal/harness/linklimit"
+)
+
+// limitDeviceCount is the number of a group's devices after which a generator computes
+// the links' limit for no further store. Each takes about 10 ms.
+const limitDeviceCount = 300
+
+// addLinkLimits requires the measured traffic.
+func (g *generator) addLinkLimits() {
+	deviceCounts := map[string]int{}
+	for _, s := range g.stores {
+		group := g.report.GetGroup(s.Group.Name)
+		// The model has no bursts, and cannot resolve the latencies of a local network.
+		isModelled := len(s.Group.Bursts) == 0 && group.LatencyMs.Quantile(0.5)-group.ExcessMs.Quantile(0.5) > toMilliseconds(linklimit.TickInterval)
+		if !isModelled || group.DeliveryCount == 0 || deviceCounts[s.Group.Name] >= limitDeviceCount {
+			continue
+		}
+		deviceCounts[s.Group.Name] += s.Group.DeviceCount
+		eventSize := float64(group.LinkBytes) / float64(group.DeliveryCount)
+		for sample := range linklimit.ListSamples(s.Store.Store, g.config.ConflictScope == app.KeyScope, eventSize) {
+			latencyMs := toMilliseconds(sample.Latency)
+			group.GetWriterNetwork(sample.Writer.Name).LimitMs.Add(latencyMs)
+			if isReported(g.config.ReportNetworks, sample.Writer) && isReported(g.config.ReportNetworks, sample.Receiver) {
+				group.LimitMs.Add(latencyMs)
+			}
+		}
+	}
+}
