@@ -66,7 +66,8 @@ func requireSmokeResults(t *testing.T, result *report.Report) {
 		require.Less(t, group.ExcessMs.Quantile(0.5), group.LatencyMs.Quantile(0.5))
 	}
 	depot := result.Groups["depot"]
-	require.Positive(t, depot.LimitMs.Count())
+	require.Zero(t, depot.LimitMs.Count(), "the model of the limit has no bursts")
+	require.Positive(t, result.Groups["crew"].LimitMs.Count())
 	require.Greater(t, depot.Slowest.MeanMs, depot.LatencyMs.Quantile(0.5))
 	require.NotEmpty(t, result.Server.Windows)
 	require.Positive(t, depot.DroppedCount)
