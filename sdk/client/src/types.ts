@@ -45,13 +45,13 @@ type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key ex
 /** Reads the key-value state. It is valid only until the function that received it returns. */
 export interface View<Values = Untyped> {
   get<Key extends keyof Values & string>(key: Key): Values[Key] | undefined;
-  /** Returns the entries whose keys start with prefix, in ascending order of their UTF-16 code units. */
+  /** Returns the entries whose keys start with prefix, in ascending order of their code points, as UTF-8 sorts. */
   scan<Prefix extends string>(prefix: Prefix): EntryWithPrefix<Values, Prefix>[];
 }
 
 /** A View that a reducer can change. */
 export interface Transaction<Values = Untyped> extends View<Values> {
-  /** Stores value, which must be JSON data, and freezes it so that a rollback can restore it. */
+  /** Stores a frozen copy of value, which must be JSON data. Members that are undefined are omitted. */
   set<Key extends keyof Values & string>(key: Key, value: Values[Key]): void;
   delete(key: keyof Values & string): void;
 }

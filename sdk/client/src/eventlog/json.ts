@@ -1,34 +1,10 @@
 import type { Json } from "../types.js";
 
-/**
- * Freezes value and everything in it, and throws if a part would not survive JSON encoding.
- * A frozen part is taken to be checked already, so an update costs only its new objects.
- */
-export function freezeJson(value: unknown): Json {
-  if (typeof value === "object" && value !== null) {
-    if (Object.isFrozen(value)) return value as Json;
-    const prototype = Object.getPrototypeOf(value);
-    if (Array.isArray(value)) {
-      for (const element of value) freezeJson(element);
-    } else if (prototype === null || Object.getPrototypeOf(prototype) === null) {
-      for (const member of Object.values(value)) if (member !== undefined) freezeJson(member);
-    } else {
-      throw new TypeError(`an instance of ${value.constructor.name} is not a JSON value`);
-    }
-    return Object.freeze(value) as Json;
-  }
-  if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) {
-    return value as Json;
-  }
-  throw new TypeError(`${typeof value === "number" ? value : typeof value} is not a JSON value`);
-}
-
 /** Parses text into a frozen value. */
 export function parseJson(text: string): Json {
   return freezeParsed(JSON.parse(text));
 }
 
-// Unlike freezeJson, it accepts the Infinity that a valid payload such as 1e999 parses to.
 function freezeParsed(value: Json): Json {
   if (typeof value !== "object" || value === null) return value;
   if (Array.isArray(value)) {

@@ -2,11 +2,12 @@ import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { Store, StoreOptions } from "../api.js";
 import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
-import { freezeJson } from "../eventlog/json.js";
 import { createValidRecord, validateName } from "../eventlog/validate.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
+import { checkKey } from "../syncstate/keys.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
+import { normalizeValue } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
@@ -99,7 +100,7 @@ async function parseStart(
     ids.add(id);
     return { record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }), metadata: {} };
   });
-  const view = Array.from(start.view ?? [], ([key, value]) => [key, freezeJson(value)] as const);
+  const view = Array.from(start.view ?? [], ([key, value]) => [checkKey(key), normalizeValue(value)] as const);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validateVersion("start.reducerVersion", start.reducerVersion ?? reducerVersion);
   return {

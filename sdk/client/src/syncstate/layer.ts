@@ -1,7 +1,8 @@
-import { freezeJson } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
+import { checkKey, hasPrefix, sortKeys } from "./keys.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
+import { normalizeValue } from "./values.js";
 
 interface Write {
   readonly key: string;
@@ -19,6 +20,7 @@ export class Layer implements Transaction {
   /** The writes that can be rolled back, numbered consecutively from firstWrite. */
   #writes: Write[] = [];
   firstWrite = 0;
+  #isReducing = false;
 
   constructor(base: Layer | StoredView) {
     this.#base = base;
@@ -35,19 +37,19 @@ export class Layer implements Transaction {
 
   scan(prefix: string): never[] {
     const keys = new Set<string>();
-    this.#collectKeys(prefix, keys);
-    const entries = [...keys].sort().map((key) => [key, this.get(key)]);
+    this.#collectKeys(checkKey(prefix), keys);
+    const entries = sortKeys(keys).map((key) => [key, this.get(key)]);
     return entries.filter(([, value]) => value !== undefined) as never[];
   }
 
   #collectKeys(prefix: string, keys: Set<string>): void {
     if (this.#base instanceof Layer) this.#base.#collectKeys(prefix, keys);
     else this.#base.collectKeys(prefix, keys);
-    for (const key of this.#latest.keys()) if (key.startsWith(prefix)) keys.add(key);
+    for (const key of this.#latest.keys()) if (hasPrefix(key, prefix)) keys.add(key);
   }
 
   set(key: string, value: Json): void {
-    this.#addWrite(key, freezeJson(value));
+    this.#addWrite(key, normalizeValue(value));
   }
 
   delete(key: string): void {
@@ -55,8 +57,9 @@ export class Layer implements Transaction {
   }
 
   #addWrite(key: string, value: Json | undefined): void {
-    if (typeof key !== "string") throw new TypeError(`view key is a ${typeof key}, expected a string`);
-    const write = { key, value, number: this.nextWrite, previous: this.#latest.get(key) };
+    // Queries and rebase functions receive a Layer too, and no rollback or replay would cover their writes.
+    if (!this.#isReducing) throw new TypeError("the view is read-only outside a call of reduce");
+    const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.get(key) };
     this.#latest.set(key, write);
     this.#writes.push(write);
   }
@@ -71,6 +74,7 @@ export class Layer implements Transaction {
   reduce(reducer: Reducer | undefined, record: LogRecord): void {
     if (!reducer || record.isTombstone) return;
     const startWrite = this.nextWrite;
+    this.#isReducing = true;
     try {
       if ((reducer(this, record.event) as unknown) instanceof Promise) {
         throw new TypeError("reduce returned a promise, but must be synchronous");
@@ -78,6 +82,8 @@ export class Layer implements Transaction {
     } catch (error) {
       this.rollBack(startWrite);
       throw error;
+    } finally {
+      this.#isReducing = false;
     }
   }
 

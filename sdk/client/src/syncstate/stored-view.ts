@@ -1,4 +1,5 @@
 import type { Json } from "../types.js";
+import { compareKeys, hasPrefix, sortKeys } from "./keys.js";
 
 /** Lists keys with their new values. A key without a value is deleted. */
 export type ViewChanges = Iterable<readonly [key: string, value?: Json | undefined]>;
@@ -43,18 +44,21 @@ export class StoredView {
   /** Adds to keys all that start with prefix, and maybe deleted ones. */
   collectKeys(prefix: string, keys: Set<string>): void {
     const sorted = this.#updateIndex();
-    for (let index = findLowerBound(sorted, prefix); sorted[index]?.startsWith(prefix); index++)
-      keys.add(sorted[index] as string);
-    for (const key of this.#changedKeys) if (key.startsWith(prefix)) keys.add(key);
+    for (let index = findLowerBound(sorted, prefix); index < sorted.length; index++) {
+      const key = sorted[index] as string;
+      if (!hasPrefix(key, prefix)) break;
+      keys.add(key);
+    }
+    for (const key of this.#changedKeys) if (hasPrefix(key, prefix)) keys.add(key);
   }
 
   /** Balances the cost of a merge against that of searching the changed keys one by one. */
   #updateIndex(): string[] {
-    this.#sortedKeys ??= [...this.values.keys()].sort();
+    this.#sortedKeys ??= sortKeys(this.values.keys());
     if (this.#changedKeys.length ** 2 <= this.values.size) return this.#sortedKeys;
     const [previous, merged] = [this.#sortedKeys, [] as string[]];
     let index = 0;
-    for (const key of [...new Set(this.#changedKeys)].sort()) {
+    for (const key of sortKeys(new Set(this.#changedKeys))) {
       for (const endIndex = findLowerBound(previous, key); index < endIndex; index++)
         merged.push(previous[index] as string);
       if (previous[index] === key) index++;
@@ -71,7 +75,7 @@ function findLowerBound(sorted: readonly string[], key: string): number {
   let [low, high] = [0, sorted.length];
   while (low < high) {
     const middle = (low + high) >>> 1;
-    if ((sorted[middle] as string) < key) low = middle + 1;
+    if (compareKeys(sorted[middle] as string, key) < 0) low = middle + 1;
     else high = middle;
   }
   return low;

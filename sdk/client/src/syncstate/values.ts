@@ -1,0 +1,81 @@
+// A view holds each value as the storage would return it, so a restart changes nothing.
+import type { Json } from "../types.js";
+
+/** JSON.stringify overflows the stack at a few thousand levels, which would fail every checkpoint. */
+const MAX_VALUE_DEPTH = 1000;
+
+/** Makes a subclass add its fields to target. */
+class FieldTarget {
+  constructor(target: object) {
+    // biome-ignore lint/correctness/noConstructorReturn: The result becomes `this` of the subclass.
+    return target;
+  }
+}
+
+/**
+ * Marks the results of normalizeValue with a private field, which the app can neither see nor copy.
+ * Object.isFrozen would also accept an object that the app has frozen without its members.
+ */
+class NormalizedMark extends FieldTarget {
+  readonly #depth: number;
+
+  constructor(target: object, depth: number) {
+    super(target);
+    this.#depth = depth;
+  }
+
+  /** Returns the levels of arrays and objects in value, or 0 if it has no mark. */
+  static getDepth(value: unknown): number {
+    return typeof value === "object" && value !== null && #depth in value ? value.#depth : 0;
+  }
+}
+
+/**
+ * Returns a frozen copy of value that JSON encoding does not change, or throws if value is not JSON data.
+ * It shares the parts that are earlier results, so an update costs only its new objects.
+ */
+export function normalizeValue(value: unknown, parentCount = 0): Json {
+  if (typeof value !== "object" || value === null) return normalizePrimitive(value);
+  const knownDepth = NormalizedMark.getDepth(value);
+  if (parentCount + (knownDepth || 1) > MAX_VALUE_DEPTH)
+    throw new TypeError(`view value is cyclic or nested deeper than ${MAX_VALUE_DEPTH} levels`);
+  if (knownDepth > 0) return value as Json;
+
+  const copy = copyContainer(value) as Record<string, unknown>;
+  let memberDepth = 0;
+  for (const key of Array.isArray(copy) ? copy.keys() : Object.keys(copy)) {
+    const member = copy[key];
+    if (typeof member === "string") continue;
+    if (member === undefined && typeof key === "string") {
+      delete copy[key];
+    } else if ((member === Infinity || member === -Infinity) && Object.isFrozen(value)) {
+      // A valid payload can hold 1e999. Storing that payload must not stop sync on every device.
+      copy[key] = null;
+    } else {
+      const normalized = normalizeValue(member, parentCount + 1);
+      if (!Object.is(normalized, member)) copy[key] = normalized;
+      memberDepth = Math.max(memberDepth, NormalizedMark.getDepth(normalized));
+    }
+  }
+  return Object.freeze(new NormalizedMark(copy, memberDepth + 1)) as unknown as Json;
+}
+
+function normalizePrimitive(value: unknown): Json {
+  // JSON.stringify writes -0 as 0.
+  if (value === 0) return 0;
+  if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value))
+    return value as Json;
+  throw new TypeError(`${typeof value === "number" ? value : typeof value} is not a JSON value`);
+}
+
+/** Returns an ordinary array or object with the members that JSON.stringify reads. */
+function copyContainer(value: object): object {
+  if (Array.isArray(value)) return [...value];
+  const prototype = Object.getPrototypeOf(value);
+  // The second test accepts the plain objects of other realms.
+  if (prototype !== null && Object.getPrototypeOf(prototype) !== null)
+    throw new TypeError(`an instance of ${value.constructor?.name} is not a JSON value`);
+  const copy: Record<symbol, unknown> = { ...value };
+  for (const symbol of Object.getOwnPropertySymbols(copy)) delete copy[symbol];
+  return copy;
+}
