@@ -1,5 +1,5 @@
 import { describe, expect, test } from "vitest";
-import { drop, keep, type Server, type StorageBackend, type Store, type StoreOptions } from "../src/index.js";
+import type { Server, StorageBackend, Store, StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import {
   createTemporaryPath,
@@ -9,8 +9,9 @@ import {
   startOwnNode,
   startProxy,
 } from "./support/fixture.js";
-import { collect, type Events, jobsApp, listEvents, type Values } from "./support/jobs.js";
+import { collect, type Events, listEvents, type Values } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
+import { createApp } from "./support/versioned-app.js";
 
 type Options = Partial<StoreOptions<Events, Values>>;
 
@@ -18,20 +19,6 @@ const getNode = shareNode();
 const CLAIM = { type: "claim", data: { job: "1", by: "me" } } as const;
 /** With their padding, these events fill several blocks and exceed what a device retains. */
 const LONG_LOG_EVENT_COUNT = 6000;
-
-/** Version 1 ignores tickets. For later ones a ticket forbids claims. Each counts events in steps of its number. */
-function createApp(reducerVersion: number): Options {
-  return {
-    reducerVersion,
-    reduce(transaction, event) {
-      if (reducerVersion === 1 && event.type === "ticket") return;
-      const count = transaction.get("count") ?? 0;
-      jobsApp.reduce?.(transaction, event);
-      transaction.set("count", count + reducerVersion);
-    },
-    rebase: (view, { type }) => (type === "claim" && view.get("ticket") ? drop("cancelled") : keep()),
-  };
-}
 
 const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
 const getCount = (store: Store<Events, Values>) => store.query((view) => view.get("count"));

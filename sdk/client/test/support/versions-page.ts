@@ -1,0 +1,32 @@
+// The page of the tests with tabs of different versions. They reach it through the global `versionedTab`.
+import { indexedDbStorage, openStore, type Store } from "../../src/index.js";
+import type { Events, Values } from "./jobs.js";
+import { createApp } from "./versioned-app.js";
+
+class VersionedTab {
+  store!: Store<Events, Values>;
+  readonly confirmedSeqs: number[] = [];
+
+  async open(storeId: string, url: string, reducerVersion: number): Promise<void> {
+    this.store = await openStore({
+      storeId,
+      storage: indexedDbStorage(storeId),
+      server: { urls: [url] },
+      ...createApp(reducerVersion),
+      // A rebuild must download the log.
+      retainedSize: 0,
+      onConfirmed: (events) => void this.confirmedSeqs.push(...events.map((event) => event.seq)),
+    });
+  }
+
+  getSummary() {
+    const { state, isOwner, isViewOutdated, lastError } = this.store.getStatus();
+    const count = this.store.query((view) => view.get("count"));
+    return { state, isOwner, isViewOutdated, errorCode: lastError?.code ?? "", count };
+  }
+}
+
+declare global {
+  var versionedTab: VersionedTab;
+}
+globalThis.versionedTab = new VersionedTab();

@@ -1,0 +1,81 @@
+import { fileURLToPath } from "node:url";
+import { expect, test } from "vitest";
+import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import { readServerLog, shareNode } from "./support/fixture.js";
+import { createStoreId } from "./support/server.js";
+
+const getNode = shareNode("--allowed-origins=*");
+const NEWER_VERSION = { state: "stopped", errorCode: "newer_version", isOwner: false };
+
+const waitForSummary = (page: TestPage, expected: object) =>
+  expect.poll(() => page.evaluate(() => versionedTab.getSummary()), { timeout: 60_000 }).toMatchObject(expected);
+const waitForOwner = (page: TestPage, count: number) =>
+  waitForSummary(page, { state: "live", isOwner: true, isViewOutdated: false, count });
+const commitNote = () => versionedTab.store.commit({ type: "note", data: { index: 9 } }).then(({ id }) => id);
+
+describeBrowsers(
+  ({ loadPage }) => {
+    async function openTab(storeId: string, version: number): Promise<TestPage> {
+      const page = await loadPage();
+      await page.evaluate((parameters) => versionedTab.open(...parameters), [storeId, getNode().url, version] as const);
+      return page;
+    }
+
+    /** Returns the owner of a new store with a ticket, which version 1 ignores, and two notes. */
+    async function openOwner(version: number) {
+      const storeId = createStoreId();
+      await getNode().seed(storeId, 1, () => '{"number":1}', "ticket");
+      const owner = await openTab(storeId, version);
+      for (const noteCount of [1, 2]) {
+        await getNode().seed(storeId, 1);
+        await waitForOwner(owner, version === 1 ? noteCount : version * (noteCount + 1));
+      }
+      return { storeId, owner };
+    }
+
+    test("a newer tab takes over, and the older ones are told and lose no commit", async () => {
+      const { storeId, owner } = await openOwner(1);
+      const follower = await openTab(storeId, 1);
+      await waitForSummary(follower, { count: 2 });
+      const newer = await openTab(storeId, 2);
+      const kinds = await newer.evaluate(async () => {
+        const receipts = await versionedTab.store.commitAll([
+          { type: "claim", data: { job: "1", by: "me" } },
+          { type: "ticket", data: { number: 2 } },
+        ]);
+        return Promise.all(receipts.map(async (receipt) => (await receipt.wait()).kind));
+      });
+      expect(kinds).toEqual(["dropped", "confirmed"]);
+      await waitForOwner(newer, 8);
+      for (const page of [owner, follower]) await waitForSummary(page, { ...NEWER_VERSION, count: 2 });
+
+      const id = await owner.evaluate(commitNote);
+      await waitForSummary(owner, { count: 3 });
+      await expect.poll(async () => (await readServerLog(storeId, getNode().url)).at(-1)?.id).toBe(id);
+      await waitForSummary(await openTab(storeId, 2), { state: "live", isOwner: false, count: 10 });
+      const listSeqs = () => Promise.all([owner, newer].map((page) => page.evaluate(() => versionedTab.confirmedSeqs)));
+      await expect.poll(async () => (await listSeqs()).flat()).toEqual([1, 2, 3, 4, 5]);
+    });
+
+    test("an older version downgrades the view only once no newer tab is open", async () => {
+      const { storeId, owner } = await openOwner(2);
+      await waitForSummary(await openTab(storeId, 1), { ...NEWER_VERSION, isViewOutdated: true });
+      await waitForOwner(owner, 6);
+      await owner.evaluate(() => versionedTab.store.close());
+      await waitForOwner(await openTab(storeId, 1), 2);
+    });
+
+    test("a suspended older owner is told when it resumes, also after the newer tabs have closed", async () => {
+      const { storeId, owner } = await openOwner(1);
+      const resumePage = await blockPage(owner, commitNote);
+      const newerTabs = [await openTab(storeId, 2), await openTab(storeId, 2)];
+      for (const page of newerTabs) await waitForSummary(page, { state: "live", isViewOutdated: false, count: 6 });
+      for (const page of newerTabs) await page.evaluate(() => versionedTab.store.close());
+      await resumePage();
+      await waitForSummary(owner, { ...NEWER_VERSION, count: 3 });
+      expect(await readServerLog(storeId, getNode().url)).toHaveLength(3);
+      await waitForOwner(await openTab(storeId, 2), 8);
+    });
+  },
+  fileURLToPath(new URL("support/versions-page.ts", import.meta.url)),
+);
