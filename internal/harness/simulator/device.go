@@ -49,6 +49,7 @@ type device struct {
 	name, clientID string
 	recorder       *history.ActorRecorder
 	roundTrip      time.Duration
+	atomicShare    float64
 	isOffline      bool
 	disk           deviceDisk
 	streams        []*stream
@@ -78,9 +79,9 @@ func (w *world) addDevice(store *store, clientID string, disk deviceDisk) *devic
 	d := &device{world: w, store: store, name: fmt.Sprintf("device%d", len(w.devices)), clientID: clientID, disk: disk.clone()}
 	d.recorder = store.recorder.AddDevice(d.name, clientID, disk.Cursor.Seq)
 	d.roundTrip = drawItem(&w.scheduler, w.scenario.roundTrips...)
+	d.atomicShare = drawItem(&w.scheduler, 0, 0, 0.1, 0.6)
 	for _, pending := range disk.Pending {
-		d.recorder.RecordCommit(w.now, &pending.Event, getOnConflict(&pending.Event))
-		d.commitCount++
+		d.recordCommit(&pending)
 	}
 	for w.drawChance(w.scenario.streamShare) && len(d.streams) < 2 {
 		d.streams = append(d.streams, newStream(d))
@@ -131,22 +132,6 @@ func (d *device) crash() {
 	for _, stream := range d.streams {
 		stream.reopen()
 	}
-}
-
-func (d *device) commit() {
-	if d.isStopped || d.isPaused {
-		return
-	}
-	d.idCount++
-	d.isReading = true
-	event, onConflict := d.world.drawEvent(d.machine.View(), d.clientID, fmt.Sprintf("%s.%d", d.idPrefix, d.idCount), deviceTypes)
-	d.isReading = false
-	d.world.log("%s commits %s %s %s %q", d.name, event.ID, event.Type, event.Data, event.ConflictKeys)
-	d.recorder.RecordCommit(d.world.now, &event, onConflict)
-	d.disk.Pending = append(d.disk.Pending, syncstate.Pending{Event: event, Metadata: syncstate.Metadata{BaseSeq: new(d.machine.Status().Cursor.Seq)}})
-	d.commitCount++
-	d.machine.Commit(event)
-	d.requestFlush()
 }
 
 func (d *device) getProgress() progress {
@@ -213,6 +198,7 @@ func (d *device) flush() {
 	}
 	d.log = append(d.log, effects.Confirmed...)
 	if effects.Checkpoint != nil {
+		d.checkGroups()
 		d.unstored = append(d.unstored, effects.Checkpoint)
 		d.schedule(w.drawDuration(0, w.scenario.maxCheckpointDelay), d.storeCheckpoint)
 	}
@@ -246,6 +232,9 @@ func (d *device) storeCheckpoint() {
 		d.recorder.RecordOutcome(d.world.now, string(outcome.Kind), &outcome.Event)
 		d.resolvedCount++
 		if index := findPending(outcome.Event.ID); index >= 0 {
+			if disk.Pending[index].GroupID != "" {
+				d.world.cover("device: atomic commit " + string(outcome.Kind))
+			}
 			disk.Pending = slices.Delete(disk.Pending, index, index+1)
 		}
 		if outcome.Kind != syncstate.Confirmed {

@@ -27,6 +27,7 @@ func TestFixedSeeds(t *testing.T) {
 		"append: turn granted", "append: import", "device: event dropped", "device: event refused", "stream: rollback",
 		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction",
 		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
+		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
 	} {
 		require.Contains(t, summary.PathCounts, path)
 	}
