@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,9 +19,18 @@ type observedState struct {
 	MessagesByToken map[string][]json.RawMessage
 }
 
+// quoteKeys lets JSON preserve keys that are not UTF-8.
+func quoteKeys(values map[string][]byte) map[string][]byte {
+	quoted := map[string][]byte{}
+	for key, value := range values {
+		quoted[strconv.Quote(key)] = value
+	}
+	return quoted
+}
+
 func observeState(t *testing.T, store *client.Store, tokens []string) []byte {
 	state := observedState{
-		ClientID: store.ClientID(), Cursor: store.Status().Cursor.String(), View: readView(store),
+		ClientID: store.ClientID(), Cursor: store.Status().Cursor.String(), View: quoteKeys(readView(store)),
 		MessagesByToken: map[string][]json.RawMessage{},
 	}
 	for _, record := range store.RetainedEvents() {

@@ -46,7 +46,7 @@ func TestReleasedStorageOpensAndSyncs(t *testing.T) {
 	const storedPendingCount = 3
 	log := readLog(t, client.Server{URLs: urls})
 	require.Len(t, log, len(expected.Retained)+storedPendingCount+1)
-	require.Equal(t, expected.View["digest"], replayEvents(t, log[:len(log)-1])["digest"])
-	maps.Copy(expected.View, replayEvents(t, log))
-	require.Equal(t, expected.View, readView(openStore(t, nil, options)))
+	require.Equal(t, expected.View[`"digest"`], replayEvents(t, log[:len(log)-1])["digest"])
+	maps.Copy(expected.View, quoteKeys(replayEvents(t, log)))
+	require.Equal(t, expected.View, quoteKeys(readView(openStore(t, nil, options))))
 }
