@@ -162,7 +162,7 @@ func (r *Receipt) Wait(ctx context.Context) (Outcome, error) {
 			return Outcome{}, fmt.Errorf("wait for the outcome of event %q: %w", r.ID, err)
 		}
 	}
-	return *outcome, nil
+	return cloneOutcome(*outcome), nil
 }
 
 func (r *Receipt) getOutcome() (*Outcome, <-chan struct{}) {

@@ -94,7 +94,7 @@ type Options struct {
 type Snapshot struct {
 	// Cursor is the confirmed position. The zero value is the start of the log.
 	Cursor Cursor
-	// View is the reducer's state at Cursor. Open copies the map but not the values.
+	// View is the reducer's state at Cursor. Open copies it.
 	View map[string][]byte
 	// ReducerVersion is the version that built View. If it is 0, a new storage assumes
 	// Options.ReducerVersion. A rebuild needs it to start from Cursor.

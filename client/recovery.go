@@ -38,7 +38,7 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 	addEvent := func(event Event, groupID string) {
 		if !isListed[event.ID] {
 			isListed[event.ID], event.ClientID = true, s.options.ClientID
-			snapshot.Pending = append(snapshot.Pending, event)
+			snapshot.Pending = append(snapshot.Pending, cloneEvent(event))
 		}
 		if groupID != "" {
 			snapshot.Recovery.GroupIDs[event.ID] = groupID

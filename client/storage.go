@@ -85,11 +85,8 @@ func newStoredState(options *Options) (*storedState, error) {
 	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
 	entries := make([]keyvalue.Entry, 0, len(start.View))
 	for key, value := range start.View {
-		if value == nil {
-			// Elsewhere a nil value means a deletion.
-			value = []byte{}
-		}
-		entries = append(entries, keyvalue.Entry{Key: key, Value: value})
+		// The copy is never nil, which would mean a deletion.
+		entries = append(entries, keyvalue.Entry{Key: key, Value: append([]byte{}, value...)})
 	}
 	state.View = keyvalue.NewTable(entries)
 	if state.Cursor.Seq == 0 {

@@ -87,6 +87,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func openStore(options Options) (*Store, error) {
+	options.isolateFunctions()
 	endpoint, err := newEndpoint(options.StoreID, options.Server)
 	if err != nil {
 		return nil, err
@@ -169,14 +170,14 @@ func (s *Store) shutDown() error {
 func (s *Store) Query(query func(view View)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	query(s.machine.View())
+	query(copyingView{s.machine.View()})
 }
 
 // QueryConfirmed is Query for the view of the confirmed events up to the cursor at.
 func (s *Store) QueryConfirmed(query func(view View, at Cursor)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	query(s.machine.ConfirmedView(), s.machineStatus.Cursor)
+	query(copyingView{s.machine.ConfirmedView()}, s.machineStatus.Cursor)
 }
 
 // flush takes the machine's effects. The caller holds the mutex.
@@ -242,5 +243,5 @@ func (s *Store) retainEvents(start, end Cursor, records []Record) {
 func (s *Store) RetainedEvents() []Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.retained.decodeAll()
+	return cloneRecords(s.retained.decodeAll())
 }

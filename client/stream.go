@@ -39,7 +39,7 @@ type storeSnapshot struct {
 // or MessageStale. Events that the device no longer retains come from the server.
 // A slow consumer never delays sync. An error is the last item.
 func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Message, error] {
-	return newStream(ctx, s.options.StoreID, options.Filter, func(c *consumer) (err error) {
+	return cloneStreamEvents(newStream(ctx, s.options.StoreID, options.Filter, func(c *consumer) (err error) {
 		backlog := s.openBacklog(options.IsLive)
 		defer s.closeBacklog(backlog)
 		snapshot, changed := s.takeSnapshot(options.IncludePending)
@@ -69,7 +69,7 @@ func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Mes
 				snapshot, changed = s.takeSnapshot(options.IncludePending)
 			}
 		}
-	})
+	}))
 }
 
 // openBacklog returns the retained events. If isLive, the Store adds new ones until closeBacklog.
@@ -241,6 +241,9 @@ func (s *Store) callServer(ctx context.Context, seq uint64, read func(ctx contex
 // device no longer retains fails with ErrOffline while the Store is offline.
 func (s *Store) ReadPage(ctx context.Context, options PageOptions) (Page, error) {
 	page, err := s.readPage(ctx, options)
+	for index, message := range page.Messages {
+		page.Messages[index].Event = cloneEvent(message.Event)
+	}
 	return wrapPageError(s.options.StoreID, page, err)
 }
 

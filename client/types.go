@@ -17,7 +17,7 @@ type (
 	//	Data         []byte   // JSON, delivered byte for byte
 	//	ConflictKeys []string // nil: the whole store; empty: no conflicts
 	//
-	// Events from the SDK share memory with its buffers and must not be modified.
+	// Events and view values from the SDK are copies, which the app may keep and modify.
 	Event = eventlog.Event
 	// Record is an Event together with its canonical encoding.
 	Record = eventlog.Record

@@ -16,7 +16,7 @@ import (
 type View interface {
 	// Get returns the value of key.
 	Get(key string) (value []byte, isFound bool)
-	// Scan yields the keys that start with prefix, in ascending order.
+	// Scan yields the keys that start with prefix, in ascending order of their bytes.
 	Scan(prefix string) iter.Seq2[string, []byte]
 }
 

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// Go has no read-only slices, so every slice that passes between a Store and the app
+// is copied. Otherwise a write to one would escape rollbacks and checkpoints, or change
+// an event before it is pushed. See journal/sdk-parity.md.
+
+// isolateFunctions makes the app's functions in o work on copies. The devices of the
+// harness, which share even their decoded events, are exempt.
+func (o *Options) isolateFunctions() {
+	if o.DecodeCache != nil {
+		return
+	}
+	if reduce := o.Reduce; reduce != nil {
+		o.Reduce = func(transaction Transaction, event *Event) error {
+			call := &reducerCall{transaction, cloneEvent(*event)}
+			defer func() { call.transaction = nil }()
+			return reduce(call, &call.event)
+		}
+	}
+	if rebase := o.Rebase; rebase != nil {
+		o.Rebase = func(view View, event *Event) Decision { return rebase(copyingView{view}, new(cloneEvent(*event))) }
+	}
+	if skipEvent := o.SkipEvent; skipEvent != nil {
+		o.SkipEvent = func(event *Event, err error) bool { return skipEvent(new(cloneEvent(*event)), err) }
+	}
+	if onConfirmed := o.OnConfirmed; onConfirmed != nil {
+		o.OnConfirmed = func(records []Record) { onConfirmed(cloneRecords(records)) }
+	}
+	if onOutcome := o.OnOutcome; onOutcome != nil {
+		o.OnOutcome = func(outcome Outcome) { onOutcome(cloneOutcome(outcome)) }
+	}
+}
+
+// copyingView returns copies of the values of view, and hides its other methods.
+type copyingView struct{ view View }
+
+func (c copyingView) Get(key string) ([]byte, bool) {
+	value, isFound := c.view.Get(key)
+	return bytes.Clone(value), isFound
+}
+
+func (c copyingView) Scan(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for key, value := range c.view.Scan(prefix) {
+			if !yield(key, bytes.Clone(value)) {
+				return
+			}
+		}
+	}
+}
+
+// reducerCall holds both arguments of one call of the Reducer, in one allocation.
+type reducerCall struct {
+	// transaction is nil after the call.
+	transaction Transaction
+	event       Event
+}
+
+func (c *reducerCall) getTransaction() Transaction {
+	if c.transaction == nil {
+		panic("client: the Transaction is used after its Reducer has returned")
+	}
+	return c.transaction
+}
+
+func (c *reducerCall) Get(key string) ([]byte, bool) { return copyingView{c.getTransaction()}.Get(key) }
+
+// Scan hides the writes of the loop's body from the loop, as the TypeScript SDK does.
+func (c *reducerCall) Scan(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var entries []keyvalue.Entry
+		for key, value := range c.getTransaction().Scan(prefix) {
+			entries = append(entries, keyvalue.Entry{Key: key, Value: value})
+		}
+		for _, entry := range entries {
+			if !yield(entry.Key, bytes.Clone(entry.Value)) {
+				return
+			}
+		}
+	}
+}
+
+func (c *reducerCall) Set(key string, value []byte) { c.getTransaction().Set(key, bytes.Clone(value)) }
+
+func (c *reducerCall) Delete(key string) { c.getTransaction().Delete(key) }
+
+func cloneEvent(event Event) Event {
+	event.Data, event.ConflictKeys = bytes.Clone(event.Data), slices.Clone(event.ConflictKeys)
+	return event
+}
+
+func cloneOutcome(outcome Outcome) Outcome {
+	outcome.Event = cloneEvent(outcome.Event)
+	return outcome
+}
+
+func cloneRecords(records []Record) []Record {
+	clones := slices.Clone(records)
+	for index := range clones {
+		clones[index] = eventlog.NewRecord(&records[index].Event)
+	}
+	return clones
+}
+
+func cloneStreamEvents(stream iter.Seq2[Message, error]) iter.Seq2[Message, error] {
+	return func(yield func(Message, error) bool) {
+		stream(func(message Message, err error) bool {
+			message.Event = cloneEvent(message.Event)
+			return yield(message, err)
+		})
+	}
+}
