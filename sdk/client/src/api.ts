@@ -60,7 +60,7 @@ export interface Socket {
 
 export interface StoreOptions<Events = Untyped, Values = Untyped> {
   readonly storeId: string;
-  /** Identifies the device. The default is random. The storage keeps it. */
+  /** Identifies the device. The default is random. The storage keeps it, and only a random one can be replaced. */
   readonly clientId?: string | undefined;
   /** indexedDbStorage(name), sqliteStorage(openDriver), sqliteFileStorage(path) or memoryStorage(). */
   readonly storage: StorageBackend;
@@ -79,20 +79,29 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
   /**
    * Receives each batch of confirmed events, in log order, once the view includes it. After a crash,
    * the events since the last checkpoint arrive again. Among tabs, it runs only in the owner.
+   * A returned promise is awaited before the next call of either callback. A call that throws or
+   * rejects is repeated with backoff, and `lastError` has the code `callback` meanwhile.
    */
-  readonly onConfirmed?: ((events: LogEvent<Events>[]) => void) | undefined;
+  readonly onConfirmed?: ((events: LogEvent<Events>[]) => unknown) | undefined;
   /**
    * Receives the outcome of every commit, in commit order, including commits from before a restart.
-   * A crash can repeat the latest outcomes but never loses one. Among tabs, it runs only in the owner.
+   * A crash can repeat the latest outcomes but never loses one. It runs like onConfirmed.
    */
-  readonly onOutcome?: ((outcome: Outcome<Events>) => void) | undefined;
+  readonly onOutcome?: ((outcome: Outcome<Events>) => unknown) | undefined;
 
   /** The initial state of a new storage. An existing storage uses it only for a rebuild. */
   readonly start?: Snapshot<Events> | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
   readonly startOffline?: boolean | undefined;
-  /** How many bytes of the latest confirmed events to keep for offline streams and recovery. The default is 1 MiB. */
+  /** How many bytes of the latest confirmed events to keep for offline streams. The default is 1 MiB. */
   readonly retainedSize?: number | undefined;
+  /** How many bytes of its own confirmed events the device keeps for a recovery. The default is 16 MiB or retainedSize, whichever is larger. */
+  readonly recoverySize?: number | undefined;
+  /**
+   * How long, from the creation of a storage by getRecoverySnapshot, its events wait for the lost events of other
+   * devices before `rebase` or `reduce` may withdraw or replace them. The default is 24 hours, and 0 ends the wait.
+   */
+  readonly recoveryTimeoutMs?: number | undefined;
   /** Bounds the pending events, in bytes. The default is 256 MiB. */
   readonly maxPendingSize?: number | undefined;
 }
@@ -166,7 +175,7 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
 
   /**
    * Returns the `start` for a new storage with the same clientId, after a `history_mismatch`. Its pending
-   * events are this client's retained confirmed events and then its pending ones, with their IDs.
+   * events are this client's confirmed events (see `recoverySize`) and then its pending ones, with their IDs.
    */
   getRecoverySnapshot(): Snapshot<Events>;
   /** Returns the latest confirmed events of all clients; see `retainedSize`. */

@@ -20,6 +20,10 @@ export type ErrorCode =
   | "too_many_pending"
   /** The reducer failed on a confirmed event; see ReducerError. */
   | "reducer"
+  /** onConfirmed or onOutcome threw or rejected. The store repeats the call. */
+  | "callback"
+  /** A recovered event waits for those of other devices; see recoveryTimeoutMs. */
+  | "awaiting_recovery"
   /** Data does not match its size or hash. */
   | "corrupt"
   /** A connection failed or timed out. */

@@ -170,6 +170,8 @@ export type ConnectionState =
   | "catching_up"
   /** Events arrive as they are confirmed. */
   | "live"
+  /** Like `live`, but the token lacks the write right or binds another client ID. The store asks for a new one. */
+  | "forbidden"
   /** The node has no contact with a majority of the replicas. */
   | "stale"
   /** Sync has ended for good: `closed`, `storage`, `reducer`, `newer_version`, `history_mismatch` or `store_deleted`. */
@@ -196,6 +198,8 @@ export interface Status {
   readonly isViewOutdated: boolean;
   /** The number of commits without an outcome. */
   readonly pendingCount: number;
+  /** How many of this client's confirmed events both the server and the recovery snapshot lack. It is 0 until first live. */
+  readonly unrecoverableCount: number;
   /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
   readonly isOwner: boolean;
   /** The latest obstacle to sync, until it is overcome. */
@@ -210,6 +214,12 @@ export interface Snapshot<Events = Untyped> {
   readonly view?: Iterable<readonly [key: string, value: unknown]>;
   /** The version that built `view`. A new storage assumes the store's. A rebuild needs it to start from `cursor`. */
   readonly reducerVersion?: number;
-  /** This client's events that follow `cursor`, with their IDs. */
+  /** This client's events that follow `cursor`, with their IDs. They are pushed once the store has reached the head. */
   readonly pending?: readonly LogEvent<Events>[];
+  /** Describes the lost history, as JSON data. getRecoverySnapshot sets it, and apps pass it on unchanged. */
+  readonly recovery?: {
+    readonly history: import("./syncstate/recovery.js").Recovery;
+    readonly groupIds: readonly (readonly [eventId: string, groupId: string])[];
+    readonly formerClientId?: string | undefined;
+  };
 }

@@ -11,6 +11,7 @@ const STATE_LABELS = {
   unauthenticated: "Not signed in",
   catching_up: "Catching up",
   live: "Live",
+  forbidden: "Not allowed to save",
   stale: "No majority",
   stopped: "Stopped",
 };

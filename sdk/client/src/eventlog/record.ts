@@ -53,6 +53,11 @@ export class LogRecord {
     return record;
   }
 
+  /** Returns this event as clientId would have committed it. */
+  withClientId(clientId: string): LogRecord {
+    return clientId === this.clientId ? this : createRecord({ ...this.event, clientId }, this.seq);
+  }
+
   #createEvent(dataJson: string, data: Json): LogEvent {
     const { seq, clientId, id, type, conflictKeys } = this;
     return Object.freeze({ seq, clientId, id, type, data, dataJson, conflictKeys });

@@ -11,6 +11,8 @@ export const LOG_NAMES = [
   "confirmed",
   "outcomes",
   "drops",
+  "own",
+  "recovery",
 ] as const;
 export type LogName = (typeof LOG_NAMES)[number];
 

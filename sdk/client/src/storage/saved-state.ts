@@ -9,6 +9,8 @@
 //   confirmed  a cursor token followed by the records after it
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
 //   drops      lists of Drops, for streams
+//   own        the confirmed events of this client (own-rows.ts)
+//   recovery   the latest Recovery, if the storage began with one
 //
 // A checkpoint thus costs a few rows however many keys it changes, and another tab
 // follows by reading the rows that it has not seen. journal/typescript-sdk.md gives the reasons.
@@ -21,8 +23,10 @@ import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
+import type { Recovery } from "../syncstate/recovery.js";
 import type { Json, OutcomeKind } from "../types.js";
 import { type Batch, type ByLog, type Database, LOG_NAMES, type LogName, type Row, type RowValue } from "./database.js";
+import { type OwnEvents, OwnRows } from "./own-rows.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
 
@@ -32,6 +36,10 @@ const CURSOR_TOKEN_LENGTH = 23;
 export interface Identity {
   readonly storeId: string;
   readonly clientId: string;
+  /** Whether the app set clientId. Format version 2 did not record that. */
+  readonly isChosen?: boolean;
+  /** The random ID that clientId has replaced. */
+  readonly formerClientId?: string | undefined;
   /** The view before the first event, which the log cannot supply again. */
   readonly initialView?: readonly (readonly [string, Json])[] | undefined;
 }
@@ -51,9 +59,10 @@ interface CheckpointHeader {
   readonly resolvedKey: number;
   /** The outcomes of pending events that wait for an earlier outcome. */
   readonly deferred: readonly SavedOutcome[];
-  /** Format version 2 lacks these two. */
+  /** Format version 2 lacks the rest. */
   readonly reducerVersion?: number | undefined;
   readonly progress?: Progress;
+  readonly isStoreDeleted?: boolean;
 }
 
 /** Describes the view in the rebuild log. */
@@ -74,6 +83,8 @@ export interface LoadedRows {
   readonly confirmed: RecordBatch[];
   readonly outcomes: SavedOutcome[];
   readonly drops: Drop[];
+  readonly own: OwnEvents[];
+  readonly recovery: Recovery | undefined;
 }
 
 /** A checkpoint with the rest of the state at its cursor. */
@@ -86,6 +97,11 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
   readonly confirmed: RecordBatch | undefined;
+  /** Is read before runTransaction first yields. */
+  readonly own: OwnEvents & { readonly size: number };
+  /** Is set if it has changed. */
+  readonly recovery: Recovery | undefined;
+  readonly isStoreDeleted: boolean;
 }
 
 export function listDrops(outcomes: readonly Resolution[]): Drop[] {
@@ -157,13 +173,14 @@ class LogIndex {
   }
 }
 
-type IndexedLogName = Exclude<LogName, "view" | "rebuild">;
+type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "own">;
 
 /** Reads and writes one store's state in a Database. After an error it must not be used again. */
 export class SavedState {
   readonly #indexes: Record<IndexedLogName, LogIndex> & {
     view: ViewLog<CheckpointHeader>;
     rebuild: ViewLog<RebuildHeader | undefined>;
+    own: OwnRows;
   };
   /** The bytes of the view that the last checkpoint wrote. */
   checkpointSize = 0;
@@ -181,6 +198,8 @@ export class SavedState {
       confirmed: new LogIndex(retainedSize),
       outcomes: new LogIndex(RETAINED_OUTCOME_SIZE),
       drops: new LogIndex(MAX_DROP_COUNT),
+      own: new OwnRows(),
+      recovery: new LogIndex(0),
     };
   }
 
@@ -228,6 +247,8 @@ export class SavedState {
     }
     const drops = listDrops(outcomes);
     if (drops.length > 0) appendRow("drops", JSON.stringify(drops), drops.length);
+    this.#indexes.own.addUpdate(batch, checkpoint.own);
+    if (checkpoint.recovery) appendRow("recovery", JSON.stringify([checkpoint.recovery]), 1);
     if (confirmed) {
       const value = concatenateBytes([
         encodeText(formatCursor(confirmed.start)),
@@ -243,6 +264,7 @@ export class SavedState {
       deferred: checkpoint.deferred.map(encodeOutcome),
       reducerVersion,
       progress,
+      isStoreDeleted: checkpoint.isStoreDeleted,
     };
     const [viewSize, rebuildSize = 0] = await Promise.all([
       this.#indexes.view.addUpdate(batch, checkpoint, header),
@@ -269,6 +291,8 @@ export class SavedState {
       confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
       drops: parseLists<Drop>("drops", (_, drops) => drops.length),
+      own: this.#indexes.own.decodeRows(rows.own),
+      recovery: parseLists<Recovery>("recovery", () => 1).at(-1),
     };
   }
 

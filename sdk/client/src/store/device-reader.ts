@@ -9,6 +9,7 @@ import { createPosition, formatPosition, type Position } from "../eventstream/to
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
 import { Consumer, getPageLimit, parseStart } from "./consumer.js";
+import { isAtHead } from "./progress.js";
 import type { Replica } from "./replica.js";
 import { RetainedLog } from "./retained.js";
 import { ServerReader } from "./server-reader.js";
@@ -125,7 +126,7 @@ export class DeviceReader implements Reader {
     signal: AbortSignal | undefined,
     backlog?: RetainedLog,
   ): Promise<readonly LogRecord[]> {
-    if (after.seq > snapshot.cursor.seq && snapshot.status.state === "live") {
+    if (after.seq > snapshot.cursor.seq && isAtHead(snapshot.status.state)) {
       // After a crash the device is behind its consumers for a while. If it is live
       // and still behind, only the server can tell whether the cursor is foreign.
       await this.#fetchEvents(after, after.seq, signal).catch((error) => {
@@ -232,7 +233,7 @@ function checkEnd(position: Cursor, { cursor }: ReadSnapshot): boolean {
 
 /** Tells a consumer that has the device's events whether those are the server's too. */
 function reportFreshness(consumer: Consumer, { state, lastError }: Status, isFinal: boolean): Message[] {
-  if (state === "live") return consumer.reportFreshness();
+  if (isAtHead(state)) return consumer.reportFreshness();
   // A new live stream says nothing while sync is making progress.
   const isProgressing = state === "catching_up" || (state === "connecting" && !lastError);
   return isProgressing && !isFinal && !consumer.lastSignal ? [] : consumer.reportFreshness(`the store is ${state}`);

@@ -1,4 +1,3 @@
-import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { Store, StoreOptions } from "../api.js";
 import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
@@ -11,6 +10,8 @@ import { normalizeValue } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
+import { adoptIdentity, createRandomId } from "./identity.js";
+import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
 import { Replica } from "./replica.js";
 import { DeviceRuntime } from "./runtime.js";
@@ -41,15 +42,11 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
     const isOwner = (await database.tabs?.acquire("if_free", term)) ?? true;
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
-    const { identity } = rows;
-    if (!identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
-    if (identity.storeId !== storeId || identity.clientId !== (options.clientId ?? identity.clientId)) {
-      throw new LinealError(
-        "invalid",
-        `the storage belongs to client "${identity.clientId}" of store "${identity.storeId}"`,
-      );
-    }
-    const replica = new Replica({ ...identity, reduce, rebase, skipEvent }, retainedSize, reducerVersion);
+    if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
+    const identity = await adoptIdentity(database, rows.identity, options, isOwner);
+    const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
+    const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
+    const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
     const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, state, isOwner ? term : undefined);
@@ -87,10 +84,13 @@ function chooseRebuildStart(start: StartView, { storeId, initialView = [] }: Ide
 }
 
 async function parseStart(
-  { storeId, clientId = createRandomId(), start = {} }: StoreOptions,
+  { storeId, clientId: chosenClientId, start = {} }: StoreOptions,
   reducerVersion: number,
 ): Promise<{ initialRows: Batch["append"]; start: StartView }> {
+  const clientId = chosenClientId ?? createRandomId();
   validateName("clientId", clientId);
+  const { history, formerClientId } = start.recovery ?? {};
+  const groupIds = new Map(start.recovery?.groupIds);
   const ids = new Set<string>();
   const pending = (start.pending ?? []).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
     validateName("event id", id);
@@ -98,18 +98,17 @@ async function parseStart(
       throw new Error(`event "${id}" belongs to client "${author}", but clientId is "${clientId}"`);
     if (ids.has(id)) throw new Error(`event "${id}" appears twice`);
     ids.add(id);
-    return { record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }), metadata: {} };
+    const groupId = groupIds.get(id);
+    return {
+      record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }),
+      metadata: groupId ? { groupId } : {},
+    };
   });
   const view = Array.from(start.view ?? [], ([key, value]) => [checkKey(key), normalizeValue(value)] as const);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validateVersion("start.reducerVersion", start.reducerVersion ?? reducerVersion);
-  return {
-    initialRows: await encodeInitialRows({ storeId, clientId }, cursor, view, pending, viewVersion),
-    start: { cursor, view, reducerVersion: start.reducerVersion },
-  };
-}
-
-/** Returns 72 random bits as 12 characters. */
-function createRandomId(): string {
-  return base64Encode(crypto.getRandomValues(new Uint8Array(9)), "url");
+  const identity = { storeId, clientId, isChosen: clientId === chosenClientId, formerClientId };
+  const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
+  if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];
+  return { initialRows, start: { cursor, view, reducerVersion: start.reducerVersion } };
 }

@@ -1,3 +1,5 @@
+import type { ConnectionState } from "../types.js";
+
 /** What a device knows of the events that it lacks. It is stored, so that a partial view says so after a restart. */
 export interface Progress {
   /** The last confirmed event that the device has heard of. */
@@ -12,4 +14,8 @@ export interface Progress {
 export function computeCatchUpProgress({ headSeq, startSeq, hasSynced }: Progress, seq: number): number {
   if (headSeq > startSeq) return Math.max(seq - startSeq, 0) / (headSeq - startSeq);
   return hasSynced && seq >= headSeq ? 1 : 0;
+}
+
+export function isAtHead(state: ConnectionState): boolean {
+  return state === "live" || state === "forbidden";
 }

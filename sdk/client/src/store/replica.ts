@@ -10,8 +10,10 @@ import { applyViewRows } from "../storage/view-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
+import { createOwnEvent, type Recovery } from "../syncstate/recovery.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
+import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
 import type { Progress } from "./progress.js";
 import { RetainedLog } from "./retained.js";
 
@@ -30,6 +32,11 @@ export class Replica {
   /** Is replaced when another tab's checkpoint is loaded, and so never during a connection. */
   machine: Machine;
   readonly retained = new RetainedLog();
+  own: OwnLog;
+  /** The latest answer of a node. */
+  isStoreDeleted = false;
+  /** Whether the log may hold a pending event under the former client ID. */
+  hasFormerEvents = false;
   /** For each live stream, the latest events that it has not read. */
   readonly streamBacklogs = new Set<RetainedLog>();
   /** The stored commits whose outcome has not been reported, in order. */
@@ -54,12 +61,15 @@ export class Replica {
   /** The sum of the checkpoints since the one at savedSeq. */
   #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
   #savedSeq = 0;
+  #savedRecovery: Recovery | undefined;
 
   constructor(
     readonly config: MachineConfig,
     readonly retainedSize: number,
     readonly reducerVersion = DEFAULT_REDUCER_VERSION,
+    recoverySize = DEFAULT_RECOVERY_SIZE,
   ) {
+    this.own = new OwnLog(recoverySize);
     this.machine = new Machine(config, { cursor: getStartCursor(config.storeId), view: this.#view, pending: [] });
   }
 
@@ -85,7 +95,12 @@ export class Replica {
 
   /** Applies rows from the storage, and reports the commits that they resolve. An outcome that is too old is undefined. */
   applyRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
-    for (const row of rows.pending) {
+    const { clientId, formerClientId } = this.config;
+    for (let row of rows.pending) {
+      if (formerClientId && (row.record.clientId !== clientId || row.metadata.baseSeq === undefined)) {
+        this.hasFormerEvents = true;
+        row = { ...row, record: row.record.withClientId(clientId) };
+      }
       this.pending.push(row);
       this.pendingSize += row.record.bytes.length;
       this.#unresolved.append(row.record.id);
@@ -102,6 +117,9 @@ export class Replica {
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
     this.#addDrops(rows.drops);
+    this.#applyOwnRows(rows);
+    this.#savedRecovery = rows.recovery ?? this.#savedRecovery;
+    this.isStoreDeleted = Boolean(header.isStoreDeleted);
     this.#savedSeq = cursor.seq;
 
     const outcomeById = new Map([...header.deferred, ...rows.outcomes].map((outcome) => [outcome.id, outcome]));
@@ -119,8 +137,23 @@ export class Replica {
     const pending = this.pending.map((commit) => ({ ...commit, resolution: findResolution(commit.record) }));
     this.#deferred.clear();
     for (const { record, resolution } of pending) if (resolution) this.#deferred.set(record.id, resolution);
-    this.machine = new Machine(this.config, { cursor, view: this.#view, pending });
+    this.machine = new Machine(this.config, { cursor, view: this.#view, pending, recovery: this.#savedRecovery });
     this.machine.headSeq = Math.max(this.progress.headSeq, cursor.seq);
+  }
+
+  #applyOwnRows({ own, confirmed }: LoadedRows): void {
+    const { clientId, formerClientId } = this.config;
+    this.own.applyRows(own);
+    // In a storage of format version 2, the retained events are the only copy.
+    const records = confirmed.flatMap((batch) => batch.records);
+    const ownRecords = records.filter((record) => record.clientId === clientId || record.clientId === formerClientId);
+    this.own.add(ownRecords.map((record) => createOwnEvent(record)));
+  }
+
+  /** Makes commits fail or work again, also after a restart without a connection. */
+  setStoreDeleted(isDeleted: boolean): void {
+    if (isDeleted !== this.isStoreDeleted) this.markUnsaved();
+    this.isStoreDeleted = isDeleted;
   }
 
   #applyRebuildRows(rows: LoadedRows["rebuild"]): void {
@@ -165,6 +198,7 @@ export class Replica {
     this.#view = new StoredView();
     this.#unresolved = new IdList();
     this.#drops = [];
+    this.own = new OwnLog(this.own.maxSize);
     this.rebuild = undefined;
     this.#isViewReplaced = false;
     this.#unsaved = undefined;
@@ -192,7 +226,9 @@ export class Replica {
   }
 
   /** Records the result of the owner's machine.flush. */
-  applyEffects({ confirmed, checkpoint }: Effects): void {
+  applyEffects({ confirmed, ownEvents, checkpoint }: Effects): void {
+    if (this.machine.isWelcomed) this.setStoreDeleted(false);
+    this.own.add(ownEvents);
     this.#retainBatches(confirmed);
     this.#recordProgress();
     if (!checkpoint) return;
@@ -223,6 +259,9 @@ export class Replica {
     this.#savedSeq = unsaved.cursor.seq;
     const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
     this.#isViewReplaced = false;
+    const recovery = this.machine.recovery?.state;
+    const hasRecoveryChanged = recovery !== this.#savedRecovery;
+    this.#savedRecovery = recovery;
     return {
       ...unsaved,
       view: this.#view.values,
@@ -233,6 +272,9 @@ export class Replica {
       resolvedKey: this.#resolvedKey,
       deferred: [...this.#deferred.values()],
       confirmed,
+      own: this.own,
+      recovery: hasRecoveryChanged ? recovery : undefined,
+      isStoreDeleted: this.isStoreDeleted,
     };
   }
 

@@ -1,5 +1,5 @@
 import type { StoreOptions } from "../api.js";
-import { deriveController, Notifier, runCallback, yieldToEventLoop } from "../async.js";
+import { awaitWithTimeout, deriveController, Notifier, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
@@ -7,14 +7,19 @@ import type { LoadedRows, SavedState } from "../storage/saved-state.js";
 import type { Effects } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
+import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
-import { computeCatchUpProgress } from "./progress.js";
+import { CallbackQueue } from "./callbacks.js";
+import { computeCatchUpProgress, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
+import { measureRecords } from "./retained.js";
 import { Saver } from "./saver.js";
 import { type LinkState, Syncer } from "./syncer.js";
 import { Tabs } from "./tabs.js";
 
+/** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
+const CALLBACK_GRACE_MS = 1000;
 const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0 };
 
 function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
@@ -35,6 +40,8 @@ export class DeviceRuntime {
   readonly #stopController = new AbortController();
   readonly #tabs: Tabs;
   #syncer: Syncer | undefined;
+  /** Belongs to the latest term as the owner. */
+  #callbacks: CallbackQueue | undefined;
   /** Ends this tab's ownership, or its wait for it. */
   #term: AbortController | undefined;
   #isOwnerSilent = false;
@@ -59,6 +66,7 @@ export class DeviceRuntime {
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
+      canSaveCheckpoint: () => this.#callbacks?.isIdle ?? true,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
@@ -116,9 +124,20 @@ export class DeviceRuntime {
     this.#term = term;
     if (term.signal.aborted) return;
     const { signal } = deriveController(this.stopSignal, term.signal);
+    const callbacks: CallbackQueue = new CallbackQueue(term.signal, () => {
+      if (callbacks.isIdle) this.saver.resumeCheckpoint();
+      this.#shareLinkState(false);
+      this.#publishStatus(false);
+    });
+    this.#callbacks = callbacks;
     const host = {
-      onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects),
-      onFatalError: (error: LinealError) => this.#stop(error),
+      callbacks,
+      prepareConnection: (attemptSignal: AbortSignal) => this.#delayFormerEvents(attemptSignal),
+      onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects, callbacks),
+      onFatalError: (error: LinealError) => {
+        if (error.code === "store_deleted") this.replica.setStoreDeleted(true);
+        this.#stop(error);
+      },
     };
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isOffline);
     this.#syncer = syncer;
@@ -131,12 +150,21 @@ export class DeviceRuntime {
     // The callbacks for stored outcomes must not run before openStore has returned.
     await yieldToEventLoop();
     if (!signal.aborted) await syncer.run();
+    if (!callbacks.isIdle && !callbacks.error)
+      await awaitWithTimeout(callbacks.waitUntilIdle(), term, CALLBACK_GRACE_MS, () => signal.reason).catch(() => {});
     if (!term.signal.aborted) await this.saver.saveCheckpoint();
     // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
     term.abort();
     this.#publishStatus(false);
     // A checkpoint of this term must not run with the fence of the next.
     await reloaded;
+  }
+
+  /** The server would not recognize these events as duplicates, so they wait for a head that is certain to be current. */
+  async #delayFormerEvents(signal: AbortSignal): Promise<void> {
+    const { machine, hasFormerEvents } = this.replica;
+    if (hasFormerEvents && machine.pendingCount > 0 && machine.minPushSeq === 0)
+      machine.minPushSeq = (await new RemoteLog(this.endpoint).readHead(signal)).seq;
   }
 
   #stop(reason: LinealError): void {
@@ -147,7 +175,7 @@ export class DeviceRuntime {
     this.#publishStatus(false);
   }
 
-  #handleEffects(effects: Effects): void {
+  #handleEffects(effects: Effects, callbacks: CallbackQueue): void {
     const { onConfirmed, onOutcome } = this.options;
     this.replica.applyEffects(effects);
     const wasCatchingUp = this.#status.state === "catching_up";
@@ -155,10 +183,10 @@ export class DeviceRuntime {
     const isCatchingUp = this.#status.state === "catching_up";
     // The checkpoint that forgets these outcomes is taken in a later task, after the callbacks.
     for (const { records } of onConfirmed ? effects.confirmed : [])
-      runCallback(() => onConfirmed?.(records.map((record) => record.event)));
+      callbacks.add("onConfirmed", measureRecords(records), () => onConfirmed?.(records.map((record) => record.event)));
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
       this.#resolveReceipt(resolution.record.id, resolution);
-      if (onOutcome) runCallback(() => onOutcome(toOutcome(resolution)));
+      if (onOutcome) callbacks.add("onOutcome", resolution.record.bytes.length, () => onOutcome(toOutcome(resolution)));
     }
     // Other tabs see only what is stored, and the timers of a background tab are slow.
     const { checkpoint } = effects;
@@ -174,7 +202,7 @@ export class DeviceRuntime {
   /** Without a connection, a reload could not fetch the unsaved events on which the next commits are made. */
   #saveIfDisconnected(): void {
     const { state } = this.#status;
-    if (state !== "live" && state !== "catching_up") this.saver.expediteCheckpoint();
+    if (!isAtHead(state) && state !== "catching_up") this.saver.expediteCheckpoint();
   }
 
   #resolveReceipt(id: string, resolution: Resolution | undefined): void {
@@ -253,7 +281,7 @@ export class DeviceRuntime {
     const reducedSeq = isViewOutdated ? (rebuild?.cursor.seq ?? 0) : cursor.seq;
     const lag = headSeq - cursor.seq;
     return {
-      state,
+      state: state === "live" && link.error?.code === "forbidden" ? "forbidden" : state,
       url: state === "stopped" || state === "offline" ? undefined : link.url,
       cursor: formatCursor(cursor),
       seq: cursor.seq,
@@ -263,6 +291,7 @@ export class DeviceRuntime {
       hasSynced: progress.hasSynced || state === "live",
       isViewOutdated,
       pendingCount: this.replica.pending.length,
+      unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       lastError: this.saver.error ?? this.stopSignal.reason ?? link.error,
     };

@@ -15,6 +15,8 @@ const CATCH_UP_CHECKPOINT_BYTES_PER_MS = 2000;
 
 export interface SaverHost {
   isOwner(): boolean;
+  /** Whether the callbacks have received every event that a checkpoint would pass. */
+  canSaveCheckpoint(): boolean;
   /** Receives the result of each transaction. With isReload, that is all rows. */
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
   /** Must end the ownership at once. */
@@ -96,6 +98,11 @@ export class Saver {
     return this.refresh();
   }
 
+  /** Starts the checkpoint that has waited for canSaveCheckpoint, if there is one. */
+  resumeCheckpoint(): void {
+    if (this.#isCheckpointDue) this.refresh();
+  }
+
   #requestTransaction(): Promise<void> {
     if (!this.#next) {
       this.#next = this.#last.then(() => this.#runTransaction());
@@ -106,9 +113,10 @@ export class Saver {
 
   async #runTransaction(): Promise<void> {
     const commits = this.#commits.splice(0);
-    const checkpoint = this.#isCheckpointDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
+    const isCheckpointReady = this.#isCheckpointDue && this.host.canSaveCheckpoint();
+    const checkpoint = isCheckpointReady && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
     this.#next = undefined;
-    this.#isCheckpointDue = false;
+    if (isCheckpointReady) this.#isCheckpointDue = false;
     if (!(await this.#saveChanges(commits, checkpoint))) {
       this.host.onOwnershipLost();
       this.#isReloadDue = true;

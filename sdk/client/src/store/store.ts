@@ -1,6 +1,6 @@
 import type { Receipt, Store } from "../api.js";
 import { raceSignal, throwIfAborted } from "../async.js";
-import { LinealError } from "../errors.js";
+import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import { createValidRecord, validateGroup } from "../eventlog/validate.js";
@@ -18,6 +18,7 @@ import type {
   WaitOptions,
 } from "../types.js";
 import { DeviceReader } from "./device-reader.js";
+import { createRecoverySnapshot } from "./recovery-snapshot.js";
 import { measureRecords } from "./retained.js";
 import type { DeviceRuntime } from "./runtime.js";
 
@@ -64,6 +65,8 @@ export class LocalStore implements Store {
     const { replica, saver, isClosed, options } = this.#runtime;
     if (isClosed) throw new LinealError("closed", `store "${this.storeId}" is closed`);
     if (saver.error) throw saver.error;
+    if (replica.isStoreDeleted)
+      throw new ServerError({ code: "store_deleted", message: `store "${this.storeId}" is deleted` });
     const records = events.map((event, index) =>
       createValidRecord(this.clientId, this.#idPrefix + (this.#commitCount + index + 1), event),
     );
@@ -78,7 +81,8 @@ export class LocalStore implements Store {
     }
     this.#commitCount += records.length;
     const receipts = records.map((record) => this.#createReceipt(record.id));
-    const metadata = isAtomic && records[0] ? { groupId: records[0].id } : {};
+    const baseSeq = replica.machine.cursor.seq;
+    const metadata = isAtomic && records[0] ? { baseSeq, groupId: records[0].id } : { baseSeq };
     await saver.saveCommits(records.map((record) => ({ record, metadata })));
     return receipts;
   }
@@ -162,12 +166,7 @@ export class LocalStore implements Store {
   }
 
   getRecoverySnapshot(): Snapshot {
-    const pending = this.#runtime.replica.pending.map(({ record }) => record.event);
-    const pendingIds = new Set(pending.map((event) => event.id));
-    const confirmed = this.getRetainedEvents().filter(
-      ({ clientId, id }) => clientId === this.clientId && !pendingIds.has(id),
-    );
-    return { pending: [...confirmed, ...pending] };
+    return createRecoverySnapshot(this.#runtime.replica);
   }
 
   getRetainedEvents(): LogEvent[] {

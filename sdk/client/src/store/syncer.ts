@@ -1,4 +1,5 @@
 import {
+  awaitWithTimeout,
   deriveController,
   MAX_TIMEOUT_MS,
   Notifier,
@@ -15,6 +16,7 @@ import { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { type DialTarget, getBackoffMs, Redialer } from "../transport/redial.js";
 import type { ConnectionState } from "../types.js";
+import type { CallbackQueue } from "./callbacks.js";
 import type { Rebuilder } from "./rebuilder.js";
 
 /** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
@@ -23,6 +25,8 @@ const STALE_TIMEOUT_MS = 2000;
 const ACTIVE_SILENCE_MS = 2000;
 /** Limits the rate of refreshes when a token source repeats a token. */
 const MIN_REFRESH_DELAY_MS = 100;
+/** A socket cannot be paused, so it is closed when the callbacks have held up sync for this long. */
+const CALLBACK_TIMEOUT_MS = 5000;
 const MAX_MARGIN_FACTOR = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
@@ -36,6 +40,9 @@ export interface LinkState {
 }
 
 export interface SyncerHost {
+  readonly callbacks: CallbackQueue;
+  /** Runs before each dial. A failure counts as that of the connection. */
+  prepareConnection(signal: AbortSignal): Promise<void>;
   /** Receives the result of every flush. The link state may have changed too. */
   onEffects(effects: Effects): void;
   /** Reports an error that no new connection would overcome. */
@@ -84,7 +91,7 @@ export class Syncer {
       url: this.#url,
       headSeq: machine.headSeq,
       liveSeq: this.#liveSeq ?? 0,
-      error: this.#error ?? machine.pushError,
+      error: this.host.callbacks.error ?? this.#error ?? machine.pushError,
     };
   }
 
@@ -116,7 +123,7 @@ export class Syncer {
   /** Takes the machine's effects. Call it after machine.commit. */
   flush(): void {
     const now = performance.now();
-    const effects = this.machine.flush(now);
+    const effects = this.machine.flush(now, Date.now());
     this.#connection?.send(effects.messages);
     if (effects.error) this.#connection?.fail(effects.error);
     this.#liveSeq = this.machine.isLive ? (this.#liveSeq ?? this.machine.cursor.seq) : undefined;
@@ -203,6 +210,9 @@ export class Syncer {
         this.flush();
       });
     }
+    const { callbacks } = this.host;
+    if (callbacks.isFull) await callbacks.waitUntilIdle(attempt.signal);
+    await this.host.prepareConnection(attempt.signal);
     const token = await this.endpoint.getToken(attempt.signal);
     throwIfAborted(attempt.signal);
     const connection = await Connection.dial(this.endpoint.server, target, this.#marginFactor, attempt);
@@ -212,6 +222,10 @@ export class Syncer {
     this.machine.connect(token, target.acceptsRedirect);
     for (;;) {
       this.flush();
+      if (callbacks.isFull) {
+        const createError = () => new LinealError("callback", "sync waits for the promise of onConfirmed or onOutcome");
+        await awaitWithTimeout(callbacks.waitUntilIdle(), attempt, CALLBACK_TIMEOUT_MS, createError);
+      }
       await connection.waitForMessages();
       // This lets the page render, and the messages that have arrived share one flush.
       await yieldToEventLoop();
@@ -237,6 +251,9 @@ export class Syncer {
       const delayMs = Math.max(lifetimeMs * (0.6 + 0.2 * Math.random()), MIN_REFRESH_DELAY_MS);
       if (lifetimeMs > 0 && this.endpoint.server.getToken) this.#scheduleRefresh(connection, signal, delayMs, 0);
     }
+    // The next token may permit the push.
+    if (body.$case === "restart" && body.value.code === "forbidden" && this.endpoint.server.getToken)
+      this.#scheduleRefresh(connection, signal, MIN_REFRESH_DELAY_MS, 0);
     if (body.$case === "heartbeat" && body.value.isCurrent) {
       clearTimeout(this.#staleTimer);
       this.#staleTimer = undefined;

@@ -38,6 +38,12 @@ export interface ChainContext {
   readonly queue: TentativeQueue;
   send(message: OutgoingMessage): void;
   reportError(error: LinealError): void;
+  /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
+  hasReachedBase(pending: PendingEvent): boolean;
+  /** Reports whether version must wait for the recovery of other devices. */
+  holdVersion(now: number, pending: PendingEvent, version: Version): boolean;
+  /** Ends the connection with the last reported error. */
+  failConnection(): void;
 }
 
 /** The pushes of one connection. The sent events are a prefix of the unresolved pending events. */
@@ -148,6 +154,12 @@ export class Chain {
     const versions = this.#replayChain(queue.entries, Number(offer.firstIndex), hasUnsent);
     // Unless the chain has ended, the offer stays open and the chain keeps its position until the queue changes.
     if (!versions) return false;
+    if (this.#listSentEvents().some((event) => event.sent && this.#context.holdVersion(now, event, event.sent))) {
+      // Nothing else takes a chain out of the rebase queue without deciding its events.
+      this.#fail(now, MAX_RETRY_DELAY_MS);
+      this.#context.failConnection();
+      return false;
+    }
     this.#offer = undefined;
     if (this.#size > MAX_PUSH_SIZE) {
       this.#fail(now, 0);
@@ -166,7 +178,8 @@ export class Chain {
     const { queue, pending: list } = this.#context;
     const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
-    const canPush = (pending: PendingEvent) => queue.isInStep || pending.original.conflictKeys !== null;
+    const canPush = (pending: PendingEvent) =>
+      (queue.isInStep || pending.original.conflictKeys !== null) && this.#context.hasReachedBase(pending);
     let [size, eventCount] = [this.#size, this.#eventCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
@@ -191,17 +204,19 @@ export class Chain {
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
     isSpeculative ||= this.#context.scratch.hasFailure;
-    if (this.#eventCount === 0) {
-      // With nothing in flight, a new chain lets the server forget idle devices.
-      this.#number++;
-      this.#nextIndex = 0;
-      this.#progressTime = undefined;
-    }
     const versions: VersionMessage[] = [];
     for (const group of selected) {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#inFlightLimit) break;
-      for (const { pending, version } of this.#replaySteps(group)) {
+      const steps = this.#replaySteps(group);
+      if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
+      if (this.#eventCount === 0) {
+        // With nothing in flight, a new chain lets the server forget idle devices.
+        this.#number++;
+        this.#nextIndex = 0;
+        this.#progressTime = undefined;
+      }
+      for (const { pending, version } of steps) {
         this.#setSentVersion(pending, version);
         pending.chainIndex = this.#nextIndex++;
         this.#eventCount++;
@@ -210,6 +225,7 @@ export class Chain {
       }
       versions.push(...encodeGroup(group));
     }
+    if (versions.length === 0) return;
     this.#context.send({
       $case: "push",
       value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative },

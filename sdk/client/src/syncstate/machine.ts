@@ -18,8 +18,16 @@ import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
 import { readGroup, replayGroup, splitIncompleteGroup } from "./group.js";
 import { Layer } from "./layer.js";
-import { type Metadata, type PendingEvent, PendingList, type Resolution } from "./pending.js";
+import { type Metadata, type PendingEvent, PendingList, type Resolution, type Version } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
+import {
+  createOwnEvent,
+  describeHistory,
+  type EventRange,
+  type OwnEvent,
+  type Recovery,
+  RecoveryProgress,
+} from "./recovery.js";
 import { type AppFunctions, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
@@ -28,10 +36,15 @@ import type { StoredView, ViewChanges } from "./stored-view.js";
 // connection. Catch-up may have to wait for admission.
 const LIVE_DELIVERY_TIMEOUT_MS = 10_000;
 const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
+/** How long a live connection may lack events that the device has seen before. A node that is cut off reports so much sooner. */
+const BASE_TIMEOUT_MS = 60_000;
 
 export interface MachineConfig extends AppFunctions {
   readonly storeId: string;
   readonly clientId: string;
+  /** Another ID under which the log may hold pending events. */
+  readonly formerClientId?: string | undefined;
+  readonly recoveryTimeoutMs?: number | undefined;
 }
 
 /** What a device stores. */
@@ -39,6 +52,8 @@ export interface MachineState {
   readonly cursor: Cursor;
   /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
   readonly view: StoredView;
+  /** Is set if the storage began with a recovery from another history. */
+  readonly recovery?: Recovery | undefined;
   /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
   readonly pending: readonly {
     readonly record: LogRecord;
@@ -62,6 +77,8 @@ export interface Effects {
   readonly messages: OutgoingMessage[];
   /** The newly confirmed events. */
   readonly confirmed: RecordBatch[];
+  /** The newly confirmed events of this client. */
+  readonly ownEvents: OwnEvent[];
   /** Is undefined if the stored state is unchanged. */
   checkpoint?: Checkpoint | undefined;
   /** Means that the caller must close the connection and reconnect. */
@@ -76,6 +93,8 @@ interface ConnectionState {
   readonly chain: Chain;
   /** When the device began to wait for announced data. */
   waitStartTime: number | undefined;
+  /** When it began to wait for the base of a pending event. */
+  baseWaitStartTime?: number | undefined;
   /** The first events of an atomic group of this device, until the next block completes it. */
   incompleteGroup?: RecordBatch | undefined;
 }
@@ -89,6 +108,10 @@ export class Machine {
   pushError: LinealError | undefined;
   /** When flush must be called without further input. */
   deadline = Infinity;
+  /** All pushes wait until the cursor has reached it. */
+  minPushSeq = 0;
+  /** A change of its state causes a checkpoint. */
+  readonly recovery: RecoveryProgress | undefined;
 
   readonly #config: MachineConfig;
   #checkpointCursor: Cursor;
@@ -102,13 +125,17 @@ export class Machine {
   #isLocalStale = false;
   #scratch!: ScratchView;
   #connection!: ConnectionState;
-  #effects: Effects = { messages: [], confirmed: [] };
+  #effects: Effects = { messages: [], confirmed: [], ownEvents: [] };
+  #hasBeenLive = false;
+  /** The Unix time of the current flush. */
+  #unixTime = 0;
 
   constructor(config: MachineConfig, state: MachineState) {
     this.#config = config;
     this.cursor = this.#checkpointCursor = state.cursor;
     this.headSeq = state.cursor.seq;
-    this.#pending = new PendingList(config.clientId);
+    this.#pending = new PendingList(config.clientId, config.formerClientId);
+    this.recovery = state.recovery && new RecoveryProgress(state.recovery, this.#pending, config.recoveryTimeoutMs);
     for (const { record, metadata = {}, resolution } of state.pending) this.#pending.add(record, metadata, resolution);
     this.replaceView(state.view);
   }
@@ -132,6 +159,11 @@ export class Machine {
       send: (message) => this.#send(message),
       reportError: (error) => {
         this.pushError = error;
+      },
+      hasReachedBase: (pending) => this.cursor.seq >= this.minPushSeq && this.#hasReachedBase(pending),
+      holdVersion: (now, pending, version) => this.#holdVersion(now, pending, version),
+      failConnection: () => {
+        this.#effects.error = this.pushError;
       },
     });
     return { isWelcomed: false, isCurrent: false, queue, chain, waitStartTime: undefined };
@@ -239,6 +271,7 @@ export class Machine {
   /** Applies a verified batch that starts at the cursor. */
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
+    this.recovery?.checkAnchor(batch);
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
     // A failure also undoes the earlier events of an atomic group of this device.
     let [completeSeq, completeWrite] = [batch.start.seq, this.#confirmed.nextWrite];
@@ -258,6 +291,11 @@ export class Machine {
     this.#advanceCursor(batch);
   }
 
+  #observeConfirmed(record: LogRecord): void {
+    if (this.#pending.isOwnClient(record.clientId)) this.#effects.ownEvents.push(createOwnEvent(record));
+    this.recovery?.observeConfirmed(record);
+  }
+
   /** Follows the confirmed view, which has just applied batch. */
   #advanceCursor(batch: RecordBatch): void {
     if (batch.records.length === 0) return;
@@ -265,6 +303,7 @@ export class Machine {
       this.#scratch.confirm(record);
       const own = this.#pending.findUnresolved(record.id, record.clientId);
       if (own) this.#resolveConfirmed(own, record);
+      else this.#observeConfirmed(record);
     }
     this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
@@ -293,7 +332,8 @@ export class Machine {
 
   /** Accepts any version in the log as the event's outcome. */
   #resolveConfirmed(pending: PendingEvent, record: LogRecord): void {
-    const isReplaced = !areBytesEqual(record.bytes, pending.original.bytes);
+    this.#effects.ownEvents.push(createOwnEvent(record, pending.metadata.groupId));
+    const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, pending.original.bytes);
     this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: "" }, record.seq);
   }
 
@@ -304,23 +344,26 @@ export class Machine {
     this.pushError = undefined;
   }
 
-  /** Does the work that the inputs since the last call require, once for all of them. */
-  flush(now: number): Effects {
+  /** Does the work that the inputs since the last call require, once for all of them. Only stored deadlines use unixTime. */
+  flush(now: number, unixTime = now): Effects {
+    this.#unixTime = unixTime;
+    this.#hasBeenLive ||= this.isLive;
     const effects = this.#effects;
     effects.checkpoint = this.#takeCheckpoint();
     this.deadline = Infinity;
     if (this.#connection.isWelcomed) {
-      this.deadline = this.#connection.chain.advance(now, this.cursor.seq);
-      effects.error = this.#checkDelivery(now);
+      const chainDeadline = this.#connection.chain.advance(now, this.cursor.seq);
+      this.deadline = Math.min(this.deadline, chainDeadline);
+      effects.error ??= this.#checkDelivery(now) ?? this.#checkBase(now);
     }
-    this.#effects = { messages: [], confirmed: [] };
+    this.#effects = { messages: [], confirmed: [], ownEvents: [] };
     return effects;
   }
 
   #takeCheckpoint(): Checkpoint | undefined {
     const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(this.cursor.seq);
-    if (areCursorsEqual(this.cursor, this.#checkpointCursor) && outcomes.length + deferredOutcomes.length === 0)
-      return undefined;
+    const hasChanged = this.recovery?.takeChange(this.#hasBeenLive) || outcomes.length + deferredOutcomes.length > 0;
+    if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
     this.#checkpointCursor = this.cursor;
     this.#isLocalStale ||= outcomes.length > 0;
     return { cursor: this.cursor, viewChanges: this.#confirmed.mergeIntoStored(), outcomes, deferredOutcomes };
@@ -340,6 +383,44 @@ export class Machine {
     }
     this.deadline = Math.min(this.deadline, connection.waitStartTime + timeoutMs);
     return undefined;
+  }
+
+  /** The server checks a replay only within the event's scope, so it would accept a decision that an older view has caused. */
+  #hasReachedBase({ metadata: { baseSeq } }: PendingEvent): boolean {
+    return baseSeq === undefined ? this.#hasBeenLive : this.cursor.seq >= baseSeq;
+  }
+
+  /** Detects a log that was restored to between the stored cursor and an event's base, which the handshake cannot notice. */
+  #checkBase(now: number): LinealError | undefined {
+    const connection = this.#connection;
+    const next = this.#pending.events[this.#pending.findUnsentIndex()];
+    if (!next || !this.isLive || this.headSeq > this.cursor.seq || this.#hasReachedBase(next)) {
+      connection.baseWaitStartTime = undefined;
+      return undefined;
+    }
+    connection.baseWaitStartTime ??= now;
+    if (now >= connection.baseWaitStartTime + BASE_TIMEOUT_MS) {
+      const message = `event "${next.original.id}" was committed at seq ${next.metadata.baseSeq}, but the log ends at seq ${this.cursor.seq}`;
+      return new LinealError("history_mismatch", message);
+    }
+    this.deadline = Math.min(this.deadline, connection.baseWaitStartTime + BASE_TIMEOUT_MS);
+    return undefined;
+  }
+
+  #holdVersion(now: number, pending: PendingEvent, { record, drop }: Version): boolean {
+    const remainingMs = (this.recovery?.getDeadline(pending) ?? -Infinity) - this.#unixTime;
+    if (remainingMs <= 0 || areBytesEqual(record.bytes, pending.original.bytes)) return false;
+    this.deadline = Math.min(this.deadline, now + remainingMs);
+    const reason = drop?.reason ?? "the rebase function replaces it";
+    const message = `waiting for other devices to recover, because event "${record.id}" does not apply to the log (${reason})`;
+    // A new error would announce a change of the status at every flush.
+    if (this.pushError?.message !== message) this.pushError = new LinealError("awaiting_recovery", message);
+    return true;
+  }
+
+  /** Returns the Recovery for a new storage. retained ends at the cursor. */
+  describeHistory(retained: RecordBatch, discarded: EventRange): Recovery {
+    return describeHistory(this.#pending, retained, discarded, this.recovery?.state);
   }
 
   /** Returns the state at the cursor. It is valid until the next input. */

@@ -54,7 +54,19 @@ export class PendingList {
   #nextPosition = 0;
   #newlyResolved: Resolution[] = [];
 
-  constructor(readonly clientId: string) {}
+  constructor(
+    readonly clientId: string,
+    readonly formerClientId?: string,
+  ) {}
+
+  isOwnClient(clientId: string): boolean {
+    return clientId === this.clientId || clientId === this.formerClientId;
+  }
+
+  /** Returns -1 for an event that is not pending. */
+  findPosition(id: string): number {
+    return this.#byId.get(id)?.position ?? -1;
+  }
 
   add(original: LogRecord, metadata: Metadata, resolution?: Resolution): void {
     if (this.#byId.has(original.id)) return;
@@ -77,7 +89,7 @@ export class PendingList {
 
   /** Returns the pending event with this identity, unless it has an outcome. */
   findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
-    const found = clientId === this.clientId ? this.#byId.get(id) : undefined;
+    const found = this.isOwnClient(clientId) ? this.#byId.get(id) : undefined;
     return found?.resolution ? undefined : found;
   }
 

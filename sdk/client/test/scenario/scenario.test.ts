@@ -13,6 +13,7 @@ import type { OutgoingMessage } from "../../src/syncstate/chain.js";
 import { SUCCESSOR_FLAG } from "../../src/syncstate/group.js";
 import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
 import type { Commit, Resolution } from "../../src/syncstate/pending.js";
+import { EMPTY_RANGE, mergeRanges, type Recovery } from "../../src/syncstate/recovery.js";
 import { StoredView } from "../../src/syncstate/stored-view.js";
 import { REPOSITORY_DIRECTORY } from "../support/server.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
@@ -38,6 +39,7 @@ class Scenario {
     cursor: this.#server.getCursor(0),
     view: new StoredView(),
     pending: [] as (Commit & { resolution?: Resolution })[],
+    recovery: undefined as Recovery | undefined,
   };
   #unsaved: Checkpoint[] = [];
   readonly #drops: Drop[] = [];
@@ -49,10 +51,11 @@ class Scenario {
     this.#output = [];
     for (const line of lines) this.#runCommand(new Command(line));
     this.#flushDevice();
-    const { cursor, headSeq, pendingCount, isLive, isWelcomed, deadline, pushError } = this.#machine;
+    const { cursor, headSeq, pendingCount, isLive, isWelcomed, deadline, pushError, recovery } = this.#machine;
     const status = [
       `status seq=${cursor.seq} head=${headSeq} pending=${pendingCount}`,
       isLive ? "live" : isWelcomed && "welcomed",
+      recovery?.unrecoverableCount && `unrecoverable=${recovery.unrecoverableCount}`,
       deadline !== Infinity && `deadline=${deadline - this.#now}`,
       pushError && `push_error=${classifyError(pushError)}`,
     ];
@@ -65,15 +68,21 @@ class Scenario {
 
   #runCommand(command: Command): void {
     const machine = this.#machine;
-    if (["save", "show", "stream"].includes(command.name)) this.#flushDevice();
+    if (["save", "recover", "show", "stream"].includes(command.name)) this.#flushDevice();
     switch (command.name) {
       case "open":
         this.#machine = this.#openDevice(command);
         break;
+      case "recover":
+        this.#recoverDevice(command);
+        break;
       case "commit":
       case "commit-atomic": {
         const records = parseEvents(command.words);
-        const metadata = command.name === "commit" ? {} : { groupId: records[0]?.id };
+        const metadata = {
+          baseSeq: machine.cursor.seq,
+          groupId: command.name === "commit" ? undefined : records[0]?.id,
+        };
         for (const record of records) {
           this.#saved.pending.push({ record, metadata });
           machine.commit(record, metadata);
@@ -118,6 +127,8 @@ class Scenario {
     const config = {
       storeId: STORE_ID,
       clientId: "me",
+      formerClientId: command.options.get("former"),
+      recoveryTimeoutMs: 3_600_000,
       reduce,
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
@@ -125,7 +136,30 @@ class Scenario {
     return new Machine(config, { ...this.#saved, view: new StoredView(new Map(this.#saved.view.values)) });
   }
 
+  #recoverDevice(command: Command): void {
+    this.#saveCheckpoints();
+    const { cursor: end, pending } = this.#saved;
+    const log = this.#server.log.slice(0, end.seq).map((record, index) => record.withSeq(index + 1));
+    const [startSeq, ownStartSeq] = [command.getNumber("retained_after"), command.getNumber("own_after")];
+    const own = log.filter(({ clientId }) => clientId === "me");
+    const discarded = own
+      .filter(({ seq }) => seq <= ownStartSeq)
+      .reduce((range, { seq }) => mergeRanges(range, { firstSeq: seq, lastSeq: seq, eventCount: 1 }), EMPTY_RANGE);
+    const retained = { start: this.#server.getCursor(startSeq), end, records: log.slice(startSeq) };
+    Object.assign(this.#saved, {
+      cursor: this.#server.getCursor(0),
+      view: new StoredView(),
+      pending: [
+        ...own.filter(({ seq }) => seq > ownStartSeq).map((record) => ({ record: record.withSeq(0), metadata: {} })),
+        ...pending.map(({ record, metadata: { groupId } }) => ({ record, metadata: { groupId } })),
+      ],
+      recovery: { ...this.#machine.describeHistory(retained, discarded), startTime: this.#now },
+    });
+    this.#machine = this.#openDevice(command);
+  }
+
   #saveCheckpoints(): void {
+    this.#saved.recovery = this.#machine.recovery?.state;
     for (const { cursor, viewChanges, outcomes, deferredOutcomes } of this.#unsaved.splice(0)) {
       this.#saved.cursor = cursor;
       this.#saved.view.applyChanges(viewChanges);

@@ -1,0 +1,41 @@
+import { base64Encode } from "@bufbuild/protobuf/wire";
+import type { StoreOptions } from "../api.js";
+import { LinealError } from "../errors.js";
+import type { Database } from "../storage/database.js";
+import type { Identity } from "../storage/saved-state.js";
+
+const RANDOM_ID_PATTERN = /^[\w-]{12}$/;
+
+/** Returns 72 random bits as 12 characters. */
+export function createRandomId(): string {
+  return base64Encode(crypto.getRandomValues(new Uint8Array(9)), "url");
+}
+
+/**
+ * Checks that the storage belongs to this store and client. The option clientId may replace a random ID,
+ * which a token may not permit. A chosen ID is never replaced: its events might pass for another user's.
+ */
+export async function adoptIdentity(
+  database: Database,
+  stored: Identity,
+  { storeId, clientId = stored.clientId }: StoreOptions,
+  isOnlyTab: boolean,
+): Promise<Identity> {
+  if (stored.storeId === storeId && stored.clientId === clientId) return stored;
+  const isReplaceable = stored.storeId === storeId && !stored.isChosen && RANDOM_ID_PATTERN.test(stored.clientId);
+  if (!isReplaceable || !isOnlyTab) {
+    const hint = isReplaceable ? `; close its other tabs to change clientId to "${clientId}"` : "";
+    throw new LinealError(
+      "invalid",
+      `the storage belongs to client "${stored.clientId}" of store "${stored.storeId}"${hint}`,
+    );
+  }
+  const identity = { ...stored, clientId, isChosen: true, formerClientId: stored.clientId };
+  await database.runBatch({
+    append: { device: [JSON.stringify(identity)] },
+    deleteThrough: { device: 1 },
+    readAfter: {},
+    needsOwnership: true,
+  });
+  return identity;
+}

@@ -1,0 +1,45 @@
+import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
+import { EMPTY_RANGE, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
+
+export const DEFAULT_RECOVERY_SIZE = 16 << 20;
+
+/** Holds the client's latest confirmed events, for a recovery. The events of other clients never displace them. */
+export class OwnLog implements OwnEvents {
+  readonly events: OwnEvent[] = [];
+  size = 0;
+  discarded = EMPTY_RANGE;
+
+  constructor(readonly maxSize: number) {}
+
+  /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
+  add(events: readonly OwnEvent[]): void {
+    this.#append(events);
+    let [discardCount, lastGroupId] = [0, ""];
+    for (const { seq, bytes, groupId } of this.events) {
+      if (this.size <= this.maxSize && groupId !== lastGroupId) break;
+      this.discarded = mergeRanges(this.discarded, { firstSeq: seq, lastSeq: seq, eventCount: 1 });
+      this.size -= bytes.length;
+      [discardCount, lastGroupId] = [discardCount + 1, groupId ?? ""];
+    }
+    this.events.splice(0, discardCount);
+  }
+
+  /** Follows the stored rows. */
+  applyRows(rows: readonly OwnEvents[]): void {
+    const discarded = rows.at(-1)?.discarded ?? EMPTY_RANGE;
+    if (discarded.lastSeq > this.discarded.lastSeq) {
+      this.discarded = discarded;
+      while ((this.events[0]?.seq ?? Infinity) <= discarded.lastSeq)
+        this.size -= (this.events.shift() as OwnEvent).bytes.length;
+    }
+    for (const { events } of rows) this.#append(events);
+  }
+
+  #append(events: readonly OwnEvent[]): void {
+    for (const event of events) {
+      if (event.seq <= getLastSeq(this)) continue;
+      this.events.push(event);
+      this.size += event.bytes.length;
+    }
+  }
+}

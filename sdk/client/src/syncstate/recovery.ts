@@ -1,0 +1,155 @@
+// The recovery from a history that the server has lost; a port of Go's syncstate/recovery.go.
+import { advanceOverRecords, type RecordBatch } from "../eventlog/batch.js";
+import { areCursorsEqual, type Cursor } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+import type { PendingEvent, PendingList } from "./pending.js";
+
+const DEFAULT_RECOVERY_TIMEOUT_MS = 24 * 3_600_000;
+
+/** What a device knows of the lost history. Its recovered events are the pending ones without a baseSeq. */
+export interface Recovery {
+  /** When recoveryTimeoutMs began, in Unix milliseconds. */
+  readonly startTime: number;
+  /** The position in the old history after which awaited is complete, until the new history passes through it. */
+  readonly anchor?: Cursor | undefined;
+  /** The events that the new history has not shown yet, in their old order. */
+  readonly awaited: readonly AwaitedEvent[];
+  /** The own events that the device has not retained and the new history has not shown yet. */
+  readonly discarded: EventRange;
+  readonly hasReachedHead?: boolean;
+}
+
+/** Another client's event that preceded the recovered event dependentId. */
+type AwaitedEvent = readonly [clientId: string, id: string, dependentId: string];
+
+/** Counts a client's events from firstSeq to lastSeq. */
+export interface EventRange {
+  readonly firstSeq: number;
+  readonly lastSeq: number;
+  readonly eventCount: number;
+}
+
+export const EMPTY_RANGE: EventRange = { firstSeq: 0, lastSeq: 0, eventCount: 0 };
+
+export function mergeRanges(first: EventRange, second: EventRange): EventRange {
+  if (first.eventCount === 0) return second;
+  if (second.eventCount === 0) return first;
+  return {
+    firstSeq: Math.min(first.firstSeq, second.firstSeq),
+    lastSeq: Math.max(first.lastSeq, second.lastSeq),
+    eventCount: first.eventCount + second.eventCount,
+  };
+}
+
+/** A confirmed event of this client. Its bytes share no memory with a block. */
+export interface OwnEvent {
+  readonly seq: number;
+  readonly bytes: Uint8Array;
+  readonly groupId?: string | undefined;
+}
+
+export function createOwnEvent({ seq, bytes }: LogRecord, groupId?: string): OwnEvent {
+  return { seq, bytes: new Uint8Array(bytes), groupId };
+}
+
+/** Compares the new history with a Recovery. */
+export class RecoveryProgress {
+  /** Is replaced by each change. */
+  state: Recovery;
+  #reportedState: Recovery;
+  /** Maps a client ID and an event ID to the index in awaited. */
+  readonly #awaitedIndexes = new Map<string, Map<string, number>>();
+  /** The prefix of awaited that each client has recovered. It pushes in order, so its earlier events are resolved. */
+  readonly #settledCounts = new Map<string, number>();
+
+  constructor(
+    state: Recovery,
+    readonly pending: PendingList,
+    readonly timeoutMs = DEFAULT_RECOVERY_TIMEOUT_MS,
+  ) {
+    this.state = this.#reportedState = state;
+    this.#indexAwaited();
+  }
+
+  #indexAwaited(): void {
+    const indexes = this.#awaitedIndexes;
+    indexes.clear();
+    this.#settledCounts.clear();
+    for (const [index, [clientId, id]] of this.state.awaited.entries())
+      indexes.set(clientId, (indexes.get(clientId) ?? new Map<string, number>()).set(id, index));
+  }
+
+  get unrecoverableCount(): number {
+    return this.state.hasReachedHead ? this.state.discarded.eventCount : 0;
+  }
+
+  /** Receives each confirmed event that is not pending. */
+  observeConfirmed({ clientId, id, seq }: LogRecord): void {
+    const index = this.#awaitedIndexes.get(clientId)?.get(id) ?? -1;
+    if (index >= (this.#settledCounts.get(clientId) ?? 0)) this.#settledCounts.set(clientId, index + 1);
+    const { firstSeq, lastSeq, eventCount } = this.state.discarded;
+    if (eventCount > 0 && firstSeq <= seq && seq <= lastSeq && this.pending.isOwnClient(clientId))
+      this.state = { ...this.state, discarded: { firstSeq: seq + 1, lastSeq, eventCount: eventCount - 1 } };
+  }
+
+  checkAnchor({ start, end, records }: RecordBatch): void {
+    const { anchor } = this.state;
+    if (!anchor || anchor.seq < start.seq || anchor.seq > end.seq) return;
+    if (areCursorsEqual(advanceOverRecords(start, records.slice(0, anchor.seq - start.seq)), anchor))
+      this.state = { ...this.state, anchor: undefined };
+  }
+
+  /** Completes state, and reports whether it has changed since the last call. */
+  takeChange(hasBeenLive: boolean): boolean {
+    if (hasBeenLive && !this.state.hasReachedHead) this.state = { ...this.state, hasReachedHead: true };
+    const { anchor, awaited } = this.state;
+    const first = this.pending.events[0];
+    const isFinished = !first || first.metadata.baseSeq !== undefined;
+    if (this.#settledCounts.size > 0 || (isFinished && (anchor || awaited.length > 0))) {
+      const remaining = awaited.filter(([clientId], index) => index >= (this.#settledCounts.get(clientId) ?? 0));
+      this.state = { ...this.state, anchor: isFinished ? undefined : anchor, awaited: isFinished ? [] : remaining };
+      this.#indexAwaited();
+    }
+    const hasChanged = this.state !== this.#reportedState;
+    this.#reportedState = this.state;
+    return hasChanged;
+  }
+
+  /** Returns the Unix time until which event must not be withdrawn or replaced, because the log may lack a predecessor. */
+  getDeadline(event: PendingEvent): number {
+    const { anchor, awaited, startTime } = this.state;
+    const isIncomplete = anchor || (awaited[0] && this.pending.findPosition(awaited[0][2]) <= event.position);
+    return isIncomplete && event.metadata.baseSeq === undefined ? startTime + this.timeoutMs : -Infinity;
+  }
+}
+
+/** Returns the Recovery for a new storage. retained ends at the cursor, and previous may be unfinished. */
+export function describeHistory(
+  pending: PendingList,
+  retained: RecordBatch,
+  discarded: EventRange,
+  previous: Recovery | undefined,
+): Recovery {
+  const awaited: AwaitedEvent[] = [];
+  let dependentId = pending.events[0]?.original.id;
+  // Between two own events, a client's last event stands for its earlier ones.
+  const listedClientIds = new Set<string>();
+  for (const { clientId, id } of retained.records.slice().reverse()) {
+    if (pending.isOwnClient(clientId)) {
+      dependentId = id;
+      listedClientIds.clear();
+    } else if (dependentId && !listedClientIds.has(clientId)) {
+      listedClientIds.add(clientId);
+      awaited.push([clientId, id, dependentId]);
+    }
+  }
+  // The events up to a later base are unknown, so no history must match.
+  const baseSeq = pending.events.find(({ metadata }) => (metadata.baseSeq ?? 0) > retained.end.seq)?.metadata.baseSeq;
+  const anchor = previous?.anchor ?? (baseSeq ? { seq: baseSeq, high: 0, low: 0 } : retained.start);
+  return {
+    startTime: 0,
+    anchor: anchor.seq > 0 ? anchor : undefined,
+    awaited: (previous?.awaited ?? []).concat(awaited.reverse()),
+    discarded: mergeRanges(previous?.discarded ?? EMPTY_RANGE, discarded),
+  };
+}
