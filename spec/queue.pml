@@ -5,6 +5,7 @@
  * Asserted: an event or tombstone is proposed only on exactly the events in its
  * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
  * absence of invalid end states shows that every event gets an outcome (P7).
+ * An atomic group counts as one event with the union of its scopes.
  * Timers and chains of several events are left to the simulator.
  *
  * Each IGNORE_ macro removes one rule, and the check must then fail.
