@@ -52,11 +52,12 @@ func TestBusyOwnersConvergeToEqualShares(t *testing.T) {
 	assert.Greater(t, len(fillShare(account.AddUse("other", 1), "0")), 1500)
 }
 
-func TestOnlyReservationMayExceedTheAccount(t *testing.T) {
+func TestFirstReservationMayExceedTheAccount(t *testing.T) {
 	account := NewAccount(100)
 	use := account.AddUse("use", 1)
 	first, second := use.NewReservation("a"), use.NewReservation("b")
 	require.NoError(t, first.GrowTo(500))
+	require.ErrorIs(t, first.GrowTo(501), ErrExhausted)
 	require.True(t, account.IsExhausted())
 	require.EqualError(t, second.GrowTo(1), "reserve 1 bytes for use: share of the memory budget is exhausted")
 	first.Release()

@@ -60,9 +60,9 @@ func (r *Reservation) Resize(size int) {
 // Release empties the reservation, which remains usable.
 func (r *Reservation) Release() { r.Resize(0) }
 
-// canGrowTo never refuses the only reservation of a use, so that a request of any size can proceed.
+// canGrowTo never refuses the first reservation of an idle use, so that a waiter of any size proceeds.
 func (r *Reservation) canGrowTo(size int) bool {
-	return r.use.stats.Size == r.size || r.use.shares[r.owner].getSize()+size-r.size <= r.use.getRoom()
+	return r.use.stats.Size == 0 || r.use.shares[r.owner].getSize()+size-r.size <= r.use.getRoom()
 }
 
 func (r *Reservation) setSize(size int) {

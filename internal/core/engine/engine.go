@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -25,8 +26,8 @@ import (
 )
 
 const (
-	contactCheckInterval    = 250 * time.Millisecond
-	defaultMaxUnappliedSize = 128 << 20
+	contactCheckInterval = 250 * time.Millisecond
+	defaultMemorySize    = 1 << 30
 )
 
 // Config holds the settings and collaborators of an Engine.
@@ -43,9 +44,9 @@ type Config struct {
 	Sequencer    sequencer.Config
 	Tuning       replication.Tuning
 	Logger       *slog.Logger
-	// MaxUnappliedSize and ObserveCommit are optional; see leader.Config.
-	MaxUnappliedSize int
-	ObserveCommit    func(latency time.Duration)
+	// Memory and ObserveCommit are optional; see leader.Config.
+	Memory        *memory.Account
+	ObserveCommit func(latency time.Duration)
 }
 
 // Message is an envelope for another node. It may be lost, delayed, duplicated or reordered.
@@ -116,7 +117,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	e.Manager = placement.NewManager(now, e.Host, placement.Config{Map: current, Self: config.Self, RebuildDelay: config.RebuildDelay, Logger: config.Logger})
 	e.Leader = leader.New(leader.Config{
 		Cluster: collaborator{e}, Stores: collaborator{e}, Sequencer: config.Sequencer, Random: random,
-		MaxUnappliedSize: cmp.Or(config.MaxUnappliedSize, defaultMaxUnappliedSize), ObserveCommit: config.ObserveCommit,
+		Memory: cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	return e, nil

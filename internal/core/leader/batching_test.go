@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -28,7 +29,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, partitionCount uint64) *fixture {
 	f := &fixture{t: t, now: time.Unix(1, 0), pushCounts: map[uint64]uint64{}}
-	f.Leader = New(Config{Cluster: f, Stores: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), MaxUnappliedSize: 1 << 20})
+	f.Leader = New(Config{Cluster: f, Stores: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), Memory: memory.NewAccount(10 << 20)})
 	for id := range partitionCount {
 		f.StartTerm(f.now, id, 1)
 		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Attach{Attach: &peerwire.Attach{Partition: id}}})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/storage"
@@ -50,9 +51,8 @@ type Config struct {
 	Stores    Stores
 	Sequencer sequencer.Config
 	Random    *rand.Rand
-	// MaxUnappliedSize is the size of the node's unapplied commits, in bytes, from
-	// which pushes are refused.
-	MaxUnappliedSize int
+	// Memory is the node's account. A push beyond its store's share is refused.
+	Memory *memory.Account
 	// ObserveCommit, if set, receives the time from each entry's first commit to its application.
 	ObserveCommit func(latency time.Duration)
 }
@@ -68,6 +68,7 @@ type Leader struct {
 	retryTime       time.Time
 	load            loadMeter
 	unappliedSize   int
+	eventMemory     *memory.Use
 	lastID          uint64
 
 	dirtyStores []*store
@@ -85,6 +86,7 @@ func New(config Config) *Leader {
 	return &Leader{
 		config: config, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
 		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
+		eventMemory: config.Memory.AddUse("unconfirmed_events", 0.5),
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
-const overloadMessage = "the leader has too many unapplied commits"
+const overloadMessage = "the leader has too many unconfirmed events for this store"
 
 // request is an append, a read of the head or a deletion that awaits its answer.
 type request struct {
@@ -29,10 +29,6 @@ func (r *request) isPending() bool { return r.attachment.requests[r.id] == r }
 type readBatch struct {
 	id       uint64
 	requests []*request
-}
-
-func (l *Leader) isOverloaded(target *partition) bool {
-	return l.unappliedSize >= l.config.MaxUnappliedSize || l.config.Cluster.IsCongested(target.id)
 }
 
 func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
@@ -55,13 +51,13 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 }
 
 func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.Append) {
-	if l.isOverloaded(added.attachment.partition) {
-		l.config.Sequencer.Counters.RefusalCount++
+	target := l.getStore(added.attachment.partition, added.storeID)
+	if !l.admitPush(target, max(message.SizeVT(), int(message.GetImport().GetPlainSize()))) {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
 		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return
 	}
-	if target := l.getStore(added.attachment.partition, added.storeID); l.startSequencer(target) {
+	if l.startSequencer(target) {
 		added.origin.ID = l.newID()
 		target.partition.appends[added.origin.ID] = added
 		target.sequencer.Append(now, added.origin, message.Decode())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -21,7 +22,8 @@ type store struct {
 	// sequencer is nil while the store is idle. Then no commit is outstanding, and
 	// the applied head is the confirmed one.
 	sequencer     *sequencer.Sequencer
-	subscriptions []*subscription // at most one for each node
+	subscriptions []*subscription    // at most one for each node
+	reservation   memory.Reservation // of the queued and proposed events
 	isDirty       bool
 	deadline      time.Time
 	timerIndex    int
@@ -49,7 +51,7 @@ func remove[T comparable](values []T, removed T) []T {
 func (l *Leader) getStore(owner *partition, storeID string) *store {
 	target := owner.stores[storeID]
 	if target == nil {
-		target = &store{id: storeID, partition: owner}
+		target = &store{id: storeID, partition: owner, reservation: l.eventMemory.NewReservation(storeID)}
 		owner.stores[storeID] = target
 	}
 	l.markStoreDirty(target)
@@ -128,8 +130,7 @@ func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *
 	if target.partition.isClosing() {
 		return
 	}
-	if input.GetMessage().GetPush() != nil && l.isOverloaded(target.partition) {
-		l.config.Sequencer.Counters.RefusalCount++
+	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push.SizeVT()) {
 		l.disconnectOrigin(target, origin)
 		delay := overloadRetryDelay + time.Duration(l.config.Random.Int64N(int64(overloadRetryDelay)))
 		l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
@@ -172,6 +173,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 	if target.sequencer != nil && target.sequencer.IsIdle() {
 		l.discardSequencer(target)
 	}
+	target.updateReservation()
 	var next time.Time
 	if target.sequencer != nil {
 		next = target.sequencer.Deadline()
@@ -235,6 +237,7 @@ func (l *Leader) discardSequencer(target *store) {
 		target.sequencer.Close()
 	}
 	target.sequencer = nil
+	target.updateReservation()
 	l.timers.setDeadline(target, time.Time{})
 }
 

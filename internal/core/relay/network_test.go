@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/relay"
@@ -53,7 +54,7 @@ func newNetwork(t *testing.T, seed uint64) *network {
 	n.relay = relay.New(n, n.random.Uint64())
 	for _, nodeID := range []uint64{1, 2} {
 		side := leaderSide{n, nodeID}
-		n.leaders[nodeID] = leader.New(leader.Config{Cluster: side, Stores: side, Sequencer: sequencer.DefaultConfig(), Random: n.random, MaxUnappliedSize: 4 << 10})
+		n.leaders[nodeID] = leader.New(leader.Config{Cluster: side, Stores: side, Sequencer: sequencer.DefaultConfig(), Random: n.random, Memory: memory.NewAccount(8 << 10)})
 	}
 	n.elect(1)
 	return n

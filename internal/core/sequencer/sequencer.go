@@ -229,6 +229,9 @@ const maxListedEventCount = 100
 // QueueDepth returns the number of events that are pushed but not proposed.
 func (s *Sequencer) QueueDepth() int { return len(s.unproposed) }
 
+// UnconfirmedSize returns the size of the queued and proposed events, in bytes.
+func (s *Sequencer) UnconfirmedSize() int { return s.unproposedSize + s.proposedSize }
+
 // Stats returns the current state of the queue.
 func (s *Sequencer) Stats() Stats {
 	stats := Stats{HeadSeq: s.head.Seq, QueuedEventCount: len(s.queue)}

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/harness/memory"
+	"github.com/wistera/lineal/internal/base/memorylimit"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
@@ -45,7 +45,7 @@ func (s *storeRun) estimateHeapSize() float64 {
 // leaves it to the runtime for reuse. The result is ballast that makes collections
 // rare; it is never touched, and the caller must keep it alive.
 func PrepareHeap(requestedSize float64) (ballast []byte) {
-	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(memory.ReadCapacity())))
+	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(memorylimit.ReadCapacity())))
 	heap := make([]byte, size)
 	requestHugePages(heap)
 	var group sync.WaitGroup
@@ -75,7 +75,7 @@ func (r *run) runWithinMemory(ctx context.Context, work func() (*report.Report, 
 		defer stopGuard()
 		result, workErr = work()
 	}()
-	if err := memory.Guard(guardCtx, r.config.MaxMemoryMiB<<20); err != nil {
+	if err := memorylimit.Guard(guardCtx, r.config.MaxMemoryMiB<<20); err != nil {
 		err = fmt.Errorf("%w; %s: lower --rate (which is for each store), --scale or --duration, or use more machines", err, describeLoad(r.workload))
 		r.abort(err)
 		// The kernel may still end this process before it has cleaned up.

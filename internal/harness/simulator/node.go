@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -110,7 +111,7 @@ func (n *nodeProcess) open() (err error) {
 	n.state, err = engine.New(n.readClock(), engine.Config{
 		NodeID: n.node.id, Seed: w.random.Uint64(), Placement: n.node.knownMap, RebuildDelay: w.scenario.rebuildDelay,
 		DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
-		Logger: slog.New(logHandler{world: w, name: n.name}), MaxUnappliedSize: w.scenario.maxUnappliedSize,
+		Logger: slog.New(logHandler{world: w, name: n.name}), Memory: memory.NewAccount(w.scenario.memorySize),
 	})
 	return err
 }

@@ -46,10 +46,10 @@ type scenario struct {
 	// maxInFlightCount is the number of messages above which a connection is congested.
 	maxInFlightCount int
 
-	sequencer        sequencer.Config
-	replication      replication.Tuning
-	storage          storage.Options
-	maxUnappliedSize int
+	sequencer   sequencer.Config
+	replication replication.Tuning
+	storage     storage.Options
+	memorySize  int
 }
 
 func (w *world) drawScenario() scenario {
@@ -76,7 +76,7 @@ func (w *world) drawScenario() scenario {
 			BlockSize: drawItem(random, 300, 2000, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),
 			ActivePeriod: drawItem(random, 200*ms, 2000*ms, 0), ChunkSize: drawItem(random, 200, 0), CheckpointInterval: drawItem(random, 100*ms, 0),
 		},
-		maxUnappliedSize: drawItem(random, 0, 0, 0, 2000),
+		memorySize: drawItem(random, 1<<30, 1<<30, 1<<30, 40_000),
 	}
 	if slices.Max(s.roundTrips) < 100*ms && w.drawChance(0.3) {
 		s.sequencer.MaxLagEventCount = 5

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -24,10 +25,17 @@ const (
 
 // AppendBlock appends block to a sequence of blocks.
 func AppendBlock(data []byte, block eventlog.Block) []byte {
+	return append(AppendBlockHeader(data, block), block.Data...)
+}
+
+// AppendBlockHeader appends what precedes block.Data in a sequence of blocks.
+func AppendBlockHeader(data []byte, block eventlog.Block) []byte {
+	const dataField = 7
 	message := wire.EncodeBlock(block)
-	data = binary.AppendUvarint(data, uint64(proto.Size(message)))
-	data, _ = proto.MarshalOptions{}.MarshalAppend(data, message) // Only a string field could fail.
-	return data
+	message.Data = nil
+	header, _ := proto.Marshal(message) // Only a string field could fail.
+	header = protowire.AppendVarint(protowire.AppendTag(header, dataField, protowire.BytesType), uint64(len(block.Data)))
+	return append(binary.AppendUvarint(data, uint64(len(header)+len(block.Data))), header...)
 }
 
 // ReadBlock reads the next block of a sequence, or returns io.EOF. maxSize bounds its

@@ -112,6 +112,10 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 			if block, err = u.readBlock(ctx, cursor.Seq); err != nil {
 				return err
 			}
+			// Any number of other catch-ups may have sent blocks during the wait in the lane.
+			if !c.canQueueData() {
+				continue
+			}
 		}
 		block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
 		prefix, data := delivery.EncodeBlock(block)
@@ -133,7 +137,7 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 		u.mutex.Unlock()
 		var retry <-chan time.Time
 		if isOpen && c.socket.queuedSize.Load() == 0 {
-			if !c.gateway.isOutboundFull() {
+			if c.canQueueData() {
 				return ctx.Err()
 			}
 			retry = time.After(readRetryInterval)
@@ -185,8 +189,4 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 		}
 		_ = sleep(ctx, readRetryInterval) // the next read reports the end of ctx
 	}
-}
-
-func (g *Gateway) isOutboundFull() bool {
-	return g.queuedSize.Load() > g.config.MemoryBudget/outboundDivisor
 }

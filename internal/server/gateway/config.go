@@ -7,12 +7,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
 // Defaults of Config.
 const (
-	DefaultMemoryBudget    = 2 << 30
+	defaultMemorySize      = 1 << 30
 	DefaultClientEventRate = 10_000
 	DefaultStoreEventRate  = 200_000
 )
@@ -41,11 +42,10 @@ type Config struct {
 	Registerer   prometheus.Registerer
 	Logger       *slog.Logger
 
-	// MemoryBudget is the whole node's, in bytes. The gateway's caches, buffers and
-	// connections are limited to shares of it.
-	MemoryBudget int64
-	// MaxConnectionCount limits the connected devices. By default it follows from
-	// MemoryBudget and the limit on file descriptors.
+	// Memory is the node's account, from which connections, buffers and caches are reserved.
+	Memory *memory.Account
+	// MaxConnectionCount limits the connected devices and HTTP readers together. By default
+	// it follows from Memory and the limit on file descriptors.
 	MaxConnectionCount int
 	// ClientEventRate and StoreEventRate limit the events per second that this node
 	// accepts from one client and for one store.
@@ -84,41 +84,18 @@ type Tuning struct {
 	FlushInterval time.Duration
 }
 
-// The shares of Config.MemoryBudget, as divisors. They leave room for storage,
-// replication and the garbage collector.
-const (
-	blockCacheDivisor  = 16
-	inboundDivisor     = 16
-	outboundDivisor    = 16
-	streamDivisor      = 16
-	connectionsDivisor = 2
-	// borrowedCacheDivisor is the block cache's share of the memory that connections do not use.
-	borrowedCacheDivisor = 8
-
-	// The memory of an idle connection and of a delivery.Stream, in bytes.
-	connectionSize = 16 << 10
-	streamSize     = 2 << 20
-)
-
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
+	c.Memory = cmp.Or(c.Memory, memory.NewAccount(defaultMemorySize))
 	c.ClientEventRate = cmp.Or(c.ClientEventRate, DefaultClientEventRate)
 	c.StoreEventRate = cmp.Or(c.StoreEventRate, DefaultStoreEventRate)
-	// The remaining sockets are for HTTP requests, health checks and refusals.
-	maxSocketCount := getMaxSocketCount()
-	limit := maxSocketCount - min(maxSocketCount/8, 1024)
-	c.MaxConnectionCount = min(cmp.Or(c.MaxConnectionCount, int(c.MemoryBudget/connectionsDivisor/connectionSize)), limit)
 	return c
 }
 
-// getBlockCacheSize returns the size of the block cache, in bytes, beside connectionCount
-// connections. A block that misses it is allocated twice, and the garbage collections
-// of a storm delay live work: journal/storm-garbage.md.
-func (c Config) getBlockCacheSize(connectionCount int) int {
-	if c.Tuning.DisableBlockCache {
-		return 0
-	}
-	unusedSize := max(c.MemoryBudget/connectionsDivisor-int64(connectionCount)*connectionSize, 0)
-	return int(c.MemoryBudget/blockCacheDivisor + unusedSize/borrowedCacheDivisor)
+// getMaxConnectionCount takes the memory that connections may hold, in bytes.
+func (c Config) getMaxConnectionCount(maxSize int) int {
+	// The remaining sockets are for pushes, health checks and refusals.
+	maxSocketCount := getMaxSocketCount()
+	limit := min(maxSocketCount-min(maxSocketCount/8, 1024), maxSize/connectionSize)
+	return min(cmp.Or(c.MaxConnectionCount, limit), limit)
 }

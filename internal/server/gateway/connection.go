@@ -10,6 +10,7 @@ import (
 
 	"github.com/lxzan/gws"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -38,10 +39,11 @@ var errDisconnected = errors.New("disconnected")
 // connection is one device. It implements delivery.Sink. Fields that are not
 // atomic belong to the reader, or do not change after the handshake.
 type connection struct {
-	gateway   *Gateway
-	socket    socket
-	websocket *gws.Conn
-	isFailed  atomic.Bool
+	gateway     *Gateway
+	socket      socket
+	websocket   *gws.Conn
+	reservation memory.Reservation
+	isFailed    atomic.Bool
 	// cancelHandshake is set during the handshake.
 	cancelHandshake atomic.Pointer[context.CancelFunc]
 
@@ -77,8 +79,11 @@ func (c *connection) Send(prefix, suffix []byte) {
 // IsCongested implements delivery.Sink.
 func (c *connection) IsCongested() bool {
 	queuedSize := c.socket.queuedSize.Load()
-	return queuedSize > maxLiveQueuedSize || queuedSize > 0 && c.gateway.isOutboundFull()
+	return queuedSize > maxLiveQueuedSize || queuedSize > 0 && !c.canQueueData()
 }
+
+// canQueueData reports whether the store is below its share of unsent data.
+func (c *connection) canQueueData() bool { return c.gateway.memory.unsent.HasRoom(c.feed.storeID) }
 
 // OnLag implements delivery.Sink.
 func (c *connection) OnLag(cursor eventlog.Cursor) {

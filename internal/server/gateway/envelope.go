@@ -49,12 +49,8 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 	}
 	buffer := envelopeBuffers.Get().(*[smallEnvelopeSize + 1]byte)
 	defer envelopeBuffers.Put(buffer)
-	envelope, reservedSize := buffer[:0], 0
-	defer func() {
-		if reservedSize > 0 {
-			c.gateway.inbound.Release(int64(reservedSize))
-		}
-	}()
+	envelope, reservation := buffer[:0], c.gateway.memory.incoming.NewReservation(c.socket.storeID)
+	defer reservation.Release()
 	for {
 		size, err := reader.Read(envelope[len(envelope):cap(envelope)])
 		envelope = envelope[:len(envelope)+size]
@@ -67,10 +63,10 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 			return errDisconnected
 		case len(envelope) == cap(envelope):
 			growth := min(len(envelope), maxSize+1-len(envelope))
-			if !c.gateway.inbound.TryAcquire(int64(growth)) {
-				return &refusal{code: wire.CodeOverloaded, reason: "the node is receiving too many large messages", retryAfter: time.Second}
+			// Decoding copies the envelope.
+			if err := reservation.GrowTo(2 * (len(envelope) + growth)); err != nil {
+				return err
 			}
-			reservedSize += growth
 			envelope = slices.Grow(envelope, growth)[: len(envelope) : len(envelope)+growth]
 			c.setReadDeadline(time.Now().Add(timeout + time.Duration(growth/minUploadRate)*time.Second))
 		}

@@ -6,11 +6,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 )
+
+// ErrConnectionLimit refuses a connection beyond Config.MaxConnectionCount.
+var ErrConnectionLimit = errors.New("the node is at its limit")
 
 var errDraining = fmt.Errorf("the node is shutting down: %w", backend.ErrUnavailable)
 
@@ -31,6 +35,8 @@ func encodeError(err error) *wire.Error {
 	switch {
 	case errors.As(err, &refused):
 		message.Code, message.RetryAfterMs, message.RedirectUrl = refused.code, uint32(refused.retryAfter.Milliseconds()), refused.redirectURL
+	case errors.Is(err, memory.ErrExhausted), errors.Is(err, ErrConnectionLimit):
+		message.Code, message.RetryAfterMs = wire.CodeOverloaded, uint32(time.Second.Milliseconds())
 	case errors.Is(err, auth.ErrUnauthenticated):
 		message.Code = wire.CodeUnauthenticated
 	case errors.Is(err, auth.ErrForbidden):

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/cadence"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -45,9 +46,10 @@ type feed struct {
 		timerDue   time.Time
 	}
 
-	mutex  sync.Mutex
-	state  *delivery.Feed
-	policy delivery.FlushPolicy
+	mutex      sync.Mutex
+	state      *delivery.Feed
+	policy     delivery.FlushPolicy
+	tailMemory memory.Reservation
 	// err is set once the feed has ended.
 	err error
 	// flushed is closed by the next flush. It is nil while nobody waits.
@@ -60,7 +62,7 @@ func (g *Gateway) acquireFeed(storeID string) *feed {
 	defer g.mutex.Unlock()
 	f := g.feeds[storeID]
 	if f == nil {
-		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), g.streams)}
+		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
 		g.feeds[storeID] = f
 		f.unsubscribe = g.backend.Subscribe(storeID, f)
 	}
@@ -187,6 +189,7 @@ func (f *feed) flushOnce() (isDue bool) {
 		f.fail(err)
 		return false
 	}
+	f.reserveTail()
 	f.notifyWaiters()
 	duration := time.Since(start)
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
@@ -239,6 +242,7 @@ func (f *feed) fail(err error) {
 	for _, sink := range f.state.Close() {
 		sink.(*connection).fail(err)
 	}
+	f.tailMemory.Release()
 	f.notifyWaiters()
 }
 

@@ -151,6 +151,7 @@ func startFixtureWith(t *testing.T, config Config, startServer func(*httptest.Se
 	f := &fixture{t: t, ctx: ctx}
 	f.backend = &testBackend{cursors: []eventlog.Cursor{eventlog.StartCursor(testStoreID)}, random: rand.NewChaCha8([32]byte{})}
 	f.gateway = New(f.backend, config)
+	initialFreeSize, _ := f.gateway.Memory().GetStats()
 	f.server = httptest.NewUnstartedServer(f.gateway)
 	f.server.Listener = f.gateway.LimitListener(f.server.Listener)
 	startServer(f.server)
@@ -161,6 +162,10 @@ func startFixtureWith(t *testing.T, config Config, startServer func(*httptest.Se
 		require.Nil(t, f.backend.getListener())
 		require.Zero(t, f.gateway.ConnectionCount())
 		f.waitUntil(func() bool { return f.gateway.queuedSize.Load() == 0 })
+		f.waitUntil(func() bool {
+			freeSize, _ := f.gateway.Memory().GetStats()
+			return freeSize == initialFreeSize
+		})
 	})
 	return f
 }

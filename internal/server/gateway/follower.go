@@ -52,9 +52,10 @@ func (f *Follower) Close() {
 	f.feed.gateway.releaseFeed(f.feed)
 }
 
-// Next waits for events or a change of status. After an error the cursor is
-// unchanged, so Next may be called again if ctx has ended.
-func (f *Follower) Next(ctx context.Context) (Batch, error) {
+// Next waits for events or a change of status. It calls admit with each block of events,
+// as it is stored, before it allocates memory for it. After an error the cursor is
+// unchanged, so Next may be called again if ctx has ended or admit has failed.
+func (f *Follower) Next(ctx context.Context, admit func(eventlog.Block) error) (Batch, error) {
 	for {
 		f.feed.mutex.Lock()
 		state, err := f.feed.state, f.feed.err
@@ -64,6 +65,9 @@ func (f *Follower) Next(ctx context.Context) (Batch, error) {
 
 		if err == nil && action == delivery.ActionReadLog {
 			block, err = f.feed.gateway.log.ReadAfter(ctx, f.feed.storeID, f.cursor.Seq)
+		}
+		if err == nil && action != delivery.ActionWait {
+			err = admit(block)
 		}
 		if action == delivery.ActionWait {
 			block = eventlog.Block{Start: f.cursor, End: f.cursor}

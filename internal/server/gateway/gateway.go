@@ -14,6 +14,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -27,8 +28,8 @@ import (
 	"time"
 
 	"github.com/lxzan/gws"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -61,16 +62,16 @@ type Gateway struct {
 	limiter  *admission.PushLimiter
 	streams  delivery.StreamPool
 	flushes  flushQueue
-	// inbound holds the bytes of large messages that are being received.
-	inbound *semaphore.Weighted
+	memory   memoryUses
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
-	mutex       sync.Mutex
-	feeds       map[string]*feed
-	connections map[*connection]struct{}
-	isDraining  bool
-	readers     sync.WaitGroup
+	mutex           sync.Mutex
+	feeds           map[string]*feed
+	connections     map[*connection]struct{}
+	httpReaderCount int
+	isDraining      bool
+	readers         sync.WaitGroup
 }
 
 // New returns a gateway to the stores of cluster.
@@ -87,17 +88,21 @@ func New(cluster backend.Backend, config Config) *Gateway {
 		lane:    admission.NewLane(config.GetNetworkDelay),
 		gate:    admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
 		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
-		inbound: semaphore.NewWeighted(max(config.MemoryBudget/inboundDivisor, 2*wire.MaxClientEnvelopeSize)),
+		memory:  addMemoryUses(config.Memory),
 	}
+	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount = coreCount
 	g.budget = admission.NewFlushBudget(g.lane)
 	var lane logread.Lane
 	if !config.Tuning.DisableLane {
 		lane = g.lane
 	}
-	g.log = logread.New(cluster, lane, config.getBlockCacheSize(0))
+	g.log = logread.New(cluster, lane, config.Memory, 0)
+	if !config.Tuning.DisableBlockCache {
+		g.lendMemoryToCache()
+	}
 	if !config.Tuning.DisableStreams {
-		g.streams = &streamPool{slots: semaphore.NewWeighted(config.MemoryBudget / streamDivisor / streamSize)}
+		g.streams = &streamPool{use: g.memory.streams}
 	}
 	g.metrics = newMetrics(g)
 	return g
@@ -105,6 +110,9 @@ func New(cluster backend.Backend, config Config) *Gateway {
 
 // Log returns the node's reader of confirmed events.
 func (g *Gateway) Log() *logread.Reader { return g.log }
+
+// Memory returns the node's account.
+func (g *Gateway) Memory() *memory.Account { return g.config.Memory }
 
 // GetLaneDelay estimates how long a read of history waits on this node.
 func (g *Gateway) GetLaneDelay() time.Duration { return g.lane.GetDelay() }
@@ -132,10 +140,10 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "expected a WebSocket upgrade with the subprotocol "+wire.Subprotocol)
 		return
 	}
-	accepted := &connection{gateway: g}
-	if code, reason := g.addConnection(accepted); code != "" {
+	accepted := &connection{gateway: g, reservation: g.memory.connections.NewReservation(unknownStoreID)}
+	if err := g.addConnection(accepted); err != nil {
 		response.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxUpgradeRetryAfterS)))
-		g.refuseUpgrade(response, http.StatusServiceUnavailable, code, reason)
+		g.refuseUpgrade(response, http.StatusServiceUnavailable, encodeError(err).GetCode(), err.Error())
 		return
 	}
 	conn, _, err := http.NewResponseController(response).Hijack()
@@ -166,34 +174,60 @@ func (g *Gateway) refuseUpgrade(response http.ResponseWriter, status int, code, 
 	_ = json.NewEncoder(response).Encode(apiwire.ErrorResponse{Error: &apiwire.Error{Code: code, Message: reason}})
 }
 
-// addConnection returns an error code and its reason if there is no room for added.
-func (g *Gateway) addConnection(added *connection) (code, reason string) {
+// reserveConnection applies the limits that devices and HTTP readers share. It requires g.mutex.
+func (g *Gateway) reserveConnection(reservation *memory.Reservation, size int) error {
+	if len(g.connections)+g.httpReaderCount >= g.config.MaxConnectionCount {
+		return fmt.Errorf("%w of %d connections", ErrConnectionLimit, g.config.MaxConnectionCount)
+	}
+	return reservation.GrowTo(size)
+}
+
+func (g *Gateway) addConnection(added *connection) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch {
-	case g.isDraining:
-		return wire.CodeUnavailable, errDraining.Error()
-	case len(g.connections) >= g.config.MaxConnectionCount:
-		return wire.CodeOverloaded, "the node is at its limit of " + strconv.Itoa(g.config.MaxConnectionCount) + " connections"
+	if g.isDraining {
+		return errDraining
+	}
+	if err := g.reserveConnection(&added.reservation, connectionSize); err != nil {
+		return err
 	}
 	g.connections[added] = struct{}{}
-	g.applyConnectionCount()
+	g.budget.SetConnectionCount(len(g.connections))
 	g.readers.Add(1)
-	return "", ""
+	return nil
 }
 
 func (g *Gateway) removeConnection(removed *connection) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.connections, removed)
-	g.applyConnectionCount()
+	removed.reservation.Release()
+	g.budget.SetConnectionCount(len(g.connections))
 	g.readers.Done()
 }
 
-// applyConnectionCount requires g.mutex.
-func (g *Gateway) applyConnectionCount() {
-	g.log.ResizeCache(g.config.getBlockCacheSize(len(g.connections)))
-	g.budget.SetConnectionCount(len(g.connections))
+// AdmitReader counts an HTTP read of a store as a connection. Unless it fails, release must follow.
+func (g *Gateway) AdmitReader(storeID string) (release func(), err error) {
+	reservation := g.memory.connections.NewReservation(storeID)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.reserveConnection(&reservation, RequestSize); err != nil {
+		g.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
+		return nil, err
+	}
+	g.httpReaderCount++
+	return func() {
+		reservation.Release()
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.httpReaderCount--
+	}, nil
+}
+
+func (g *Gateway) countHTTPReaders() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.httpReaderCount
 }
 
 func (g *Gateway) startDrain() []*connection {
@@ -239,25 +273,4 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// streamPool implements delivery.StreamPool.
-type streamPool struct {
-	slots *semaphore.Weighted
-	idle  sync.Pool
-}
-
-func (p *streamPool) Acquire() *delivery.Stream {
-	if !p.slots.TryAcquire(1) {
-		return nil
-	}
-	if stream, isFound := p.idle.Get().(*delivery.Stream); isFound {
-		return stream
-	}
-	return delivery.NewStream()
-}
-
-func (p *streamPool) Release(stream *delivery.Stream) {
-	p.idle.Put(stream)
-	p.slots.Release(1)
 }

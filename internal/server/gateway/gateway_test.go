@@ -166,7 +166,9 @@ func TestBadInputAffectsOnlyItsConnection(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 
 	require.Zero(t, f.backend.getHead().Seq)
-	require.True(t, f.gateway.inbound.TryAcquire(DefaultMemoryBudget/inboundDivisor), "all reservations are released")
+	wholeShare := f.gateway.memory.incoming.NewReservation(testStoreID)
+	f.waitUntil(func() bool { return wholeShare.GrowTo(defaultMemorySize/2) == nil })
+	defer wholeShare.Release()
 	bystander.send(newPush(f.backend.newRecords(1, 10)...))
 	bystander.receiveUntil(func(*wire.ServerMessage) bool { return bystander.cursor.Seq == 1 })
 
@@ -333,8 +335,9 @@ func TestFollower(t *testing.T) {
 	follower, err := f.gateway.Follow(testStoreID, cursor)
 	require.NoError(t, err)
 	defer follower.Close()
+	admitAll := func(eventlog.Block) error { return nil }
 	readBatch := func() Batch {
-		batch, err := follower.Next(f.ctx)
+		batch, err := follower.Next(f.ctx, admitAll)
 		require.NoError(t, err)
 		require.Equal(t, cursor, batch.Block.Start)
 		cursor = cursor.Advance(batch.Block.Data, batch.Block.EventCount())
@@ -348,7 +351,7 @@ func TestFollower(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, time.Millisecond)
 	defer cancel()
-	_, err = follower.Next(ctx)
+	_, err = follower.Next(ctx, admitAll)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	f.backend.getListener().OnStatus(backend.ErrUnavailable)
@@ -357,6 +360,6 @@ func TestFollower(t *testing.T) {
 	require.True(t, readBatch().IsCaughtUp)
 
 	f.gateway.Close()
-	_, err = follower.Next(f.ctx)
+	_, err = follower.Next(f.ctx, admitAll)
 	require.ErrorIs(t, err, backend.ErrUnavailable)
 }

@@ -69,6 +69,13 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		}
 	}
 
+	c.socket.setStoreID(storeID)
+	c.reservation.Release()
+	c.reservation = g.memory.connections.NewReservation(storeID)
+	if err := c.reservation.GrowTo(connectionSize); err != nil {
+		return err
+	}
+
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
 	c.cancelHandshake.Store(&cancel)

@@ -3,10 +3,19 @@ package gateway
 import (
 	"math"
 	"net"
+	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/server/rawsocket"
 )
+
+// maxUnsentSize bounds what the kernel holds beyond the data in flight. A slow connection
+// then shows up in this process, and does not take megabytes of a cgroup's memory.
+const maxUnsentSize = 128 << 10
 
 // getMaxSocketCount returns how many file descriptors clients may hold. The rest
 // stay available for storage and peers.
@@ -21,7 +30,7 @@ func getMaxSocketCount() int {
 // clients hold their whole share of the process's file descriptors. Devices get a
 // proper refusal well before that, at Config.MaxConnectionCount.
 func (g *Gateway) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics, getPeerCount: g.config.GetPeerCount}
+	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics, idleSockets: g.memory.idleSockets, getPeerCount: g.config.GetPeerCount}
 }
 
 type limitedListener struct {
@@ -29,6 +38,7 @@ type limitedListener struct {
 	maxCount     int64
 	openCount    atomic.Int64
 	metrics      *metrics
+	idleSockets  *memory.Use
 	getPeerCount func() int
 }
 
@@ -49,6 +59,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return accepted, err
 		}
 		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() {
+			setSocketOption(tcpConn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 			return &countedConn{TCPConn: tcpConn, listener: l}, nil
 		}
 		l.openCount.Add(-1)
@@ -62,6 +73,30 @@ type countedConn struct {
 	*net.TCPConn
 	listener *limitedListener
 	isClosed atomic.Bool
+
+	mutex      sync.Mutex
+	idleMemory memory.Reservation
+}
+
+// TrackIdleSocket is the http.Server.ConnState for the connections of LimitListener. It
+// reserves their memory while they have no request, and closes those that get none.
+func TrackIdleSocket(conn net.Conn, state http.ConnState) {
+	counted, isCounted := rawsocket.Unwrap(conn).(*countedConn)
+	if !isCounted {
+		return
+	}
+	counted.mutex.Lock()
+	defer counted.mutex.Unlock()
+	counted.idleMemory.Release()
+	if state != http.StateNew && state != http.StateIdle {
+		return
+	}
+	// With an owner for each state, idle connections cannot keep new ones out.
+	counted.idleMemory = counted.listener.idleSockets.NewReservation(state.String())
+	if counted.idleMemory.GrowTo(connectionSize) != nil {
+		counted.listener.metrics.refusals.WithLabelValues("socket_memory").Inc()
+		counted.Close()
+	}
 }
 
 func (c *countedConn) Close() error {

@@ -30,8 +30,9 @@ func newMetrics(g *Gateway) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read)
 	}
 
-	addGauge("connections", "Connected devices.", func() float64 { return float64(g.ConnectionCount()) })
-	addGauge("max_connections", "The limit on connected devices.", func() float64 { return float64(g.config.MaxConnectionCount) })
+	addGauge("connections", "Connected devices and HTTP readers.", func() float64 { return float64(g.ConnectionCount() + g.countHTTPReaders()) })
+	addGauge("http_readers", "Running HTTP reads of events.", func() float64 { return float64(g.countHTTPReaders()) })
+	addGauge("max_connections", "The limit on connections.", func() float64 { return float64(g.config.MaxConnectionCount) })
 	addGauge("feeds", "Stores that this node follows for its clients.", func() float64 { return float64(g.countFeeds()) })
 	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
 	addGauge("catch_up_limit_bytes_per_second", "The current rate limit of reads of history.", func() float64 {

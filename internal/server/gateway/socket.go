@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 )
 
@@ -23,9 +24,6 @@ const (
 	maxQueuedSize       = 48 << 20
 	maxQueuedChunkCount = 1 << 14
 	writeBufferSize     = 32 << 10
-	// maxUnsentSize bounds what the kernel holds beyond the data in flight, so that
-	// a slow connection shows up in the socket's queue.
-	maxUnsentSize = 128 << 10
 
 	// The first byte of an unfragmented WebSocket frame (RFC 6455, section 5.2).
 	binaryFrame = 0x82
@@ -42,9 +40,12 @@ type socket struct {
 	owner      *connection
 	queuedSize atomic.Int64
 
-	mutex     sync.Mutex
-	direct    rawsocket.Writer
-	queue     [][]byte
+	mutex  sync.Mutex
+	direct rawsocket.Writer
+	queue  [][]byte
+	// buffers holds the memory of each part of queue, which is charged to storeID.
+	buffers   []*memory.Buffer
+	storeID   string
 	isWriting bool // the goroutine is running
 	// isFinished discards further writes. isClosing also closes Conn once the queue is empty.
 	isFinished, isClosing bool
@@ -57,18 +58,27 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	defer s.mutex.Unlock()
 	s.Conn, s.owner = conn, owner
 	s.direct.Open(conn)
-	if source, hasDescriptor := rawsocket.Unwrap(conn).(syscall.Conn); hasDescriptor {
-		if raw, err := source.SyscallConn(); err == nil {
-			// Neither option affects correctness. Heartbeats make TCP's keep-alives redundant.
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
-				_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
-			})
-		}
-	}
+	// Heartbeats make TCP's keep-alives redundant.
+	setSocketOption(conn, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
 	if s.isFinished {
 		conn.Close()
 	}
+}
+
+// setSocketOption is for options that do not affect correctness.
+func setSocketOption(conn net.Conn, level, option, value int) {
+	if source, hasDescriptor := rawsocket.Unwrap(conn).(syscall.Conn); hasDescriptor {
+		if raw, err := source.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), level, option, value) })
+		}
+	}
+}
+
+// setStoreID may be called only by the connection's reader.
+func (s *socket) setStoreID(storeID string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.storeID = storeID
 }
 
 // Write queues a copy of data. The WebSocket library calls it with a whole
@@ -112,15 +122,18 @@ func (s *socket) write(header, prefix, suffix []byte) {
 	if writtenSize == len(header)+len(prefix)+len(suffix) {
 		return
 	}
-	if s.queuedSize.Load() > maxQueuedSize || len(s.queue) > maxQueuedChunkCount {
+	// A live connection gets one frame beyond its store's share, which many stores could multiply.
+	g := s.owner.gateway
+	lacksMemory := len(prefix)+len(suffix) > smallEnvelopeSize && g.config.Memory.IsExhausted()
+	if s.queuedSize.Load() > maxQueuedSize || len(s.queue) > maxQueuedChunkCount || lacksMemory {
 		s.abortLocked()
 		return
 	}
-	for _, part := range [...][]byte{append([]byte(nil), header...), prefix, suffix} {
-		skipSize := min(writtenSize, len(part))
+	for _, whole := range [...][]byte{append([]byte(nil), header...), prefix, suffix} {
+		skipSize := min(writtenSize, len(whole))
 		writtenSize -= skipSize
-		if part = part[skipSize:]; len(part) > 0 {
-			s.queue = append(s.queue, part)
+		if part := whole[skipSize:]; len(part) > 0 {
+			s.queue, s.buffers = append(s.queue, part), append(s.buffers, g.memory.unsent.RetainSlice(s.storeID, whole))
 			s.addQueuedSize(len(part))
 		}
 	}
@@ -133,6 +146,13 @@ func (s *socket) write(header, prefix, suffix []byte) {
 func (s *socket) addQueuedSize(size int) {
 	s.queuedSize.Add(int64(size))
 	s.owner.gateway.queuedSize.Add(int64(size))
+}
+
+func (s *socket) releaseDequeuedBuffers() {
+	for len(s.buffers) > len(s.queue) {
+		s.buffers[0].Release()
+		s.buffers[0], s.buffers = nil, s.buffers[1:]
+	}
 }
 
 func (s *socket) runWriter() {
@@ -157,8 +177,9 @@ func (s *socket) fillBuffer(buffer []byte) (size int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	size, _ = (*net.Buffers)(&s.queue).Read(buffer)
+	s.releaseDequeuedBuffers()
 	if size == 0 {
-		s.queue, s.isWriting = nil, false
+		s.queue, s.buffers, s.isWriting = nil, nil, false
 		if s.isClosing {
 			s.abortLocked()
 		}
@@ -192,6 +213,7 @@ func (s *socket) abortLocked() {
 		s.addQueuedSize(-len(part))
 	}
 	s.queue, s.isFinished = nil, true
+	s.releaseDequeuedBuffers()
 	if s.Conn != nil {
 		rawsocket.Unwrap(s.Conn).Close() // closing a TLS connection would write, and might block
 	}

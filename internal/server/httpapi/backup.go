@@ -101,6 +101,9 @@ func (s *Server) newMessageHandler(endpointName string, maxBodySize int, handle 
 			if err == nil {
 				body, err = handle(request.Context(), body)
 			}
+			if err == nil {
+				err = reserveBuffer(&current.responseMemory, cap(body))
+			}
 			if err != nil {
 				return err
 			}

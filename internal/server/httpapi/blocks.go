@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -38,18 +39,52 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 		return err
 	}
 	read.setStreamHeaders(current.response, apiwire.BlocksContentType)
-	var encoded []byte
 	for seq := read.start.Seq; seq < read.getEndSeq() && ctx.Err() == nil; {
-		block, err := read.log.ReadAfter(ctx, read.storeID, seq)
+		block, buffer, err := current.retainBlock(ctx, read.log.ReadAfter, seq)
 		if err != nil {
 			return err
 		}
-		encoded, seq = apiwire.AppendBlock(encoded[:0], block), block.End.Seq
-		if err := current.writeBody(encoded); err != nil {
+		seq, err = block.End.Seq, current.writeBlock(block)
+		if buffer.Release(); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// blockKey identifies interchangeable blocks.
+type blockKey struct {
+	rangeKey
+	isCompressed bool
+}
+
+type blockReader func(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error)
+
+// retainBlock reads a block, whose data is in a buffer that all its readers share.
+// The caller must release that.
+func (e *exchange) retainBlock(ctx context.Context, read blockReader, seq uint64) (retained eventlog.Block, buffer *memory.Buffer, err error) {
+	err = e.prepareBody(ctx, func() error {
+		block, err := read(ctx, e.storeID, seq)
+		if err != nil {
+			return err
+		}
+		key := blockKey{rangeKey{e.storeID, block.Start, block.End}, block.IsCompressed}
+		if buffer = e.server.memory.responseBodies.FindBuffer(key); buffer == nil {
+			if err := reserveBuffer(&e.responseMemory, cap(block.Data)); err != nil {
+				return err
+			}
+			buffer = e.responseMemory.ShareBuffer(key, block.Data)
+		}
+		retained = block
+		retained.Data = buffer.Data
+		return nil
+	})
+	e.responseMemory.Release()
+	return retained, buffer, err
+}
+
+func (e *exchange) writeBlock(block eventlog.Block) error {
+	return e.writeBody(apiwire.AppendBlockHeader(nil, block), block.Data)
 }
 
 // serveNextBlock redirects to the permanent URL of the block after the start position.
@@ -64,12 +99,13 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 		current.response.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	block, err := read.log.ReadAfter(ctx, read.storeID, read.start.Seq)
+	block, buffer, err := current.retainBlock(ctx, read.log.ReadAfter, read.start.Seq)
 	if err != nil {
 		return err
 	}
+	defer buffer.Release()
 	if !block.IsCompressed || read.IsLocal {
-		return current.writeBody(apiwire.AppendBlock(nil, block))
+		return current.writeBlock(block)
 	}
 	// A relative reference keeps a proxy's path prefix.
 	current.response.Header().Set("Location", "blocks/"+block.End.String())
@@ -91,24 +127,30 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 	if err != nil {
 		return err
 	}
-	block, err := s.clusterLog.ReadBefore(ctx, current.storeID, end.Seq)
-	if err != nil {
-		return err
-	}
-	if !block.IsCompressed || block.End != end {
-		return &apiwire.Error{
-			Status: http.StatusNotFound, Code: apiwire.CodeNotFound,
-			Message: fmt.Sprintf("no sealed block of store %q ends at seq %d on this node", current.storeID, end.Seq),
+	var body []byte
+	err = current.prepareBody(ctx, func() error {
+		block, err := s.clusterLog.ReadBefore(ctx, current.storeID, end.Seq)
+		if err != nil {
+			return err
 		}
-	}
-	body := apiwire.AppendBlock(nil, block)
-	if err := current.responseMemory.growTo(cap(body)); err != nil {
+		if !block.IsCompressed || block.End != end {
+			return &apiwire.Error{
+				Status: http.StatusNotFound, Code: apiwire.CodeNotFound,
+				Message: fmt.Sprintf("no sealed block of store %q ends at seq %d on this node", current.storeID, end.Seq),
+			}
+		}
+		if err = reserveBuffer(&current.responseMemory, len(block.Data)); err == nil {
+			body = apiwire.AppendBlock(nil, block)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	setContentHeaders(current.response, apiwire.BlocksContentType)
 	current.response.Header().Set("Cache-Control", "private, max-age=31536000, immutable")
 	// Replicas may compress the same events differently, so If-Range needs a hash of the bytes.
 	current.response.Header().Set("ETag", fmt.Sprintf(`"%016x"`, xxh3.Hash(body)))
-	http.ServeContent(pacedWriter{current.response}, current.request, "", time.Time{}, bytes.NewReader(body))
+	http.ServeContent(current.newBodyWriter(len(body)), current.request, "", time.Time{}, bytes.NewReader(body))
 	return nil
 }

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway"
 )
 
 var (
@@ -36,6 +38,8 @@ var errorClasses = []struct {
 	{eventlog.ErrHistoryMismatch, http.StatusConflict, wire.CodeHistoryMismatch},
 	{eventlog.ErrTooLarge, http.StatusRequestEntityTooLarge, wire.CodeTooLarge},
 	{eventlog.ErrInvalid, http.StatusBadRequest, wire.CodeInvalidRequest},
+	{memory.ErrExhausted, http.StatusServiceUnavailable, wire.CodeOverloaded},
+	{gateway.ErrConnectionLimit, http.StatusServiceUnavailable, wire.CodeOverloaded},
 	{errOverloaded, http.StatusServiceUnavailable, wire.CodeOverloaded},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, wire.CodeUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable, wire.CodeUnavailable},
@@ -87,7 +91,7 @@ func writeJSONStatus(response http.ResponseWriter, status int, value any) {
 	setContentHeaders(response, jsonContentType)
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	response.WriteHeader(status)
-	_, _ = pacedWriter{response}.Write(body) // It fails only if the client is gone.
+	_, _ = pacedWriter{ResponseWriter: response}.Write(body) // It fails only if the client is gone.
 }
 
 const jsonContentType = "application/json"

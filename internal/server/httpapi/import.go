@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -19,9 +21,6 @@ const (
 	// importWindowCount bounds the blocks of an import in each of its two stages,
 	// validation and replication.
 	importWindowCount = 8
-	// importMemorySize is reserved for each import. Typical blocks need less; the
-	// windows bound the largest ones.
-	importMemorySize = 4 * importWindowCount * eventlog.TargetBlockSize
 )
 
 // importedBlock is a block on its way through an import.
@@ -39,20 +38,19 @@ type blockImport struct {
 	*Server
 	storeID      string
 	maxBlockSize int
+	// reservation is nil if the caller has the whole input in reserved memory.
+	reservation *memory.Reservation
 	// head is the latest confirmed position that the import knows.
 	head                   eventlog.Cursor
 	validating, submitting []*importedBlock
 }
 
 func (s *Server) serveImport(ctx context.Context, current *exchange) error {
-	if err := current.requestMemory.growTo(importMemorySize); err != nil {
-		return err
-	}
 	head, err := s.clusterLog.readHead(ctx, current.storeID)
 	if err != nil {
 		return err
 	}
-	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize}
+	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize, reservation: &current.requestMemory}
 	if err := pipeline.importBlocks(ctx, bufio.NewReader(current.request.Body)); err != nil {
 		return err
 	}
@@ -63,6 +61,9 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) error {
 	var previousEnd *eventlog.Cursor
 	for {
+		if err := i.reserveNextBlock(ctx); err != nil {
+			return err
+		}
 		block, err := apiwire.ReadBlock(body, i.maxBlockSize)
 		if errors.Is(err, io.EOF) {
 			return i.drainWindows(ctx, 0)
@@ -87,6 +88,22 @@ func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) erro
 			return err
 		}
 	}
+}
+
+// reserveNextBlock empties the windows if the store's share of memory cannot hold them.
+func (i *blockImport) reserveNextBlock(ctx context.Context) error {
+	if i.reservation == nil {
+		return nil
+	}
+	// A block is read into one buffer and decoded into another.
+	readSize, windowSize := 2*i.maxBlockSize, 0
+	for _, block := range slices.Concat(i.validating, i.submitting) {
+		windowSize += len(block.Data)
+	}
+	if err := i.reservation.GrowTo(readSize + windowSize); err == nil || windowSize == 0 {
+		return err
+	}
+	return i.drainWindows(ctx, 0)
 }
 
 // drainWindows advances the oldest blocks until each stage holds at most maxCount.

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -24,10 +27,11 @@ const (
 // pageBuilder encodes a page while the log is scanned in either direction.
 type pageBuilder struct {
 	*logRead
-	body       []byte
-	cursor     eventlog.Cursor
-	eventCount int
-	scanSize   int
+	reservation *memory.Reservation
+	body        []byte
+	cursor      eventlog.Cursor
+	eventCount  int
+	scanSize    int
 }
 
 func (s *Server) servePage(ctx context.Context, current *exchange) error {
@@ -35,26 +39,40 @@ func (s *Server) servePage(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	page := &pageBuilder{logRead: read, body: []byte(`{"events":[`), cursor: read.start}
-	for !page.isFull() && page.hasMore() {
-		if page.IsBackward {
-			err = page.addPreviousBlock(ctx)
-		} else {
-			err = page.addNextBlock(ctx)
+	var body []byte
+	waitDeadline := time.Now().Add(read.Wait)
+	err = current.prepareBody(ctx, func() error {
+		page := &pageBuilder{logRead: read, reservation: &current.responseMemory, body: []byte(`{"events":[`), cursor: read.start}
+		err := page.addExistingEvents(ctx)
+		if err == nil && page.Wait > 0 && page.isWaiting() {
+			err = s.waitForEvents(ctx, page, waitDeadline)
 		}
-		if err = cmp.Or(err, current.responseMemory.growTo(cap(page.body))); err != nil {
+		// A short page needs no further memory.
+		if err != nil && (page.cursor == read.start || !errors.Is(err, memory.ErrExhausted)) {
 			return err
 		}
+		body = page.finishBody()
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	if page.Wait > 0 && page.isWaiting() {
-		if err := s.waitForEvents(ctx, page); err != nil {
-			return err
-		}
-	}
-	body := page.finishBody()
+	current.responseMemory.Resize(cap(body))
 	setContentHeaders(current.response, jsonContentType)
 	current.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	return current.writeBody(body)
+}
+
+func (p *pageBuilder) addExistingEvents(ctx context.Context) (err error) {
+	for err == nil && !p.isFull() && p.hasMore() {
+		if p.IsBackward {
+			err = p.addPreviousBlock(ctx)
+		} else {
+			err = p.addNextBlock(ctx)
+		}
+		p.reservation.Resize(cap(p.body))
+	}
+	return err
 }
 
 func (p *pageBuilder) isFull() bool {
@@ -87,19 +105,35 @@ func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.
 	p.body = apiwire.AppendEvent(p.body, event, cursor, apiwire.FramingDocument)
 }
 
-// reserveBody estimates the rest of an unfiltered page from block, so that the body is not copied as it grows.
-func (p *pageBuilder) reserveBody(block eventlog.Block) {
-	if p.Filter.IsEmpty() && p.eventCount == 0 && block.EventCount() > 0 {
+// admitBlock reserves the memory for scanning block. It estimates a whole unfiltered page
+// from the first block, so that the body is not copied as it grows.
+func (p *pageBuilder) admitBlock(block eventlog.Block) error {
+	textSize, growth := apiwire.EstimateTextSize(block), 0
+	if p.Filter.IsEmpty() && p.eventCount == 0 {
 		eventCount := min(uint64(cmp.Or(p.Limit, defaultPageEventCount)), max(p.getEndSeq(), p.cursor.Seq)-min(p.getEndSeq(), p.cursor.Seq))
-		p.body = slices.Grow(p.body, int(min(eventCount*uint64(apiwire.EstimateTextSize(block)/block.EventCount()), maxPageSize)))
+		growth = int(min(eventCount*uint64(textSize/block.EventCount()), maxPageSize))
 	}
+	err := reserveBuffer(p.reservation, cap(p.body)+max(growth, textSize)+estimateDecodedSize(block))
+	if err == nil {
+		p.body = slices.Grow(p.body, growth)
+	}
+	return err
+}
+
+// readPlainBlock returns the uncompressed block that read finds at the cursor.
+func (p *pageBuilder) readPlainBlock(ctx context.Context, read blockReader) (eventlog.Block, error) {
+	block, err := read(ctx, p.storeID, p.cursor.Seq)
+	if err == nil {
+		err = p.admitBlock(block)
+	}
+	if err != nil {
+		return eventlog.Block{}, err
+	}
+	return p.log.Decompress(p.storeID, block)
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
-	block, err := p.log.ReadAfter(ctx, p.storeID, p.cursor.Seq)
-	if err == nil {
-		block, err = p.log.Decompress(p.storeID, block)
-	}
+	block, err := p.readPlainBlock(ctx, p.log.ReadAfter)
 	if err == nil && block.Start != p.cursor {
 		block, err = block.SliceAfter(p.cursor.Seq)
 	}
@@ -111,7 +145,6 @@ func (p *pageBuilder) addNextBlock(ctx context.Context) error {
 
 // addBlock scans an uncompressed block that starts at the cursor.
 func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
-	p.reserveBody(block)
 	p.cursor, err = p.scanForward(block, func(scan *blockScan) bool {
 		p.addEvent(&scan.Record.Event, scan.getCursor)
 		return !p.isFull() && scan.Record.Seq < p.getEndSeq()
@@ -121,10 +154,7 @@ func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
 }
 
 func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
-	block, err := p.log.ReadBefore(ctx, p.storeID, p.cursor.Seq)
-	if err == nil {
-		block, err = p.log.Decompress(p.storeID, block)
-	}
+	block, err := p.readPlainBlock(ctx, p.log.ReadBefore)
 	if err == nil {
 		block, err = block.SliceUntil(p.cursor.Seq)
 	}
@@ -135,7 +165,6 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.reserveBody(block)
 	// A prefix hash can only be computed forward.
 	starts := make([]eventlog.Cursor, len(records))
 	for index, cursor := 0, block.Start; index < len(records); index++ {
@@ -152,17 +181,22 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 	return nil
 }
 
-// waitForEvents follows the store until page has an event or its wait has passed.
-func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder) error {
+// waitForEvents follows the store until page has an event or deadline has passed.
+func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline time.Time) error {
 	follower, err := s.config.Gateway.Follow(page.storeID, page.cursor)
 	if err != nil {
 		return err
 	}
 	defer follower.Close()
-	waitContext, cancel := context.WithTimeout(ctx, page.Wait)
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for page.isWaiting() {
-		batch, err := follower.Next(waitContext)
+		page.reservation.Release()
+		batch, err := follower.Next(waitContext, func(block eventlog.Block) error {
+			// After a refusal, the next attempt finds block among the existing events.
+			page.head = eventlog.Cursor{Seq: max(page.head.Seq, block.End.Seq)}
+			return page.admitBlock(block)
+		})
 		switch {
 		case err != nil && waitContext.Err() != nil:
 			return ctx.Err()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -71,16 +72,16 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	return nil
 }
 
-func readPush(request *http.Request, memory *reservation) (apiwire.Push, error) {
+func readPush(request *http.Request, reservation *memory.Reservation) (apiwire.Push, error) {
 	waitsForTurn, err := apiwire.ParseWaitForTurn(request.URL.RawQuery)
 	if err != nil {
 		return apiwire.Push{}, err
 	}
-	body, err := readBody(request, apiwire.MaxPushBodySize, memory)
+	body, err := readBody(request, apiwire.MaxPushBodySize, reservation)
 	if err != nil {
 		return apiwire.Push{}, err
 	}
-	if err := memory.growTo(pushMemoryFactor * len(body)); err != nil {
+	if err := reserveBuffer(reservation, pushMemoryFactor*len(body)); err != nil {
 		return apiwire.Push{}, err
 	}
 	// curl sends a file as its editor saved it.
@@ -171,10 +172,15 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 	// In log order, each block is decoded once.
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(push.results[a].Seq, push.results[b].Seq) })
 	var committed []eventlog.Record
+	reservation := s.memory.requestBodies.NewReservation(push.storeID)
+	defer reservation.Release()
 	for _, index := range indexes {
 		result := push.results[index]
 		if len(committed) == 0 || result.Seq > committed[len(committed)-1].Seq {
 			block, err := s.clusterLog.ReadBefore(ctx, push.storeID, result.Seq)
+			if err == nil {
+				err = reserveBuffer(&reservation, estimateDecodedSize(block))
+			}
 			if err == nil {
 				committed, err = block.AppendRecords(committed[:0], result.Seq-1)
 			}

@@ -2,9 +2,9 @@
 //
 // Every request is authorized before its body is read, and ends when its token
 // expires. Every read starts from a fresh head, so it includes each event that was
-// acknowledged before it. Buffers of request and response bodies count against a
-// budget, and a peer that transfers too slowly is disconnected. A Server is safe
-// for concurrent use.
+// acknowledged before it. Requests and their buffers count against their store's share
+// of the memory budget, and a peer that transfers too slowly is disconnected. A Server
+// is safe for concurrent use.
 package httpapi
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -38,7 +39,6 @@ import (
 const Prefix = "/v1/stores/"
 
 const (
-	defaultMemoryBudget = 256 << 20
 	// defaultBackendTimeout covers a leader election.
 	defaultBackendTimeout = 5 * time.Second
 	// replicaCacheSize keeps the read-ahead of a few concurrent local reads.
@@ -60,15 +60,12 @@ type Replica interface {
 // Config configures a Server. Backend, Gateway and Replica are required.
 type Config struct {
 	Backend backend.Backend
-	// Gateway shares its rate limits, block cache and live feeds.
+	// Gateway shares its limits, memory account, block cache and live feeds.
 	Gateway       *gateway.Gateway
 	Replica       Replica
 	Authenticator *auth.Authenticator
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
-	// MemoryBudget bounds the buffered bodies, in bytes: one half for requests and
-	// one for responses. The default is 256 MiB.
-	MemoryBudget int64
 	// BackendTimeout bounds one wait for a leader or a replica. The default is 5 s.
 	BackendTimeout time.Duration
 }
@@ -79,8 +76,7 @@ type Server struct {
 	// resources maps the path after the store ID, and then the method, to an endpoint.
 	resources            map[string]map[string]endpoint
 	clusterLog, localLog logSource
-	// The budgets are separate, so that stalled readers cannot block pushes.
-	requestBudget, responseBudget *semaphore.Weighted
+	memory               memoryUses
 	// importValidators leaves cores for live traffic during an import.
 	importValidators *semaphore.Weighted
 	requestCounter   *prometheus.CounterVec
@@ -101,7 +97,7 @@ type exchange struct {
 	grant    *auth.Grant
 	query    apiwire.Query
 	// These are released at the end of the request.
-	requestMemory, responseMemory reservation
+	requestMemory, responseMemory memory.Reservation
 	// hasResponded means that an error can no longer become the status.
 	hasResponded bool
 	// hasReportedEnd means that an endless body has told its reader why it ends.
@@ -115,23 +111,22 @@ type endpoint struct {
 	// parameters lists the query parameters. Any other is refused.
 	parameters []string
 	handle     func(context.Context, *exchange) error
+	// isReader counts the request as a connection, because its client decides how long it lasts.
+	isReader bool
 }
 
 // New returns a Server.
 func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
 	config.BackendTimeout = cmp.Or(config.BackendTimeout, defaultBackendTimeout)
-	// However small the budget, the largest valid request must fit.
-	budgetSize := max(config.MemoryBudget/2, pushMemoryFactor*apiwire.MaxPushBodySize)
+	account := config.Gateway.Memory()
 	replica := replicaSource{config.Replica}
 	s := &Server{
 		streamTexts:      newTextCache(),
 		config:           config,
 		clusterLog:       logSource{config.Backend, config.Gateway.Log(), config.BackendTimeout},
-		localLog:         logSource{replica, logread.New(replica, nil, replicaCacheSize), config.BackendTimeout},
-		requestBudget:    semaphore.NewWeighted(budgetSize),
-		responseBudget:   semaphore.NewWeighted(budgetSize),
+		localLog:         logSource{replica, logread.New(replica, nil, account, replicaCacheSize), config.BackendTimeout},
+		memory:           addMemoryUses(account),
 		importValidators: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		requestCounter: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "lineal_http_requests_total", Help: "Finished requests to the store endpoints, by endpoint and by error code or ok.",
@@ -140,15 +135,15 @@ func New(config Config) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.resources = map[string]map[string]endpoint{
 		"events": {
-			http.MethodGet:  {"page", auth.Read, apiwire.PageParameters, s.servePage},
-			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush},
+			http.MethodGet:  {"page", auth.Read, apiwire.PageParameters, s.servePage, true},
+			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush, false},
 		},
-		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead}},
-		"stream":     {http.MethodGet: {streamEndpointName, auth.Read, apiwire.StreamParameters, s.serveStream}},
-		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks}},
-		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock}},
-		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock}},
-		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport}},
+		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead, false}},
+		"stream":     {http.MethodGet: {streamEndpointName, auth.Read, apiwire.StreamParameters, s.serveStream, true}},
+		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks, true}},
+		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock, true}},
+		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock, true}},
+		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport, false}},
 	}
 	return s
 }
@@ -188,9 +183,10 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 // request is no exception: its client may have closed only its sending side.
 func (s *Server) serveExchange(current *exchange, endpointName string, handle func(*exchange) error) {
 	current.server = s
-	current.requestMemory.budget, current.responseMemory.budget = s.requestBudget, s.responseBudget
-	defer current.requestMemory.release()
-	defer current.responseMemory.release()
+	current.requestMemory = s.memory.requestBodies.NewReservation(current.storeID)
+	current.responseMemory = s.memory.responseBodies.NewReservation(current.storeID)
+	defer current.requestMemory.Release()
+	defer current.responseMemory.Release()
 	err := handle(current)
 	if err == nil {
 		s.requestCounter.WithLabelValues(endpointName, "ok").Inc()
@@ -249,6 +245,12 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
 		return err
 	}
+	release, err := s.admitRequest(current.storeID, target)
+	if err != nil {
+		current.response.Header().Set("Connection", "close")
+		return err
+	}
+	defer release()
 	ctx := current.request.Context()
 	if current.request.Method == http.MethodPost {
 		// A client that half-closes after its body still gets the outcome. Timeouts bound the work.

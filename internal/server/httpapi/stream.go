@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway"
@@ -19,7 +20,10 @@ const proxyBufferingHeader = "X-Accel-Buffering"
 // eventStream encodes the batches of a follower as Server-Sent Events.
 type eventStream struct {
 	*logRead
-	texts textCache
+	exchange *exchange
+	follower *gateway.Follower
+	// sharedText is set while the stream sends events that other streams may send too.
+	sharedText *memory.Buffer
 	// cursor is the position of the scan, and sentCursor the last one that the reader got.
 	cursor, sentCursor eventlog.Cursor
 	// status is the last KindCaughtUp or KindStale, or empty while the reader catches up.
@@ -52,8 +56,8 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	read.setStreamHeaders(current.response, apiwire.StreamContentType)
 	current.response.Header().Set(proxyBufferingHeader, "no")
 
-	stream := &eventStream{logRead: read, texts: s.streamTexts, cursor: read.start, sentCursor: read.start}
-	if err = stream.run(ctx, current, follower); err != nil && current.hasResponded {
+	stream := &eventStream{logRead: read, exchange: current, follower: follower, cursor: read.start, sentCursor: read.start}
+	if err = stream.run(ctx); err != nil && current.hasResponded {
 		reason := classifyError(cmp.Or(context.Cause(ctx), err))
 		isSent := current.flushText(apiwire.AppendStreamError(nil, reason, read.HasSignals)) == nil
 		current.hasReportedEnd = isSent && read.UntilSeq == nil
@@ -81,84 +85,128 @@ func (e *exchange) requestReconnect(failure *apiwire.Error) {
 	e.response.Header().Set("Content-Length", strconv.Itoa(announcedSize))
 	// The next attempt may reach another node.
 	e.response.Header().Set("Connection", "close")
-	_, _ = pacedWriter{e.response}.Write(body) // It fails only if the client is gone.
+	_, _ = pacedWriter{ResponseWriter: e.response}.Write(body) // It fails only if the client is gone.
 }
 
-func (s *eventStream) run(ctx context.Context, current *exchange, follower *gateway.Follower) error {
-	var text []byte
+func (s *eventStream) run(ctx context.Context) error {
+	var signals []byte
 	if s.IsFromHead {
 		// Without an ID, a reconnect would start at a later head and skip events.
-		text = s.appendSignal(text, apiwire.KindProgress)
+		signals = s.appendSignal(nil, apiwire.KindProgress)
 	}
-	for {
-		if err := current.flushText(text); err != nil || s.isComplete(s.cursor.Seq) {
-			return err
-		}
-		batch, err := waitForBatch(ctx, current, follower)
-		if err == nil {
-			text, err = s.encodeBatch(batch)
-		}
-		// The timer that cancels ctx can be late on a busy node.
-		if expiry := current.grant.ExpiresAt; !expiry.IsZero() && !time.Now().Before(expiry) {
-			return errTokenExpired
-		}
-		if err = cmp.Or(ctx.Err(), err); err != nil {
-			return err
-		}
+	err := s.exchange.flushText(signals)
+	for err == nil && !s.isComplete(s.cursor.Seq) {
+		err = s.sendNextBatch(ctx)
 	}
+	return err
 }
 
-func (e *exchange) flushText(text []byte) error {
-	if err := e.writeBody(text); err != nil {
+func (e *exchange) flushText(parts ...[]byte) error {
+	if err := e.writeBody(parts...); err != nil {
 		return err
 	}
 	return http.NewResponseController(e.response).Flush()
 }
 
-// waitForBatch sends keep-alives without interrupting follower, which would lose
-// its position in the queue of the catch-up lane.
-func waitForBatch(ctx context.Context, current *exchange, follower *gateway.Follower) (batch gateway.Batch, err error) {
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		batch, err = follower.Next(ctx)
+// sendNextBatch releases its buffers, so that an idle stream holds none.
+func (s *eventStream) sendNextBatch(ctx context.Context) error {
+	current := s.exchange
+	defer func() {
+		current.responseMemory.Release()
+		s.sharedText.Release()
+		s.sharedText = nil
 	}()
-	for {
-		select {
-		case <-finished:
-			return batch, err
-		case <-time.After(apiwire.KeepAliveInterval):
-			_ = current.flushText([]byte(": keep-alive\n\n")) // A failed write cancels ctx.
+	// Interrupting the follower instead would lose its position in the catch-up lane.
+	stopKeepAlives := callPeriodically(apiwire.KeepAliveInterval, func() {
+		_ = current.flushText([]byte(": keep-alive\n\n")) // A failed write cancels ctx.
+	})
+	var text, signals []byte
+	err := current.prepareBody(ctx, func() error {
+		batch, err := s.follower.Next(ctx, s.admitBlock)
+		if err == nil {
+			text, err = s.prepareText(batch.Block)
 		}
+		if err == nil {
+			signals = s.encodeSignals(batch)
+		}
+		return err
+	})
+	stopKeepAlives()
+	// The timer that cancels ctx can be late on a busy node.
+	if expiry := current.grant.ExpiresAt; !expiry.IsZero() && !time.Now().Before(expiry) {
+		return errTokenExpired
 	}
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return err
+	}
+	return current.flushText(text, signals)
 }
 
-// encodeEvents allocates its result, so that an idle stream holds no buffer.
-func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, err error) {
+// admitBlock reserves the memory for decompressing and encoding block.
+func (s *eventStream) admitBlock(block eventlog.Block) error {
+	if !block.IsCompressed && isCacheable(block) && s.canShareText(block) {
+		// Every live stream of the store gets this block at once, and only one encodes it.
+		return nil
+	}
+	return reserveBuffer(&s.exchange.responseMemory, block.PlainSize+apiwire.EstimateTextSize(block))
+}
+
+func (s *eventStream) canShareText(block eventlog.Block) bool {
+	return s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End.Seq-1)
+}
+
+// prepareText returns the events of block in reserved memory. Unless it fails, it moves the cursors.
+func (s *eventStream) prepareText(block eventlog.Block) (text []byte, err error) {
+	server, reservation := s.exchange.server, &s.exchange.responseMemory
+	key, isShared := rangeKey{s.storeID, block.Start, block.End}, s.canShareText(block)
+	cursor, sentCursor := block.End, block.End
+	if isShared && apiwire.EstimateTextSize(block) > unreservedSize {
+		s.sharedText = server.memory.responseBodies.FindBuffer(key)
+	}
+	switch {
+	case s.sharedText != nil:
+		reservation.Release()
+		s.cursor, s.sentCursor = cursor, sentCursor
+		return s.sharedText.Data, nil
+	case isShared:
+		text, err = server.streamTexts.getText(s.storeID, block, func() (text []byte, err error) {
+			text, _, _, err = s.encodeEvents(block)
+			return text, err
+		})
+	default:
+		text, cursor, sentCursor, err = s.encodeEvents(block)
+	}
+	// Line breaks in payloads can multiply the estimated size.
+	if err = cmp.Or(err, reserveBuffer(reservation, cap(text))); err != nil {
+		return nil, err
+	}
+	if isShared && cap(text) > unreservedSize {
+		s.sharedText = reservation.ShareBuffer(key, text)
+		text = s.sharedText.Data
+	}
+	reservation.Resize(min(reservation.Size(), cap(text)))
+	s.cursor, s.sentCursor = cursor, sentCursor
+	return text, nil
+}
+
+// encodeEvents also returns the next values of s.cursor and s.sentCursor.
+func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, cursor, sentCursor eventlog.Cursor, err error) {
 	if s.Filter.IsEmpty() {
 		text = make([]byte, 0, apiwire.EstimateTextSize(block))
 	}
-	s.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
+	sentCursor = s.sentCursor
+	cursor, err = s.scanForward(block, func(scan *blockScan) bool {
 		if event := &scan.Record.Event; s.Filter.Matches(event) {
-			s.sentCursor = scan.getCursor()
-			text = apiwire.AppendStreamEvent(text, event, s.sentCursor)
+			sentCursor = scan.getCursor()
+			text = apiwire.AppendStreamEvent(text, event, sentCursor)
 		}
 		return true
 	})
-	return text, err
+	return text, cursor, sentCursor, err
 }
 
-func (s *eventStream) encodeBatch(batch gateway.Batch) (text []byte, err error) {
-	block := batch.Block
-	if s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End.Seq) {
-		text, err = s.texts.getText(s.storeID, block, func() ([]byte, error) { return s.encodeEvents(block) })
-		s.cursor, s.sentCursor = block.End, block.End
-	} else {
-		text, err = s.encodeEvents(block)
-	}
-	if err != nil {
-		return nil, err
-	}
+// encodeSignals returns what follows the events of batch.
+func (s *eventStream) encodeSignals(batch gateway.Batch) (text []byte) {
 	s.head = eventlog.Cursor{Seq: max(s.head.Seq, batch.HeadSeq)}
 	if s.sentCursor != s.cursor {
 		text = s.appendSignal(text, apiwire.KindProgress)
@@ -175,7 +223,7 @@ func (s *eventStream) encodeBatch(batch gateway.Batch) (text []byte, err error) 
 		text = s.appendSignal(text, status)
 	}
 	s.status = status
-	return text, err
+	return text
 }
 
 func (s *eventStream) appendSignal(text []byte, kind apiwire.Kind) []byte {

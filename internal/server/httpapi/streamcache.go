@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,32 +16,30 @@ const (
 	maxCachedEventCount = 512
 )
 
-type textCacheKey struct {
-	storeID    string
-	start, end eventlog.Cursor
-}
-
 // textCache lets the live streams of a store encode each batch once between them.
 // It is safe for concurrent use.
 type textCache struct {
-	entries *lru.Cache[textCacheKey, func() ([]byte, error)]
+	entries *lru.Cache[rangeKey, func() ([]byte, error)]
 }
 
 func newTextCache() textCache {
-	entries, _ := lru.New[textCacheKey, func() ([]byte, error)](textCacheEntryCount) // It fails only for a size below 1.
+	entries, _ := lru.New[rangeKey, func() ([]byte, error)](textCacheEntryCount) // It fails only for a size below 1.
 	return textCache{entries}
 }
 
+func isCacheable(block eventlog.Block) bool {
+	return block.EventCount() <= maxCachedEventCount && block.PlainSize <= maxCachedPlainSize
+}
+
 // getText returns the result of encode, or of another caller's for the same block.
-// The result may be appended to, but not modified.
+// The result must not be modified.
 func (c textCache) getText(storeID string, block eventlog.Block, encode func() ([]byte, error)) ([]byte, error) {
-	if block.EventCount() > maxCachedEventCount || block.PlainSize > maxCachedPlainSize {
+	if !isCacheable(block) {
 		return encode()
 	}
 	getShared := sync.OnceValues(encode)
-	if previous, isFound, _ := c.entries.PeekOrAdd(textCacheKey{storeID, block.Start, block.End}, getShared); isFound {
+	if previous, isFound, _ := c.entries.PeekOrAdd(rangeKey{storeID, block.Start, block.End}, getShared); isFound {
 		getShared = previous
 	}
-	text, err := getShared()
-	return slices.Clip(text), err
+	return getShared()
 }

@@ -19,8 +19,7 @@ func TestTextCacheSharesOnlyTheSameSmallBlock(t *testing.T) {
 		return text
 	}
 	block := eventlog.Block{End: eventlog.Cursor{Seq: 2}}
-	first, second := append(getText("a", block), '1'), append(getText("a", block), '2')
-	require.Equal(t, []string{"a1", "a2"}, []string{string(first), string(second)})
+	require.Equal(t, []string{"a", "a"}, []string{string(getText("a", block)), string(getText("a", block))})
 	require.Equal(t, 1, encodeCount)
 
 	require.Equal(t, "b", string(getText("b", block)))

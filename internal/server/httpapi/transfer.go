@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -23,9 +23,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// writeChunkSize is the part of a response that must be written within stallTimeout.
 	writeChunkSize = minTransferRate * int(stallTimeout/time.Second)
-	// unreservedSize is the buffer that any request may hold, so that large transfers
-	// cannot block ordinary pushes and live streams. The connection limit bounds their sum.
-	unreservedSize = 16 << 10
+	// contendedStallTimeout replaces stallTimeout for a response whose memory others wait for.
+	contendedStallTimeout = 3 * time.Second
 )
 
 // pacedBody fails once the time spent waiting for a request body exceeds what its
@@ -75,31 +74,8 @@ func describeBodyError(err error) error {
 	return fmt.Errorf("read request body (%w): %w", err, eventlog.ErrInvalid)
 }
 
-// reservation is a request's share of a memory budget.
-type reservation struct {
-	budget *semaphore.Weighted
-	size   int
-}
-
-// growTo refuses instead of waiting: requests that each hold a part could deadlock.
-func (r *reservation) growTo(size int) error {
-	if size <= max(r.size, unreservedSize) {
-		return nil
-	}
-	if !r.budget.TryAcquire(int64(size - r.size)) {
-		return fmt.Errorf("no memory for a buffer of %d bytes: %w", size, errOverloaded)
-	}
-	r.size = size
-	return nil
-}
-
-func (r *reservation) release() {
-	r.budget.Release(int64(r.size))
-	r.size = 0
-}
-
 // readBody reserves memory as bytes arrive, so that a mere Content-Length costs nothing.
-func readBody(request *http.Request, maxSize int, memory *reservation) ([]byte, error) {
+func readBody(request *http.Request, maxSize int, reservation *memory.Reservation) ([]byte, error) {
 	if request.ContentLength > int64(maxSize) {
 		return nil, fmt.Errorf("request body has %d bytes, maximum %d: %w", request.ContentLength, maxSize, eventlog.ErrTooLarge)
 	}
@@ -107,7 +83,7 @@ func readBody(request *http.Request, maxSize int, memory *reservation) ([]byte, 
 	for {
 		if len(body) == cap(body) {
 			capacity := min(max(2*len(body), 1<<10), maxSize+1)
-			if err := memory.growTo(capacity); err != nil {
+			if err := reserveBuffer(reservation, capacity); err != nil {
 				return nil, err
 			}
 			body = append(make([]byte, 0, capacity), body...)
@@ -125,13 +101,15 @@ func readBody(request *http.Request, maxSize int, memory *reservation) ([]byte, 
 }
 
 // pacedWriter disconnects a client that reads a response too slowly.
-type pacedWriter struct{ http.ResponseWriter }
+type pacedWriter struct {
+	http.ResponseWriter
+	// isContended, unless it is nil, reports whether others wait for the response's memory.
+	isContended func() bool
+}
 
 func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
-	controller := http.NewResponseController(w.ResponseWriter)
 	for chunk := range slices.Chunk(data, writeChunkSize) {
-		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // If the connection is closed, the write fails too.
-		size, err := w.ResponseWriter.Write(chunk)
+		size, err := w.writeChunk(chunk)
 		if writtenSize += size; err != nil {
 			return writtenSize, err
 		}
@@ -139,14 +117,58 @@ func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, nil
 }
 
-// writeBody sends the next part of a response, which holds its share of the memory
-// budget for as long as the client takes to read it.
-func (e *exchange) writeBody(data []byte) error {
-	if err := e.responseMemory.growTo(cap(data)); err != nil {
-		return err
+func (w pacedWriter) writeChunk(chunk []byte) (int, error) {
+	controller := http.NewResponseController(w.ResponseWriter)
+	_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // If the connection is closed, the write fails too.
+	if w.isContended != nil {
+		stop := callPeriodically(contendedStallTimeout, func() {
+			if w.isContended() {
+				_ = controller.SetWriteDeadline(time.Now())
+			}
+		})
+		defer stop()
 	}
-	defer e.responseMemory.release()
+	return w.ResponseWriter.Write(chunk)
+}
+
+// callPeriodically needs no goroutine between the calls of action. None runs after stop has returned.
+func callPeriodically(interval time.Duration, action func()) (stop func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			action()
+			timer.Reset(interval)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// newBodyWriter returns a writer for a buffer of size bytes.
+func (e *exchange) newBodyWriter(size int) pacedWriter {
+	writer := pacedWriter{ResponseWriter: e.response}
+	if size > unreservedSize {
+		writer.isContended = func() bool { return e.server.memory.responseBodies.IsContended(e.storeID) }
+	}
+	return writer
+}
+
+// writeBody sends the next parts of a response, whose memory the caller has reserved.
+func (e *exchange) writeBody(parts ...[]byte) error {
 	e.beginBody()
-	_, err := pacedWriter{e.response}.Write(data)
-	return err
+	for _, part := range parts {
+		if _, err := e.newBodyWriter(cap(part)).Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }

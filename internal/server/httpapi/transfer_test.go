@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -52,8 +53,8 @@ func TestTransfersNeedTheMinimumRate(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			connection := &slowConnection{bytesPerS: bytesPerS}
 			request := paceBody(connection, httptest.NewRequest(http.MethodPost, "/", io.LimitReader(connection, size)))
-			_, readError := readBody(request, size, &reservation{budget: semaphore.NewWeighted(2 * size)})
-			_, writeError := pacedWriter{connection}.Write(make([]byte, size))
+			_, readError := readBody(request, size, new(memory.NewAccount(8*size).AddUse("bodies", 1).NewReservation("")))
+			_, writeError := pacedWriter{ResponseWriter: connection}.Write(make([]byte, size))
 			if isAccepted {
 				require.NoError(t, readError)
 				require.NoError(t, writeError)
@@ -67,29 +68,49 @@ func TestTransfersNeedTheMinimumRate(t *testing.T) {
 
 func TestBodiesShareTheBudget(t *testing.T) {
 	const maxSize = 64 << 10
-	budget := semaphore.NewWeighted(maxSize + maxSize/2)
-	read := func(body io.Reader, contentLength int64) (*reservation, error) {
-		request, memory := httptest.NewRequest(http.MethodPost, "/", body), &reservation{budget: budget}
+	use := memory.NewAccount(4*maxSize).AddUse("bodies", 1)
+	read := func(body io.Reader, contentLength int64) (*memory.Reservation, error) {
+		request, reservation := httptest.NewRequest(http.MethodPost, "/", body), new(use.NewReservation(""))
 		request.ContentLength = contentLength
-		_, err := readBody(request, maxSize, memory)
-		return memory, err
+		_, err := readBody(request, maxSize, reservation)
+		return reservation, err
 	}
 	largest := strings.Repeat("x", maxSize)
 
 	announced, err := read(strings.NewReader(""), maxSize)
 	require.NoError(t, err)
-	assert.Zero(t, announced.size, "a Content-Length alone reserves nothing")
+	assert.Zero(t, announced.Size(), "a Content-Length alone reserves nothing")
 	_, err = read(strings.NewReader(""), maxSize+1)
 	require.ErrorIs(t, err, eventlog.ErrTooLarge)
 
 	first, err := read(strings.NewReader(largest), -1)
 	require.NoError(t, err)
 	second, err := read(strings.NewReader(largest), -1)
-	require.ErrorIs(t, err, errOverloaded)
+	require.ErrorIs(t, err, memory.ErrExhausted)
 	_, err = read(strings.NewReader(largest[:unreservedSize/2]), -1)
 	require.NoError(t, err, "a small body does not need the exhausted budget")
-	first.release()
-	second.release()
+	first.Release()
+	second.Release()
 	_, err = read(strings.NewReader(largest+"x"), -1)
 	require.ErrorIs(t, err, eventlog.ErrTooLarge)
+}
+
+// pipeResponse writes to a connection.
+type pipeResponse struct {
+	http.ResponseWriter
+	net.Conn
+}
+
+func (r pipeResponse) Write(data []byte) (int, error) { return r.Conn.Write(data) }
+
+func TestStalledResponseYieldsContendedMemory(t *testing.T) {
+	for isContended, expectedDuration := range map[bool]time.Duration{false: stallTimeout, true: contendedStallTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _ := net.Pipe()
+			startTime := time.Now()
+			_, err := pacedWriter{pipeResponse{Conn: conn}, func() bool { return isContended }}.Write([]byte("x"))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		})
+	}
 }

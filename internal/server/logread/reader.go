@@ -16,12 +16,15 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
 	// readAheadSize is the size that a forward read requests from the source.
 	readAheadSize = 512 << 10
+	// estimatedReadSize is reserved for a read whose size is not yet known.
+	estimatedReadSize = readAheadSize + eventlog.TargetBlockSize
 	// readTimeout bounds a shared read, which outlives the caller that started it.
 	readTimeout = 10 * time.Second
 )
@@ -50,13 +53,16 @@ type Reader struct {
 	plainBlocks *lru.Cache[plainKey, eventlog.Block]
 	// decoders keeps a burst of cursor checks from occupying every core.
 	decoders *semaphore.Weighted
+	// These are separate, because a cursor check holds its memory while it waits for a load.
+	loadMemory, checkMemory *memory.Use
 }
 
 // New returns a Reader that caches up to cacheSize bytes. lane may be nil.
-func New(source Source, lane Lane, cacheSize int) *Reader {
+func New(source Source, lane Lane, account *memory.Account, cacheSize int) *Reader {
 	r := &Reader{
 		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		loadMemory: account.AddUse("log_reads", 0.25), checkMemory: account.AddUse("cursor_checks", 0.25),
 	}
 	r.ResizeCache(cacheSize)
 	return r
@@ -102,15 +108,22 @@ func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head e
 	if seq == head.Seq {
 		return head, nil
 	}
+	reservation := r.checkMemory.NewReservation(storeID)
+	if err := reservation.WaitForSize(ctx, estimatedReadSize); err != nil {
+		return eventlog.Cursor{}, err
+	}
+	defer reservation.Release()
 	// The caller usually reads this block next.
 	block, err := r.read(ctx, storeID, seq+1, 0)
 	if err != nil || block.Start.Seq == seq {
 		return block.Start, err
 	}
+	reservation.Resize(cap(block.Data))
 	if err := r.decoders.Acquire(ctx, 1); err != nil {
 		return eventlog.Cursor{}, err
 	}
 	defer r.decoders.Release(1)
+	reservation.Resize(cap(block.Data) + block.PlainSize)
 	if block, err = r.Decompress(storeID, block); err == nil {
 		block, err = block.SliceAfter(seq)
 	}
@@ -174,6 +187,11 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if seq == 0 {
 		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
 	}
+	reservation := r.loadMemory.NewReservation(storeID)
+	if err := reservation.WaitForSize(ctx, estimatedReadSize); err != nil {
+		return eventlog.Block{}, err
+	}
+	defer reservation.Release()
 	isPaused := maxSize > 0 && !r.cache.allowReadAhead()
 	if isPaused {
 		maxSize = 0

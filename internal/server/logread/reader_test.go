@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -59,7 +60,7 @@ func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, ma
 
 func TestVerify(t *testing.T) {
 	source := newTestSource()
-	reader, staleHead := New(source, nil, 1<<20), source.cursors[50]
+	reader, staleHead := New(source, nil, memory.NewAccount(1<<30), 1<<20), source.cursors[50]
 	for _, cursor := range source.cursors {
 		require.NoError(t, reader.Verify(t.Context(), storeID, cursor, staleHead))
 		cursor.Hash++
@@ -77,7 +78,7 @@ func TestConcurrentReadersShareReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource()
 		source.readDelay = time.Second
-		reader := New(source, nil, 1<<20)
+		reader := New(source, nil, memory.NewAccount(1<<30), 1<<20)
 		var readers sync.WaitGroup
 		readers.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -103,7 +104,7 @@ func TestConcurrentReadersShareReads(t *testing.T) {
 func TestCacheStaysWithinSize(t *testing.T) {
 	for _, cacheSize := range []int{0, 2000} {
 		source := newTestSource()
-		reader := New(source, nil, cacheSize)
+		reader := New(source, nil, memory.NewAccount(1<<30), cacheSize)
 		for seq := uint64(105); seq > 0; seq-- {
 			block, err := reader.ReadBefore(t.Context(), storeID, seq)
 			require.NoError(t, err)
@@ -116,7 +117,7 @@ func TestCacheStaysWithinSize(t *testing.T) {
 
 func TestResizeCacheEvictsLeastRecentlyUsedBlocks(t *testing.T) {
 	source := newTestSource()
-	reader := New(source, nil, 1<<20)
+	reader := New(source, nil, memory.NewAccount(1<<30), 1<<20)
 	isCached := func(seq uint64) bool {
 		readCount := source.readCount.Load()
 		_, err := reader.ReadBefore(t.Context(), storeID, seq)
@@ -135,7 +136,7 @@ func TestResizeCacheEvictsLeastRecentlyUsedBlocks(t *testing.T) {
 
 func TestReadAheadPausesWhenWasted(t *testing.T) {
 	source := newTestSource()
-	reader := New(source, nil, 0)
+	reader := New(source, nil, memory.NewAccount(1<<30), 0)
 	for seq := uint64(0); seq < 100; seq += blockEventCount {
 		_, err := reader.ReadAfter(t.Context(), storeID, seq)
 		require.NoError(t, err)

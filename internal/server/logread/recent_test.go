@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -13,7 +14,7 @@ func TestLaggingReadersShareCompressedBlocks(t *testing.T) {
 		data := make([]byte, (endSeq-startSeq)<<10)
 		return eventlog.Block{Start: eventlog.Cursor{Seq: startSeq}, End: eventlog.Cursor{Seq: endSeq}, Data: data, PlainSize: len(data)}
 	}
-	reader := New(nil, nil, 1<<20)
+	reader := New(nil, nil, memory.NewAccount(1<<30), 1<<20)
 	first := reader.CompressRecent("a", 100, newBlock(100, 200))
 	require.True(t, first.IsCompressed)
 	require.Equal(t, first, reader.CompressRecent("a", 120, newBlock(120, 230)))

@@ -23,7 +23,6 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
 	maxHeaderSize     = 64 << 10
-	httpBodiesDivisor = 8
 )
 
 // clientServer is everything behind the client listener.
@@ -45,7 +44,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 		return nil, err
 	}
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, n.logger
-	config.Gateway.Registerer, config.Gateway.MemoryBudget = n.metrics.registry, config.MemoryBudget
+	config.Gateway.Registerer, config.Gateway.Memory = n.metrics.registry, n.memory
 	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
 	config.Gateway.GetPeerCount = func() int { return int(n.membership.nodeCount.Load()) }
 	// A node answers its peers' steering whether or not it steers itself.
@@ -55,7 +54,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway)}
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: n, Gateway: s.gateway, Replica: n, Authenticator: authenticator,
-		Logger: n.logger, Registerer: n.metrics.registry, MemoryBudget: config.MemoryBudget / httpBodiesDivisor,
+		Logger: n.logger, Registerer: n.metrics.registry,
 	})
 
 	metricsHandler := promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
@@ -78,7 +77,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	})
 	s.http = &http.Server{
 		Handler: httpapi.GuardOrigin(origins, mux), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
-		ConnContext: httpapi.AttachConnection,
+		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}

@@ -20,20 +20,6 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// MinMemoryBudget is the least budget with which the largest push can be served.
-const MinMemoryBudget = 128 << 20
-
-// The shares of Config.MemoryBudget, as divisors. The gateway takes its own.
-const (
-	storageCacheDivisor = 32
-	raftCacheDivisor    = 32
-	inboxDivisor        = 32
-	memTableDivisor     = 64
-	activeStoresDivisor = 16
-	peerQueueDivisor    = 16
-	unappliedDivisor    = 16
-)
-
 // Config holds the settings of a node. Optional fields have useful zero values.
 type Config struct {
 	// NodeID may be 0 on a node that joins, which then gets an ID from the cluster.
@@ -89,7 +75,7 @@ type Config struct {
 
 func (c Config) applyDefaults() (Config, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.MemoryBudget = cmp.Or(c.MemoryBudget, gateway.DefaultMemoryBudget)
+	c.MemoryBudget = cmp.Or(c.MemoryBudget, defaultMemoryBudget)
 	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, int(c.MemoryBudget/raftCacheDivisor))
 	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
@@ -97,7 +83,7 @@ func (c Config) applyDefaults() (Config, error) {
 	if c.Sequencer.Counters == nil {
 		c.Sequencer = sequencer.DefaultConfig()
 	}
-	c.Sequencer.MaxKeyIndexSize = int(c.MemoryBudget / 32)
+	c.Sequencer.MaxKeyIndexSize = int(c.MemoryBudget / keyIndexDivisor)
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
 	}

@@ -114,7 +114,7 @@ func (n *Node) openDatabase() (stored storedMembership, err error) {
 	config := &n.config
 	n.pebble, err = kv.OpenPebble(n.getPath(databaseName), kv.PebbleOptions{
 		Logger: n.logger, FS: config.FileSystem,
-		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(min(config.MemoryBudget/memTableDivisor, 128<<20)),
+		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
 	})
 	if errors.Is(err, syscall.EAGAIN) {
 		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)

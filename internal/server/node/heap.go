@@ -22,8 +22,7 @@ const (
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		// The rest is for the program's code and for overshoot during a collection.
-		debug.SetMemoryLimit(memoryBudget / 8 * 7)
+		debug.SetMemoryLimit(memoryBudget - memoryBudget/runtimeDivisor)
 	}
 	if os.Getenv("GOGC") == "" {
 		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor))

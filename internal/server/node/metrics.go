@@ -20,7 +20,7 @@ type metrics struct {
 
 func newMetrics(n *Node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n}, memoryCollector{n.memory})
 	factory, buckets := promauto.With(registry), prometheus.ExponentialBuckets(0.000125, 2, 17)
 	return &metrics{
 		registry: registry,

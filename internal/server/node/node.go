@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -37,6 +38,7 @@ type Node struct {
 	config    Config
 	logger    *slog.Logger
 	metrics   *metrics
+	memory    *memory.Account
 	startTime time.Time
 	// ctx ends when the node is closed or has failed.
 	ctx        context.Context
@@ -90,6 +92,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n.logger, n.inbox = n.config.Logger, newInbox(int(n.config.MemoryBudget/inboxDivisor))
 	n.lastID.Store(rand.Uint64() >> 1)
 	n.servedCalls.SetLimit(maxServedCallCount)
+	n.memory = n.config.newMemoryAccount()
 	n.metrics = newMetrics(n)
 	n.operations = registerOperations(n)
 	if n.clients, err = newClientServer(n); err != nil {
@@ -112,7 +115,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 	n.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: known,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
-		Tuning: config.Replication, Logger: n.logger, MaxUnappliedSize: int(config.MemoryBudget / unappliedDivisor),
+		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
 		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {

@@ -100,6 +100,12 @@ func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
 // LiveCount returns the number of live sessions.
 func (f *Feed) LiveCount() int { return f.liveCount }
 
+// GetTailSize returns the memory of the recent events that the feed keeps for lagging readers, in bytes.
+func (f *Feed) GetTailSize() int { return cap(f.tail.data) }
+
+// DiscardTail frees that memory.
+func (f *Feed) DiscardTail() { f.tail = tail{} }
+
 // Deadline returns the time at which Flush is due even without input.
 func (f *Feed) Deadline() time.Time { return f.heartbeat.getDeadline() }
 

@@ -1,6 +1,6 @@
-// Package memory keeps a process of the harness within the memory of its machine and
+// Package memorylimit keeps a process within the memory of its machine and
 // its cgroups. It reads the files of Linux, and knows no limit on other systems.
-package memory
+package memorylimit
 
 import (
 	"cmp"

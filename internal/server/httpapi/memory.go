@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/gateway"
+)
+
+// unreservedSize is the buffer that gateway.RequestSize includes, so that large transfers
+// cannot block the ordinary pushes and live streams of their store.
+const unreservedSize = 16 << 10
+
+// memoryUses are the server's entries in the node's account. They are separate, so that
+// stalled readers cannot block pushes.
+type memoryUses struct {
+	requests, requestBodies, responseBodies *memory.Use
+}
+
+func addMemoryUses(account *memory.Account) memoryUses {
+	return memoryUses{
+		requests:       account.AddUse("http_requests", 1),
+		requestBodies:  account.AddUse("request_bodies", 1),
+		responseBodies: account.AddUse("response_bodies", 1),
+	}
+}
+
+// rangeKey identifies events, because the hashes of the cursors cover them.
+type rangeKey struct {
+	storeID    string
+	start, end eventlog.Cursor
+}
+
+// admitRequest reserves the memory that every request needs. Unless it fails, release must follow.
+func (s *Server) admitRequest(storeID string, target endpoint) (release func(), err error) {
+	if target.isReader {
+		return s.config.Gateway.AdmitReader(storeID)
+	}
+	reservation := s.memory.requests.NewReservation(storeID)
+	return reservation.Release, reservation.GrowTo(gateway.RequestSize)
+}
+
+// reserveBuffer refuses instead of waiting: requests that each hold a part could deadlock.
+func reserveBuffer(reservation *memory.Reservation, size int) error {
+	if size <= unreservedSize {
+		return nil
+	}
+	return reservation.GrowTo(size)
+}
+
+// prepareBody calls prepare again whenever it fails for lack of e.responseMemory, once that
+// has the refused size. A failed call must retain no buffer, so a waiting reader costs none.
+func (e *exchange) prepareBody(ctx context.Context, prepare func() error) error {
+	for {
+		err := prepare()
+		shortage, isShortage := errors.AsType[*memory.ShortageError](err)
+		if !isShortage {
+			return err
+		}
+		waitContext, cancel := context.WithTimeoutCause(ctx, stallTimeout, err)
+		err = e.responseMemory.WaitForSize(waitContext, shortage.Size)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// estimateDecodedSize returns the memory of block together with its eventlog.Records.
+func estimateDecodedSize(block eventlog.Block) int {
+	const recordSize = 160
+	return len(block.Data) + block.PlainSize + recordSize*block.EventCount()
+}

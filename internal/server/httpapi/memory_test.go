@@ -1,0 +1,142 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+const (
+	responseSizeMetric = `lineal_memory_reserved_bytes{use="response_bodies"}`
+	connectionsMetric  = "lineal_gateway_connections"
+)
+
+func startSmallFixture(t *testing.T) *fixture {
+	return startFixture(t, 1, func(config *node.Config) { config.MemoryBudget = node.MinMemoryBudget })
+}
+
+// sumMetrics adds the samples that start with one of prefixes.
+func (f *fixture) sumMetrics(prefixes ...string) (sum int) {
+	for line := range strings.Lines(f.send(http.MethodGet, "/metrics", "").body) {
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(line, prefix) }) {
+			value, err := strconv.ParseFloat(strings.Fields(line)[1], 64)
+			require.NoError(f.t, err)
+			sum += int(value)
+		}
+	}
+	return sum
+}
+
+func (f *fixture) waitForMetric(name string, isExpected func(int) bool) {
+	f.t.Helper()
+	f.WaitUntil(func(context.Context) error {
+		if value := f.sumMetrics(name); !isExpected(value) {
+			return fmt.Errorf("%s is %d", name, value)
+		}
+		return nil
+	})
+}
+
+// openStalledRequests sends requestCount requests and reads no response.
+func (f *fixture) openStalledRequests(requestCount int, formatRequest func(index int) string) (closeAll func()) {
+	ctx, closeAll := context.WithCancel(f.ctx)
+	for index := range requestCount {
+		conn := f.dial()
+		context.AfterFunc(ctx, func() { conn.Close() })
+		go fmt.Fprint(conn, formatRequest(index)) //nolint:errcheck // The node may refuse the request early.
+	}
+	return closeAll
+}
+
+func formatRead(resource string) string {
+	return "GET /v1/stores/crew/" + resource + " HTTP/1.1\r\nHost: localhost\r\n\r\n"
+}
+
+// requireOtherStoreWorks transfers a large event in both directions, without retries.
+func (f *fixture) requireOtherStoreWorks() {
+	push := apiwire.Push{ClientID: "c", Events: generateLargeEvents(1)}
+	pushed := f.send(http.MethodPost, "/v1/stores/other/events", string(push.EncodeBody()))
+	require.Equal(f.t, http.StatusOK, pushed.status, pushed.body)
+	for _, resource := range []string{"blocks", "events", "stream?until=head"} {
+		read := f.send(http.MethodGet, "/v1/stores/other/"+resource, "")
+		require.Equal(f.t, http.StatusOK, read.status, resource)
+		require.Greater(f.t, len(read.body), eventlog.MaxDataSize/2, resource)
+	}
+}
+
+func TestStalledReadersKeepToTheirStoresShare(t *testing.T) {
+	for _, resource := range []string{"blocks?", "blocks?local=true&", "stream?", "events?", "events?direction=backward&"} {
+		t.Run(resource, func(t *testing.T) {
+			const eventCount = 36
+			f := startSmallFixture(t)
+			require.NoError(t, f.importEvents(0, generateLargeEvents(eventCount)))
+			closeAll := f.openStalledRequests(eventCount, func(index int) string { return formatRead(fmt.Sprint(resource, "after_seq=", index)) })
+			f.waitForMetric(`lineal_memory_refusals_total{use="response_bodies"}`, func(count int) bool { return count > 0 })
+			require.Less(t, f.sumMetrics(responseSizeMetric), node.MinMemoryBudget/6)
+			require.Equal(t, node.MinMemoryBudget, f.sumMetrics("lineal_memory_reserved_bytes", "lineal_memory_free_bytes"))
+			f.requireOtherStoreWorks()
+			closeAll()
+			f.waitForMetric(connectionsMetric, func(count int) bool { return count == 0 })
+			f.waitForMetric(responseSizeMetric, func(size int) bool { return size == 0 })
+		})
+	}
+}
+
+func TestUnfinishedPushesKeepToTheirStoresShare(t *testing.T) {
+	f := startSmallFixture(t)
+	request := "POST " + eventsPath + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2000000\r\n\r\n" + strings.Repeat(" ", 1_000_000)
+	f.openStalledRequests(60, func(int) string { return request })
+	f.waitForMetric(`lineal_memory_refusals_total{use="request_bodies"}`, func(count int) bool { return count >= 35 })
+	f.requireOtherStoreWorks()
+	require.Equal(t, http.StatusOK, f.push("c", 0, "small").status)
+}
+
+func TestReadersShareOneCopyOfAnEvent(t *testing.T) {
+	const readerCount = 50
+	f := startSmallFixture(t)
+	require.NoError(t, f.pushEvents(generateLargeEvents(1)))
+	for _, resource := range []string{"stream", "blocks"} {
+		for range readerCount {
+			response := f.open(http.MethodGet, "/v1/stores/crew/"+resource, "")
+			defer response.Body.Close()
+			_, err := response.Body.Read(make([]byte, 1))
+			require.NoError(t, err)
+		}
+	}
+	require.Less(t, f.sumMetrics(responseSizeMetric), 3*eventlog.MaxDataSize)
+}
+
+func TestSmallestBudgetServesTheLargestPush(t *testing.T) {
+	f := startSmallFixture(t)
+	push := apiwire.Push{ClientID: "c", Events: generateLargeEvents(4)}
+	body := string(push.EncodeBody())
+	pushed := f.send(http.MethodPost, eventsPath, body+strings.Repeat(" ", apiwire.MaxPushBodySize-len(body)))
+	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
+	require.Len(t, f.readPages(apiwire.Query{}), 4)
+	require.Len(t, f.readStream(apiwire.Query{}), 4)
+}
+
+func TestReadersCountAsConnections(t *testing.T) {
+	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.MaxConnectionCount = 2 })
+	closeAll := f.openStalledRequests(2, func(index int) string { return formatRead([]string{"stream", "events?wait_ms=60000&type=x"}[index]) })
+	f.waitForMetric(connectionsMetric, func(count int) bool { return count == 2 })
+	for _, resource := range []string{"stream", "blocks", "events", "next-block"} {
+		f.requireError(f.send(http.MethodGet, "/v1/stores/crew/"+resource, ""), http.StatusServiceUnavailable, wire.CodeOverloaded)
+	}
+	upgrade := f.send(http.MethodGet, wire.Path, "", "Upgrade", "websocket", "Sec-WebSocket-Protocol", wire.Subprotocol)
+	f.requireError(upgrade, http.StatusServiceUnavailable, wire.CodeOverloaded)
+	require.Equal(t, http.StatusOK, f.push("c", 0, "a").status)
+	closeAll()
+	f.waitForMetric(connectionsMetric, func(count int) bool { return count == 0 })
+}
