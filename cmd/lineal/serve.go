@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wistera/lineal/internal/base/filemode"
+	"github.com/wistera/lineal/internal/base/memorylimit"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/certificates"
@@ -27,7 +28,7 @@ type serveCommand struct {
 	DataDirectory string        `name:"data-dir" default:"lineal-data" type:"path" help:"Directory for this node's data. It is created if necessary."`
 	Listen        string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients: HTTP and WebSocket (default: ${default})."`
 	AdvertiseURL  string        `name:"advertise-url" placeholder:"URL" help:"URL under which clients reach this node (default: from --listen)."`
-	MemoryBudget  byteSize      `default:"2GiB" help:"Memory for the whole process. Caches and limits are shares of it."`
+	MemoryBudget  *byteSize     `placeholder:"SIZE" help:"Memory for the whole process (default: 2GiB, or 3/4 of a smaller machine or cgroup)."`
 	DrainPeriod   time.Duration `default:"20s" help:"Longest time over which devices are moved to other nodes on SIGTERM."`
 	LogLevel      slog.Level    `default:"info" help:"Least level that is logged: debug, info, warn or error."`
 	LogFormat     string        `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
@@ -35,7 +36,7 @@ type serveCommand struct {
 	Cluster  clusterFlags  `embed:"" group:"Cluster"`
 	Security securityFlags `embed:"" group:"Security"`
 
-	MaxConnections  int     `group:"Limits" placeholder:"COUNT" help:"Most connected devices (default: from --memory-budget and the limit on open files)."`
+	MaxConnections  int     `group:"Limits" placeholder:"COUNT" help:"Most connected devices and HTTP readers (default and maximum: from --memory-budget and the limit on open files)."`
 	ClientEventRate float64 `group:"Limits" default:"10000" help:"Most events per second that this node accepts from one client."`
 	StoreEventRate  float64 `group:"Limits" default:"200000" help:"Most events per second that this node accepts for one store."`
 
@@ -117,11 +118,20 @@ func (c *serveCommand) newLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
+func (c *serveCommand) chooseMemoryBudget() byteSize {
+	capacity := memorylimit.ReadCapacity()
+	budget := *cmp.Or(c.MemoryBudget, new(byteSize(node.ChooseMemoryBudget(capacity))))
+	if capacity > 0 && int64(budget) > capacity {
+		c.newLogger().Warn("--memory-budget exceeds the memory of the machine or cgroup", "budget", budget, "capacity", byteSize(capacity))
+	}
+	return budget
+}
+
 func (c *serveCommand) buildConfig() (config node.Config, err error) {
-	security := &c.Security
+	security, budget := &c.Security, c.chooseMemoryBudget()
 	switch {
-	case c.MemoryBudget < node.MinMemoryBudget:
-		return config, fmt.Errorf("--memory-budget is %v, minimum %v", c.MemoryBudget, byteSize(node.MinMemoryBudget))
+	case budget < node.MinMemoryBudget:
+		return config, fmt.Errorf("--memory-budget is %v, minimum %v", budget, byteSize(node.MinMemoryBudget))
 	case c.MaxConnections < 0 || c.ClientEventRate <= 0 || c.StoreEventRate <= 0:
 		return config, fmt.Errorf("--max-connections is %d, --client-event-rate %v and --store-event-rate %v, but each must be positive",
 			c.MaxConnections, c.ClientEventRate, c.StoreEventRate)
@@ -132,7 +142,7 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 	config = node.Config{
 		DataDirectory: c.DataDirectory, URL: c.AdvertiseURL,
 		Origins:          auth.OriginConfig{AllowedOrigins: security.AllowedOrigins, AllowedHosts: security.AllowedHosts},
-		HasPublicMetrics: security.PublicMetrics, MemoryBudget: int64(c.MemoryBudget), Logger: c.newLogger(), Sequencer: sequencer.DefaultConfig(),
+		HasPublicMetrics: security.PublicMetrics, MemoryBudget: int64(budget), Logger: c.newLogger(), Sequencer: sequencer.DefaultConfig(),
 		Gateway: gateway.Config{
 			MaxConnectionCount: c.MaxConnections, ClientEventRate: c.ClientEventRate, StoreEventRate: c.StoreEventRate, Tuning: c.GatewayTuning,
 		},

@@ -54,6 +54,9 @@ type Tuning struct {
 	CheckpointInterval time.Duration
 	// CacheSize bounds the bytes of applied entries in memory, for all groups. Default 64 MiB.
 	CacheSize int
+	// MaxBacklogSize bounds the bytes of all entries in memory. Above it, a follower whose
+	// disk is behind discards appends. A leader reports congestion earlier. Default 256 MiB.
+	MaxBacklogSize int
 	// RetainedLogSize bounds the bytes of a group's log that stay on disk for a
 	// lagging replica. Four times as much stays during a snapshot. Default 256 MiB.
 	RetainedLogSize int
@@ -73,6 +76,7 @@ func (t Tuning) fillDefaults() Tuning {
 		DiskStallTimeout:      cmp.Or(t.DiskStallTimeout, time.Second),
 		CheckpointInterval:    cmp.Or(t.CheckpointInterval, 5*time.Minute),
 		CacheSize:             cmp.Or(t.CacheSize, 64<<20),
+		MaxBacklogSize:        cmp.Or(t.MaxBacklogSize, 256<<20),
 		RetainedLogSize:       cmp.Or(t.RetainedLogSize, 256<<20),
 		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 256),
 		SnapshotRate:          cmp.Or(t.SnapshotRate, 128<<20),
@@ -87,11 +91,8 @@ const (
 	maxApplyingSize         = 8 << 20
 	// maxGroupCacheSize bounds the applied entries in memory for one group.
 	maxGroupCacheSize = 8 << 20
-	// A leader reports congestion above these sizes of entries in memory.
+	// A leader reports congestion above this size of a group's entries in memory.
 	congestedGroupSize = 24 << 20
-	congestedHostSize  = 192 << 20
-	// A follower whose disk is behind discards appends above this size of entries in memory.
-	maxHostBacklogSize = 256 << 20
 	// timerResolution coalesces the timers of different groups into one scan.
 	timerResolution = 10 * time.Millisecond
 )

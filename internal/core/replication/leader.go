@@ -141,7 +141,7 @@ func (h *Host) ProposeValues(values []storage.Value) error {
 // should refuse new work for group. That refusal is what bounds a leader's memory.
 func (h *Host) IsCongested(group uint64) bool {
 	r := h.replicas.get(group)
-	return r != nil && (r.log.cacheSize > congestedGroupSize || h.cacheSize > congestedHostSize)
+	return r != nil && (r.log.cacheSize > congestedGroupSize || h.cacheSize > h.tuning.MaxBacklogSize/4*3)
 }
 
 // HasMajorityContact reports whether this node leads group and has been in contact

@@ -124,7 +124,7 @@ func (h *Host) checkLeaderMessage(r *replica, m *replicationpb.RaftMessage) bool
 	r.leaderTime = h.now
 	r.replicatedIndex = m.ReplicatedIndex
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		return len(m.Entries) == 0 || h.cacheSize < maxHostBacklogSize || !h.lanes.isWriting()
+		return len(m.Entries) == 0 || h.cacheSize < h.tuning.MaxBacklogSize || !h.lanes.isWriting()
 	}
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.

@@ -54,7 +54,7 @@ func (f *fixture) openStalledRequests(requestCount int, formatRequest func(index
 	for index := range requestCount {
 		conn := f.dial()
 		context.AfterFunc(ctx, func() { conn.Close() })
-		go fmt.Fprint(conn, formatRequest(index)) //nolint:errcheck // The node may refuse the request early.
+		go fmt.Fprint(conn, formatRequest(index))
 	}
 	return closeAll
 }

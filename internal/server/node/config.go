@@ -77,7 +77,8 @@ func (c Config) applyDefaults() (Config, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, defaultMemoryBudget)
 	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
-	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, int(c.MemoryBudget/raftCacheDivisor))
+	c.Replication.MaxBacklogSize = int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
+	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, c.Replication.MaxBacklogSize/4)
 	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
 	c.Auth.Logger = c.Logger
 	if c.Sequencer.Counters == nil {

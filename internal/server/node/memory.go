@@ -25,10 +25,8 @@ const (
 	inboxDivisor        = 32
 	peerQueueDivisor    = 16
 
-	// raftCacheDivisor is for the applied entries, which count as Raft entries too.
-	raftCacheDivisor = 32
-	memTableCount    = 4
-	maxMemTableSize  = 128 << 20
+	memTableCount   = 4
+	maxMemTableSize = 128 << 20
 	// A longer backlog of Raft entries would only add latency.
 	maxRaftEntriesSize = 256 << 20
 )
@@ -44,16 +42,12 @@ func ChooseMemoryBudget(capacity int64) int64 {
 
 func (c *Config) getMemTableSize() int64 { return min(c.MemoryBudget/memTableDivisor, maxMemTableSize) }
 
-func (c *Config) getRaftEntriesSize() int {
-	return int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
-}
-
 // newMemoryAccount requires that the defaults of c are applied.
 func (c *Config) newMemoryAccount() *memory.Account {
 	budget := int(c.MemoryBudget)
 	account := memory.NewAccount(budget)
 	account.AddFixedUse("runtime", budget/runtimeDivisor)
-	account.AddFixedUse("raft_entries", c.getRaftEntriesSize())
+	account.AddFixedUse("raft_entries", c.Replication.MaxBacklogSize)
 	account.AddFixedUse("storage_engine", budget/storageCacheDivisor+memTableCount*int(c.getMemTableSize()))
 	account.AddFixedUse("active_stores", int(c.Storage.MaxActiveSize))
 	account.AddFixedUse("conflict_keys", c.Sequencer.MaxKeyIndexSize)
