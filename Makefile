@@ -77,15 +77,14 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 clean:
 	rm -rf bin .demo $(TOOLS) node_modules sdk/*/node_modules sdk/*/dist examples/dispatch-board/dist
 
-# No install scripts: only the tests need the SQLite addon, whose script may need a C++ compiler.
 $(NODE_MODULES): package-lock.json
-	npm ci --ignore-scripts
+	npm ci
 	touch $@
 
 sqlite-addon: $(SQLITE_ADDON)
 
 $(SQLITE_ADDON): $(NODE_MODULES)
-	npm rebuild better-sqlite3
+	npm rebuild better-sqlite3 --ignore-scripts=false
 	touch $@
 
 # The script of the package node downloads its binary from the npm registry.

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Installs the committed binary and Go SDK outside the checkout, from a local git URL,
-# as docs/install.md says. Then an app of another module syncs through three nodes.
+# Installs the committed binary and both SDKs outside the checkout, from a local git URL,
+# as docs/install.md says. Then apps outside it sync through three nodes.
 set -euo pipefail
 repository_url=file://$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
+commit=$(git -C "$(dirname "$0")" rev-parse --short=12 HEAD)
 port=${PORT:-$((20000 + RANDOM % 10000))}
 work_directory=$(mktemp -d)
 cluster_pid=
@@ -28,6 +29,20 @@ done
 go build -o ../bin/claim ./claim
 cd ..
 
+mkdir web-app && cd web-app
+echo '{"type": "module"}' >package.json
+npm install --no-audit --no-fund --prefer-offline "@lineal/client@git+$repository_url"
+cat >main.js <<'END'
+import { memoryStorage, openStore } from "@lineal/client";
+const reduce = (transaction, event) => transaction.set("last", event.data);
+const store = await openStore({ storeId: "crew", storage: memoryStorage(), server: { urls: [process.env.LINEAL_URL] }, reduce });
+await store.waitUntilSynced();
+console.log(store.query((view) => view.get("last").technician));
+await store.close();
+END
+cd ..
+
+bin/lineal version | grep "^commit: $commit"
 bin/lineal dev --nodes 3 --data-dir cluster --port "$port" &
 cluster_pid=$!
 until [[ -f cluster/cluster.json ]]; do
@@ -38,6 +53,7 @@ export LINEAL_URL=http://127.0.0.1:$port
 bin/claim -url "$LINEAL_URL" -store crew | tee output
 grep -q 'It is dropped: job 42 is already claimed by Alice' output
 bin/lineal export crew | grep -q '"technician":"Alice"'
+[[ $(node web-app/main.js) == Alice ]]
 bin/lineal backup backup
 bin/lineal restore backup --dry-run | grep '1 events and 1 tombstones in 1 stores'
-echo "The installed binary and SDK work."
+echo "The installed binary and SDKs work."

@@ -24,6 +24,7 @@ type commandLine struct {
 	Token   tokenCommand   `cmd:"" help:"Mint a token for development."`
 	Status  statusCommand  `cmd:"" help:"Show the state of the cluster or of one store."`
 	Admin   adminCommand   `cmd:"" help:"Change the cluster."`
+	Version versionCommand `cmd:"" help:"Print the release, the commit and the format versions."`
 }
 
 func newParser(ctx context.Context) *kong.Kong {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	cursorFormatVersion = 1
+	CursorFormatVersion = 1
 	cursorSize          = 17
 )
 
@@ -35,7 +35,7 @@ func (c Cursor) Advance(records []byte, eventCount int) Cursor {
 
 // AppendText appends the opaque token of c. It never fails.
 func (c Cursor) AppendText(text []byte) ([]byte, error) {
-	data := [cursorSize]byte{cursorFormatVersion}
+	data := [cursorSize]byte{CursorFormatVersion}
 	binary.BigEndian.PutUint64(data[1:], c.Seq)
 	binary.BigEndian.PutUint64(data[9:], c.Hash)
 	return base64.RawURLEncoding.AppendEncode(text, data[:]), nil
@@ -59,8 +59,8 @@ func (c Cursor) String() string {
 // ParseCursor parses the result of Cursor.String.
 func ParseCursor(token string) (Cursor, error) {
 	data, err := base64.RawURLEncoding.DecodeString(token)
-	if err != nil || len(data) != cursorSize || data[0] != cursorFormatVersion {
-		return Cursor{}, fmt.Errorf("cursor %.64q is not a version %d cursor token: %w", token, cursorFormatVersion, ErrInvalid)
+	if err != nil || len(data) != cursorSize || data[0] != CursorFormatVersion {
+		return Cursor{}, fmt.Errorf("cursor %.64q is not a version %d cursor token: %w", token, CursorFormatVersion, ErrInvalid)
 	}
 	return Cursor{Seq: binary.BigEndian.Uint64(data[1:]), Hash: binary.BigEndian.Uint64(data[9:])}, nil
 }

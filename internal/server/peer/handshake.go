@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// protocolVersion changes when nodes of different releases cannot understand each other.
-	protocolVersion = 1
+	// ProtocolVersion changes when nodes of different releases cannot understand each other.
+	ProtocolVersion = 1
 
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
@@ -46,8 +46,8 @@ type handshakeReply struct {
 
 func (h handshake) validate(config *Config) error {
 	switch {
-	case h.Version != protocolVersion:
-		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, protocolVersion)
+	case h.Version != ProtocolVersion:
+		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, ProtocolVersion)
 	case h.Lane == laneRequest:
 		return nil
 	case h.ClusterID != config.ClusterID:
@@ -80,7 +80,7 @@ func dial(ctx context.Context, address string, tlsConfig *tls.Config, hello hand
 	if tlsConfig != nil {
 		connection = tls.Client(rawsocket.WrapForTLS(connection), tlsConfig)
 	}
-	hello.Version = protocolVersion
+	hello.Version = ProtocolVersion
 	var reply handshakeReply
 	err = connection.SetDeadline(time.Now().Add(timeout))
 	if err == nil {

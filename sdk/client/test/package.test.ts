@@ -48,3 +48,12 @@ test("the packed package, installed outside the checkout, compiles and runs the 
   expect(await run(process.execPath, "main.js")).toBe("confirmed Alice");
   expect(await run(process.execPath, "main.js")).toBe("dropped already claimed by Alice");
 });
+
+test("a git URL, which installs the workspace's root, gives the same package", () => {
+  const readManifest = (path: string) => JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, path), "utf8"));
+  const [root, client] = [readManifest("package.json"), readManifest("sdk/client/package.json")];
+  for (const field of ["dependencies", "peerDependencies", "peerDependenciesMeta", "engines"]) {
+    expect(root[field], field).toEqual(client[field]);
+  }
+  expect(JSON.stringify(root.exports).replaceAll("sdk/client/", "")).toBe(JSON.stringify(client.exports));
+});
