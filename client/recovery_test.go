@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -32,6 +34,20 @@ func TestPendingEventsOfASnapshotAreNotDecidedOnAnEmptyView(t *testing.T) {
 		log := checkConvergence(t, client.Server{URLs: cluster.URLs()}, store)
 		require.Equal(t, jobs.Released, log[len(log)-1].Type, "conflict keys %v", keys)
 	}
+}
+
+func TestReleasedStorageKeepsItsOwnRetainedEvents(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/4a471a4")))
+	store := openStore(t, nil, client.Options{Storage: client.SQLite(filepath.Join(directory, "device.db"))})
+	var expected []client.Event
+	for _, record := range store.RetainedEvents() {
+		if record.Seq = 0; record.ClientID == store.ClientID() {
+			expected = append(expected, record.Event)
+		}
+	}
+	require.NotEmpty(t, expected)
+	require.Subset(t, store.RecoverySnapshot().Pending, expected)
 }
 
 func TestCallbackPanicSkipsNoEvent(t *testing.T) {

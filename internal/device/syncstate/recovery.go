@@ -158,11 +158,11 @@ func (r *recoveryProgress) countUnrecoverable() int {
 	return r.Discarded.EventCount
 }
 
-// holdVersion reports whether result must not be sent yet: it withdraws or replaces a
-// recovered event, and the log may still lack an event that preceded it.
+// holdVersion reports whether result must not be sent yet: it withdraws, replaces or
+// ignores a recovered event, and the log may still lack an event that preceded it.
 func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *version) bool {
 	r := m.recovery
-	if r == nil || pending.metadata.BaseSeq != nil || bytes.Equal(result.record.Bytes, pending.original.Bytes) {
+	if r == nil || pending.metadata.BaseSeq != nil || (!result.isIgnored && bytes.Equal(result.record.Bytes, pending.original.Bytes)) {
 		return false
 	}
 	isIncomplete := r.Anchor != nil
@@ -176,7 +176,7 @@ func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *vers
 	}
 	m.setDeadline(deadline)
 	err := fmt.Errorf("%w until %s, because event %q does not apply to the log (%s)", ErrAwaitingRecovery,
-		deadline.UTC().Format(time.RFC3339), pending.original.ID, cmp.Or(result.dropReason, "the rebase function replaces it"))
+		deadline.UTC().Format(time.RFC3339), pending.original.ID, cmp.Or(result.dropReason, "it would be replaced or have no effect"))
 	// A new error value would announce a change of the status at every flush.
 	if m.pushError == nil || m.pushError.Error() != err.Error() {
 		m.pushError = err

@@ -21,6 +21,8 @@ type version struct {
 	dropKind   OutcomeKind
 	dropReason string
 	endWrite   int // the next write of the view that it was applied to
+	// isIgnored reports that the reducer read the view and then changed nothing.
+	isIgnored bool
 }
 
 func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) version {
@@ -42,8 +44,10 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record) version 
 		err = result.record.Validate()
 	}
 	if err == nil {
+		startWrite := target.getNextWrite()
 		// An event that its author cannot reduce would stop every device.
 		err = target.reduce(m.config.Reduce, &result.record.Event)
+		result.isIgnored = target.hasRead && target.getNextWrite() == startWrite
 	}
 	if err != nil {
 		return version{dropKind: Refused, dropReason: err.Error()}

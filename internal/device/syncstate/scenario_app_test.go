@@ -16,6 +16,9 @@ import (
 var errConstraint = errors.New("constraint failed")
 
 func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Event) error {
+	if _, isSet := transaction.Get(getDataKey(event)); event.Type == "handover" && !isSet {
+		return nil
+	}
 	trail, _ := transaction.Get("trail")
 	ids := append(strings.FieldsFunc(string(trail), func(character rune) bool { return character == '+' }), event.ID)
 	transaction.Set("trail", []byte(strings.Join(ids[max(0, len(ids)-6):], "+")))

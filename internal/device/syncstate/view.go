@@ -26,6 +26,8 @@ type layer struct {
 	// firstWrite, and the others follow consecutively.
 	undo       deque[undoRecord]
 	firstWrite int
+	// hasRead reports a Get or Scan since the last call of reduce began.
+	hasRead bool
 }
 
 type slot struct {
@@ -40,6 +42,7 @@ type undoRecord struct {
 }
 
 func (l *layer) Get(key string) ([]byte, bool) {
+	l.hasRead = true
 	for ; ; l = l.base {
 		if found, isFound := l.values[key]; isFound {
 			return found.value, found.value != nil
@@ -51,6 +54,7 @@ func (l *layer) Get(key string) ([]byte, bool) {
 }
 
 func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
+	l.hasRead = true
 	return func(yield func(string, []byte) bool) {
 		var keys []string
 		for current := l; current != nil; current = current.base {
@@ -108,7 +112,7 @@ func (l *layer) clear() {
 
 // reduce applies event, or leaves l unchanged if the reducer fails.
 func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
-	if reducer == nil || event.IsTombstone() {
+	if l.hasRead = false; reducer == nil || event.IsTombstone() {
 		return nil
 	}
 	start := l.getNextWrite()

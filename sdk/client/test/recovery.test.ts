@@ -1,4 +1,5 @@
 import { execFile } from "node:child_process";
+import { copyFileSync } from "node:fs";
 import { promisify } from "node:util";
 import { describe, expect, test } from "vitest";
 import { memoryStorage, type Store, type StoreOptions } from "../src/index.js";
@@ -8,6 +9,7 @@ import { OwnRows } from "../src/storage/own-rows.js";
 import { OwnLog } from "../src/store/own-log.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, type Values } from "./support/jobs.js";
+import { FIXTURE_STORE_ID } from "./support/observe.js";
 import { createStoreId, LINEAL_PATH, mintToken } from "./support/server.js";
 
 type Options = Partial<StoreOptions<Events, Values>>;
@@ -42,6 +44,25 @@ async function prepareRecovery(storeId: string, url: string, options: Options): 
   const start = JSON.parse(JSON.stringify(store.getRecoverySnapshot()));
   return { reduce, clientId: store.clientId, start, storage: createStorage() };
 }
+
+test("an event is not decided on the view from before a lost checkpoint", async () => {
+  const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+  await node.seed(storeId, 30_000);
+  // The failure prevents all checkpoints, as a crash would.
+  const crashed = await openDevice(storeId, node.url, {
+    reduce,
+    storage,
+    onConfirmed: () => Promise.reject(new Error()),
+  });
+  await crashed.waitUntilSynced();
+  crashed.goOffline();
+  await crashed.commit(createClaim("29999"));
+  await crashed.close();
+  const store = await openDevice(storeId, node.url, { reduce, storage });
+  expect(store.getStatus()).toMatchObject({ seq: 0, pendingCount: 1 });
+  await store.waitUntilSynced();
+  expect(store.query((view) => view.get("job/29999"))).toBe("Alice");
+});
 
 describe("after a restore", () => {
   test.each(["first", "later", "never"])(
@@ -108,6 +129,15 @@ describe("after a restore", () => {
     expect(lostCount).toBe(20);
     expect((await openDevice(storeId, undefined, options)).getStatus().unrecoverableCount).toBe(lostCount);
   });
+});
+
+test("a released storage keeps its own retained events", async () => {
+  const path = createTemporaryPath();
+  copyFileSync(new URL("../testdata/4a471a4/sqlite.db", import.meta.url), path);
+  const store = await openDevice(FIXTURE_STORE_ID, undefined, { storage: sqliteFileStorage(path) });
+  const expected = store.getRetainedEvents().filter(({ clientId }) => clientId === store.clientId);
+  expect(expected).not.toEqual([]);
+  expect(store.getRecoverySnapshot().pending?.slice(0, expected.length)).toEqual(expected);
 });
 
 test.each([0, 3000, Infinity])("the own log of %d bytes is stored whole, in few rows", async (maxSize) => {

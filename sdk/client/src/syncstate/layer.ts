@@ -20,6 +20,8 @@ export class Layer implements Transaction {
   /** The writes that can be rolled back, numbered consecutively from firstWrite. */
   #writes: Write[] = [];
   firstWrite = 0;
+  /** Whether there was a get or scan since the last call of reduce began. */
+  hasRead = false;
   #isReducing = false;
 
   constructor(base: Layer | StoredView) {
@@ -31,11 +33,13 @@ export class Layer implements Transaction {
   }
 
   get(key: string): Json | undefined {
+    this.hasRead = true;
     const write = this.#latest.get(key);
     return write ? write.value : this.#base.get(key);
   }
 
   scan(prefix: string): never[] {
+    this.hasRead = true;
     const keys = new Set<string>();
     this.#collectKeys(checkKey(prefix), keys);
     const entries = sortKeys(keys).map((key) => [key, this.get(key)]);
@@ -72,6 +76,7 @@ export class Layer implements Transaction {
 
   /** Applies record, or leaves the layer unchanged and throws what the reducer threw. */
   reduce(reducer: Reducer | undefined, record: LogRecord): void {
+    this.hasRead = false;
     if (!reducer || record.isTombstone) return;
     const startWrite = this.nextWrite;
     this.#isReducing = true;

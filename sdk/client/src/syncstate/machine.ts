@@ -407,11 +407,11 @@ export class Machine {
     return undefined;
   }
 
-  #holdVersion(now: number, pending: PendingEvent, { record, drop }: Version): boolean {
+  #holdVersion(now: number, pending: PendingEvent, { record, drop, isIgnored }: Version): boolean {
     const remainingMs = (this.recovery?.getDeadline(pending) ?? -Infinity) - this.#unixTime;
-    if (remainingMs <= 0 || areBytesEqual(record.bytes, pending.original.bytes)) return false;
+    if (remainingMs <= 0 || (!isIgnored && areBytesEqual(record.bytes, pending.original.bytes))) return false;
     this.deadline = Math.min(this.deadline, now + remainingMs);
-    const reason = drop?.reason ?? "the rebase function replaces it";
+    const reason = drop?.reason ?? "it would be replaced or have no effect";
     const message = `waiting for other devices to recover, because event "${record.id}" does not apply to the log (${reason})`;
     // A new error would announce a change of the status at every flush.
     if (this.pushError?.message !== message) this.pushError = new LinealError("awaiting_recovery", message);

@@ -27,6 +27,8 @@ export interface Resolution {
 /** The result of replaying a pending event: itself, a replacement or a tombstone. */
 export interface Version {
   readonly record: LogRecord;
+  /** Whether the reducer read the view and then changed nothing. */
+  readonly isIgnored?: boolean;
   /** Is set for a tombstone. */
   readonly drop?: { readonly kind: "dropped" | "refused"; readonly reason: string };
 }

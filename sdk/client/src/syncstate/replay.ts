@@ -24,9 +24,10 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
     } else if (decision.kind !== "keep") {
       throw new TypeError("rebase must return keep(), replace(event) or drop(reason) synchronously");
     }
+    const startWrite = target.nextWrite;
     // An event that its author cannot reduce would stop every device.
     target.reduce(app.reduce, record);
-    return { record };
+    return { record, isIgnored: target.hasRead && target.nextWrite === startWrite };
   } catch (error) {
     return createTombstone(original, "refused", getMessage(error));
   }

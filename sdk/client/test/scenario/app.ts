@@ -4,6 +4,7 @@ import type { Scope } from "../../src/eventlog/scope.js";
 import { drop, keep, type RebaseFunction, type Reducer, replace } from "../../src/index.js";
 
 export const reduce: Reducer = (transaction, { id, type, data, clientId }) => {
+  if (type === "handover" && !transaction.get(String(data))) return;
   const trail = (transaction.get("trail") as string | undefined)?.split("+") ?? [];
   transaction.set("trail", [...trail, id].slice(-6).join("+"));
   if (type === "claim") transaction.set(String(data), clientId);
