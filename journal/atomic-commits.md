@@ -45,4 +45,8 @@ The event that drops a group has seen earlier members that never reach the log, 
 | A block's incomplete group is applied | Not in 400 seeds; one scenario |
 | A dropped group's writes stay in the app's view | Not in 400 seeds; two scenarios |
 
-Without them 3,000 seeds passed. A group was confirmed in 2,618, dropped in 1,663 and refused in 1,303.
+Without them seeds 1 to 8,000 passed. Of the first 3,000, a group was confirmed in 2,618, dropped in 1,663 and refused in 1,303.
+
+## Cost for other events
+
+Timed alternately on a busy machine, the ranges overlap. `BenchmarkFlushWithOverdueChains` took 50 to 68 µs before and 55 to 75 µs after (nine runs each), with one more allocation. `BenchmarkReplayOnQueue` took 51 to 88 µs before and 53 to 55 µs after (three runs each).
