@@ -28,7 +28,7 @@ func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error
 		if !apiwire.HasCode(err, wire.CodeStoreDeleted) {
 			return err
 		}
-	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", node.StoreDeletion{StoreID: c.Store}, nil); err != nil {
+	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", node.StoreDeletion{StoreID: c.Store}, new(node.StoreDeletion)); err != nil {
 		return err
 	}
 	_, err := fmt.Printf("Store %q is deleted.\n", c.Store)

@@ -14,7 +14,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,6 @@ import (
 const (
 	defaultRetryTimeout   = 30 * time.Second
 	defaultSilenceTimeout = 3 * apiwire.KeepAliveInterval
-	maxErrorBodySize      = 64 << 10
 )
 
 // Config configures a Client. Only URLs is required.
@@ -94,6 +92,8 @@ type call struct {
 	body         []byte
 	// holdDuration is how long the node may withhold its response on purpose.
 	holdDuration time.Duration
+	// checkResult, if not nil, validates the result that fetchJSON has decoded.
+	checkResult func() error
 }
 
 // CallJSON sends body, unless it is nil, and decodes the response into result, unless
@@ -107,7 +107,9 @@ func (c *Client) CallJSON(ctx context.Context, method, path string, body, result
 		}
 		request.contentType = "application/json"
 	}
-	return c.fetchJSON(ctx, request, result)
+	var response json.RawMessage
+	request.checkResult = func() error { return decodeKnownMembers(response, result) }
+	return c.fetchJSON(ctx, request, &response)
 }
 
 func (c *Client) fetchJSON(ctx context.Context, request call, result any) error {
@@ -118,24 +120,17 @@ func (c *Client) fetchJSON(ctx context.Context, request call, result any) error 
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
-		if err != nil || result == nil {
+		if err != nil {
 			return err
 		}
-		switch err := json.Unmarshal(body, result); {
-		case err == nil:
-			return nil
-		case isTruncatedJSON(body):
-			return fmt.Errorf("response to %s %s ends after %d bytes: %w", request.method, request.path, len(body), io.ErrUnexpectedEOF)
-		default:
-			return permanentError{fmt.Errorf("decode response to %s %s: %w", request.method, request.path, err)}
+		if err = json.Unmarshal(body, result); err == nil && request.checkResult != nil {
+			err = request.checkResult()
 		}
+		if err != nil {
+			return fmt.Errorf("response to %s %s%s is truncated or not from a node: %w", request.method, current.baseURL, request.path, err)
+		}
+		return nil
 	})
-}
-
-// isTruncatedJSON detects a cut body that a proxy has forwarded as a complete one.
-func isTruncatedJSON(body []byte) bool {
-	err := json.NewDecoder(bytes.NewReader(body)).Decode(new(json.RawMessage))
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // send returns a successful response, or an *apiwire.Error for an error status.
@@ -173,17 +168,4 @@ func (a *attempt) send(ctx context.Context, request call) (*http.Response, error
 		return nil, decodeError(response)
 	}
 	return response, nil
-}
-
-func decodeError(response *http.Response) *apiwire.Error {
-	var body apiwire.ErrorResponse
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&body); err != nil || body.Error == nil {
-		// A proxy answered, or a server that is not a node.
-		body.Error = &apiwire.Error{Code: "http_error", Message: fmt.Sprintf("%s from %s", response.Status, response.Request.URL.Host)}
-	}
-	body.Error.Status = response.StatusCode
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
-		body.Error.RetryAfter = time.Duration(seconds) * time.Second
-	}
-	return body.Error
 }

@@ -71,7 +71,9 @@ func TestRefusedTokenIsRetriedOnlyIfItChanges(t *testing.T) {
 		}
 		client := newTestClient(t, Config{GetToken: getToken}, func(response http.ResponseWriter, request *http.Request) {
 			if requestCount.Add(1); request.Header.Get("Authorization") != "Bearer new" {
-				response.WriteHeader(http.StatusUnauthorized)
+				respondWith(http.StatusUnauthorized, `{"error":{"code":"unauthenticated"}}`)(response, request)
+			} else {
+				fmt.Fprint(response, "{}")
 			}
 		})
 		err := client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil)
@@ -122,7 +124,7 @@ func TestOnlyCompleteResultsConfirmWrites(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []apiwire.PushResult{{ID: "a", Seq: 7}}, results)
 
-	client = newTestClient(t, Config{}, respondWith(http.StatusOK, fmt.Sprintf(`{"cursor":%q,"head_seq":0}`, eventlog.StartCursor("s"))))
+	client = newTestClient(t, Config{RetryTimeout: time.Millisecond}, respondWith(http.StatusOK, fmt.Sprintf(`{"cursor":%q,"head_seq":0}`, eventlog.StartCursor("s"))))
 	_, err = client.Push(t.Context(), "s", push)
 	require.ErrorContains(t, err, "do not confirm")
 	importer, err := client.NewImporter(t.Context(), "s", 0)
@@ -139,4 +141,12 @@ func TestMessageWithoutFramingIsRefused(t *testing.T) {
 		response.Header().Set("Transfer-Encoding", "identity")
 	})
 	require.ErrorContains(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}), "may be truncated")
+}
+
+func TestCallRetriesBodiesOfOtherServers(t *testing.T) {
+	client := newTestClient(t, Config{}, respondWith(http.StatusNotFound, "404 page not found"), respondWith(http.StatusOK, "<html>"),
+		respondWith(http.StatusOK, `{"message":"ok"}`), respondWith(http.StatusOK, "null"), respondWith(http.StatusOK, `{"Count":7}`))
+	var result struct{ Count, AddedLater int }
+	require.NoError(t, client.CallJSON(t.Context(), http.MethodPost, "/", nil, &result))
+	assert.Equal(t, 7, result.Count)
 }

@@ -2,7 +2,6 @@ package apiclient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -21,14 +20,17 @@ func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([
 		request.parameters, request.holdDuration = url.Values{"wait_for_turn": {"true"}}, apiwire.MaxTurnWait
 	}
 	var response apiwire.PushResponse
-	if err := c.fetchJSON(ctx, request, &response); err != nil {
-		return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
-	}
 	isResultOf := func(result apiwire.PushResult, event eventlog.Event) bool {
 		return result.ID == event.ID && result.Seq > 0
 	}
-	if !slices.EqualFunc(response.Results, push.Events, isResultOf) {
-		return nil, fmt.Errorf("push %d events to store %q: the response's %d results do not confirm them", len(push.Events), storeID, len(response.Results))
+	request.checkResult = func() error {
+		if !slices.EqualFunc(response.Results, push.Events, isResultOf) {
+			return fmt.Errorf("its %d results do not confirm the events", len(response.Results))
+		}
+		return nil
+	}
+	if err := c.fetchJSON(ctx, request, &response); err != nil {
+		return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
 	}
 	return response.Results, nil
 }
@@ -36,7 +38,8 @@ func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([
 // ReadHead returns a position that includes every event acknowledged before the call.
 func (c *Client) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
 	var position apiwire.Position
-	if err := c.fetchJSON(ctx, call{method: http.MethodGet, path: FormatStorePath(storeID, "head")}, &position); err != nil {
+	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "head"), checkResult: requireCursor(&position.Cursor)}
+	if err := c.fetchJSON(ctx, request, &position); err != nil {
 		return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
 	}
 	return position.Cursor, nil
@@ -47,6 +50,7 @@ func (c *Client) ReadPage(ctx context.Context, storeID string, query apiwire.Que
 	query.HasEventCursors = true
 	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "events"), parameters: query.Encode(), holdDuration: query.Wait}
 	var page apiwire.Page
+	request.checkResult = requireCursor(&page.Cursor)
 	if err := c.fetchJSON(ctx, request, &page); err != nil {
 		return apiwire.Page{}, fmt.Errorf("read page of store %q: %w", storeID, err)
 	}
@@ -68,9 +72,9 @@ func (r *resumableRead) open(ctx context.Context, current *attempt, path string)
 	}
 	start, cursorError := eventlog.ParseCursor(response.Header.Get(apiwire.StartCursorHeader))
 	headSeq, headError := strconv.ParseUint(response.Header.Get(apiwire.HeadSeqHeader), 10, 64)
-	if err := errors.Join(cursorError, headError); err != nil {
+	if cursorError != nil || headError != nil {
 		response.Body.Close()
-		return nil, permanentError{fmt.Errorf("response headers of %s: %w", path, err)}
+		return nil, fmt.Errorf("response to GET %s%s lacks a node's headers %s and %s", current.baseURL, path, apiwire.StartCursorHeader, apiwire.HeadSeqHeader)
 	}
 	r.query, r.headSeq, r.isOpen = r.query.ResumeAt(start), max(r.headSeq, headSeq), true
 	if r.query.IsUntilHead {

@@ -184,6 +184,7 @@ func (i *Importer) sendRequests(requests <-chan importRequest) error {
 	for request := range requests {
 		upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
 		var position apiwire.Position
+		upload.checkResult = requireCursor(&position.Cursor)
 		err := i.client.fetchJSON(i.stageContext, upload, &position)
 		if err == nil && position.HeadSeq < request.endSeq {
 			err = fmt.Errorf("the response confirms only head_seq %d", position.HeadSeq)

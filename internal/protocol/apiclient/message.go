@@ -23,7 +23,7 @@ func (c *Client) CallMessage(ctx context.Context, path, contentType string, body
 		}
 		defer response.Body.Close()
 		if actual := response.Header.Get("Content-Type"); actual != contentType {
-			return permanentError{fmt.Errorf("response to POST %s has the type %q, expected %q", path, actual, contentType)}
+			return fmt.Errorf("response to POST %s has the type %q, expected %q", path, actual, contentType)
 		}
 		// A prefix of a message can be a valid message.
 		if response.ContentLength < 0 && response.ProtoMajor == 1 && len(response.TransferEncoding) == 0 && !response.Uncompressed {

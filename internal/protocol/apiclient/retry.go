@@ -57,7 +57,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		response, isResponse := errors.AsType[*apiwire.Error](err)
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		switch {
-		case isResponse && response.Status == http.StatusUnauthorized:
+		case isResponse && response.Status == http.StatusUnauthorized && !response.IsTemporary():
 			refusal = &tokenRefusal{current.token, err}
 		case isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || (isResponse && !response.IsTemporary()):
 			return err
@@ -84,7 +84,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	}
 }
 
-// tokenRefusal remembers a 401, which is final unless the token changes.
+// tokenRefusal remembers a node's 401, which is final unless the token changes.
 type tokenRefusal struct {
 	token string
 	err   error

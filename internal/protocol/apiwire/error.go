@@ -22,6 +22,8 @@ const (
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeNoReplica        = "no_replica"
 	CodeInternal         = "internal"
+	// CodeHTTPError is a client's code for an error status without a node's error body.
+	CodeHTTPError = "http_error"
 )
 
 // ErrNoReplica answers a local read on a node that has no replica of the store.
@@ -66,7 +68,8 @@ func (e *Error) Unwrap() error {
 
 // IsTemporary reports whether the same request can succeed later.
 func (e *Error) IsTemporary() bool {
-	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout || e.Status >= http.StatusInternalServerError
+	return e.Code == CodeHTTPError || e.Status == http.StatusTooManyRequests ||
+		e.Status == http.StatusRequestTimeout || e.Status >= http.StatusInternalServerError
 }
 
 // HasCode reports whether err is or wraps an Error with code.

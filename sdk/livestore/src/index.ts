@@ -63,6 +63,13 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           ? new BackendIdMismatchError({ expected: "the local history", received: (cause as Error).message })
           : convertError(cause);
       const ping = Effect.asVoid(Effect.tryPromise({ try: (signal) => log.readHead(signal), catch: convertError }));
+      const connect = Effect.gen(function* () {
+        // LiveStore pushes as soon as isConnected is true.
+        pusher.requiresVerifiedBase = true;
+        const previousFailureCount = pullFailureCount;
+        yield* ping;
+        if (pullFailureCount <= previousFailureCount) yield* setConnected(true);
+      });
 
       const pull: SyncBackend.SyncBackend["pull"] = (cursor, { live: isLive = false } = {}) =>
         Effect.gen(function* () {
@@ -92,7 +99,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           });
           return Stream.repeatEffectOption(
             Effect.gen(function* () {
-              const { value: page } = yield* readPage;
+              const { value: page } = yield* Effect.tapError(readPage, () => setConnected(false));
               if (!page) {
                 pullFailureCount = 0;
                 return yield* Effect.fail(Option.none());
@@ -100,7 +107,6 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               connectTime = Math.min(connectTime, performance.now());
               pusher.recordPage(page.events, page.cursor);
               if (isLive && page.remainingCount === 0) pusher.setPullState("current");
-              // Only a pull sets this, so LiveStore never pushes to a history that the pull has not verified.
               yield* setConnected(true);
               return convertPage(page);
             }),
@@ -108,8 +114,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         }).pipe(Stream.unwrapScoped);
 
       return SyncBackend.of({
-        // HTTP has no connection to prepare.
-        connect: Effect.void,
+        connect,
         ping,
         isConnected,
         pull,

@@ -6,7 +6,6 @@ import {
   getStartCursor,
   parseCursor,
   type RemoteLog,
-  wrapError,
   yieldToEventLoop,
 } from "@lineal/client/protocol";
 import { decodeEvent, parseEvent, type StoreEvent } from "./encoding.js";
@@ -71,12 +70,7 @@ async function resolveStart(log: RemoteLog, { afterSeq, metadata }: PullOptions,
   const saved = typeof token === "string" ? parseCursor(token) : undefined;
   if (saved?.seq === afterSeq) return saved;
   const range = [["after_seq", afterSeq] as const, ["until_seq", afterSeq] as const];
-  const text = await log.requestText("events", range, signal);
-  try {
-    return parseCursor(JSON.parse(text).cursor);
-  } catch (error) {
-    throw wrapError("corrupt", `decode the cursor at seq ${afterSeq}`, error);
-  }
+  return (await log.requestJson("events", range, signal)).cursor;
 }
 
 /**

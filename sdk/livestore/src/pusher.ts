@@ -49,6 +49,9 @@ export type PullState = "none" | "behind" | "current";
 
 /** Sends one request at a time, so that a client holds at most one position in the queue of turns. */
 export class Pusher {
+  /** Makes a push after seq 0 wait until a pull has verified that the local log is the server's history. */
+  requiresVerifiedBase = false;
+  #isHistoryVerified = false;
   readonly #log: RemoteLog;
   readonly #closeSignal: AbortSignal;
   readonly #reportError: (error: unknown) => void;
@@ -77,7 +80,8 @@ export class Pusher {
       while (!attempt?.isCommitted) {
         if (attempt?.error) throw attempt.error;
         const { version } = this.#changes;
-        if (!this.#request && this.#pullState !== "behind") {
+        const isBaseUsable = baseSeq === 0 || this.#isHistoryVerified || !this.requiresVerifiedBase;
+        if (!this.#request && isBaseUsable && this.#pullState !== "behind") {
           if (baseSeq < this.#minBaseSeq) throw new StaleBaseError(this.#minBaseSeq);
           // On a busy store, most calls are interrupted before they get here.
           attempt ??= this.#encode(batch.slice(startIndex), baseSeq);
@@ -109,6 +113,8 @@ export class Pusher {
   /** Takes the events of a page, which ends at cursor. */
   recordPage(events: readonly StoreEvent[], cursor: Cursor): void {
     this.#pulledCursor = cursor;
+    if (!this.#isHistoryVerified) this.#changes.notify();
+    this.#isHistoryVerified = true;
     const request = this.#request;
     if (!request || events.length === 0) return;
     request.progressTime = performance.now();
@@ -163,7 +169,7 @@ export class Pusher {
   }
 
   #recordCommit(attempt: Attempt): void {
-    attempt.isCommitted = true;
+    attempt.isCommitted = this.#isHistoryVerified = true;
     this.#failureCount = 0;
     this.#minBaseSeq = Math.max(this.#minBaseSeq, attempt.baseSeq + attempt.records.length);
   }

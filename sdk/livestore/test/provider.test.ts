@@ -3,10 +3,11 @@
 import { SyncBackend } from "@livestore/common";
 import { Chunk, Effect, Fiber, Option, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { createAlternatingFetch, FOREIGN_RESPONSES } from "../../client/test/support/foreign-responses.js";
 import { TestNode } from "../../client/test/support/server.js";
 import type { StoreEvent } from "../src/encoding.js";
 import type { Fetch } from "../src/request.js";
-import { createEvent, createStoreId, openProvider, readServerNotes } from "./support/device.js";
+import { createEvent, createStoreId, openDevice, openProvider, readServerNotes } from "./support/device.js";
 
 type Provider = SyncBackend.SyncBackend;
 type Start = Parameters<Provider["pull"]>[0];
@@ -214,4 +215,51 @@ test("only a replaced history is a backend ID mismatch, and only on request", as
 test("a success response that is not a node's does not acknowledge a push", async () => {
   const provider = await openProvider(createStoreId(), "a", { urls, fetch: async () => new Response("<html>") });
   expect(await getFailure(provider.push([createEvent(1, "a")]))).toMatchObject({ _tag: "IsOfflineError" });
+});
+
+test("connect sets isConnected only if a node answers", async () => {
+  const provider = await openProvider(createStoreId(), "a", { urls });
+  expect(await Effect.runPromise(provider.isConnected)).toBe(false);
+  await Effect.runPromise(Effect.scoped(provider.connect));
+  expect(await Effect.runPromise(provider.isConnected)).toBe(true);
+  await push(provider, createEvent(1, "a"));
+  await push(provider, createEvent(2, "a"));
+
+  const offline = await openProvider(createStoreId(), "a", { urls, fetch: async () => new Response("{}") });
+  expect(await getFailure(Effect.scoped(offline.connect))).toMatchObject({ _tag: "IsOfflineError" });
+  expect(await Effect.runPromise(offline.isConnected)).toBe(false);
+});
+
+test("after connect, a push on earlier events waits until a pull has verified them", async () => {
+  const storeId = createStoreId();
+  await node.seed(storeId, 1);
+  const bodies: unknown[] = [];
+  const recordingFetch: Fetch = (url, init) => {
+    if (init.body) bodies.push(JSON.parse(init.body as string));
+    return fetch(url, init);
+  };
+  const provider = await openProvider(storeId, "a", { urls, fetch: recordingFetch });
+  await Effect.runPromise(Effect.scoped(provider.connect));
+  await Promise.all([push(provider, createEvent(2, "a")), pullPages(provider)]);
+  expect(bodies).toMatchObject([{ base_cursor: expect.any(String) }]);
+});
+
+test.each(FOREIGN_RESPONSES)("a store keeps syncing after a proxy's response %i %s", async (status, body) => {
+  const storeId = createStoreId();
+  const device = await openDevice(storeId, "a", { urls, fetch: createAlternatingFetch(status, body) });
+  await device.addNotes("a1");
+  await device.waitForHead(1);
+  expect(await readServerNotes(storeId, urls)).toEqual(["a1"]);
+});
+
+test("a store keeps syncing after a proxy's 404 that outlasts the retries of a request", async () => {
+  let isRouted = false;
+  const device = await openDevice(createStoreId(), "a", {
+    urls,
+    fetch: async (url, init) => (isRouted ? fetch(url, init) : new Response("no route", { status: 404 })),
+  });
+  await device.addNotes("a1");
+  await expect.poll(() => device.errors[0]).toMatchObject({ code: "unavailable", status: 404 });
+  isRouted = true;
+  await device.waitForHead(1);
 });

@@ -1,6 +1,6 @@
 import type { Server } from "../api.js";
 import { awaitWithTimeout, deriveController, throwIfAborted } from "../async.js";
-import { getMessage, hasCode, LinealError } from "../errors.js";
+import { getMessage, hasCode, LinealError, ServerError } from "../errors.js";
 import { validateName } from "../eventlog/validate.js";
 
 const TOKEN_TIMEOUT_MS = 30_000;
@@ -44,7 +44,9 @@ export class Endpoint {
 
   /** Makes the next request ask for a new token if error rejects the current one. */
   recordError(error: unknown): void {
-    if (isAuthenticationError(error)) this.#token = undefined;
+    // A proxy may check tokens too.
+    const hasRejectionStatus = error instanceof ServerError && (error.status === 401 || error.status === 403);
+    if (hasRejectionStatus || isAuthenticationError(error)) this.#token = undefined;
   }
 }
 

@@ -1,5 +1,6 @@
 import { awaitWithTimeout, deriveController, sleep, throwIfAborted } from "../async.js";
-import { hasCode, LinealError, ServerError, wrapError } from "../errors.js";
+import { getMessage, hasCode, LinealError, ServerError, wrapError } from "../errors.js";
+import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { Endpoint } from "./endpoint.js";
 import { getBackoffMs } from "./redial.js";
 
@@ -16,9 +17,14 @@ export interface HttpResponse {
   readonly body: AsyncGenerator<Uint8Array, void>;
 }
 
+/** Only a node can refuse a request. A proxy's status, such as a 404 during a deployment, is temporary. */
 function isRefusal(error: unknown): error is ServerError {
   return (
-    error instanceof ServerError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status)
+    error instanceof ServerError &&
+    error.code !== "unavailable" &&
+    error.status >= 400 &&
+    error.status < 500 &&
+    ![408, 429].includes(error.status)
   );
 }
 
@@ -40,20 +46,19 @@ export class HttpClient {
 
   /** Returns the first successful response. It throws after a refusal or RETRY_TIMEOUT_MS. */
   request(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<HttpResponse> {
-    return this.#retry(() => this.#send(resource, parameters, signal), signal);
+    return this.#retry(() => this.#send(resource, parameters, signal, "Lineal-Head-Seq"), signal);
   }
 
-  /** Is like request, and also retries a JSON body that ends early. */
-  requestText(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<string> {
-    return this.#retry(async () => {
+  /** Is like request for a JSON body with a cursor. It retries any other body, such as a proxy's or a cut one. */
+  requestJson(resource: string, parameters: Parameters, signal: AbortSignal | undefined) {
+    return this.#retry(async (): Promise<{ text: string; cursor: Cursor }> => {
       const text = await readText((await this.#send(resource, parameters, signal)).body);
       try {
-        // A proxy can forward a cut body as a complete one.
-        JSON.parse(text);
-      } catch (error) {
-        throw wrapError("corrupt", `decode a response of ${text.length} characters`, error);
+        return { text, cursor: parseCursor(JSON.parse(text).cursor) };
+      } catch (cause) {
+        const message = `the response to ${resource} is truncated or not from a node: ${getMessage(cause)}`;
+        throw new LinealError("corrupt", message, { cause });
       }
-      return text;
     }, signal);
   }
 
@@ -82,7 +87,12 @@ export class HttpClient {
     }
   }
 
-  async #send(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<HttpResponse> {
+  async #send(
+    resource: string,
+    parameters: Parameters,
+    signal: AbortSignal | undefined,
+    requiredHeader?: string,
+  ): Promise<HttpResponse> {
     const { storeId, urls, server } = this.endpoint;
     if (storeId === "." || storeId === "..")
       throw new LinealError("invalid", `fetch cannot address the store "${storeId}"`);
@@ -119,6 +129,10 @@ export class HttpClient {
       }
     }
     if (!response.ok) throw parseError(response, await readText(readBody()));
+    if (requiredHeader && !response.headers.has(requiredHeader)) {
+      controller.abort();
+      throw new LinealError("network", `the response of ${baseUrl} lacks a node's header ${requiredHeader}`);
+    }
     return { headers: response.headers, body: readBody() };
   }
 }
@@ -131,9 +145,11 @@ async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
 }
 
 export function parseError({ status, headers }: Response, body: string): ServerError {
-  const fields = { code: "unavailable", message: `HTTP status ${status}` };
+  let fields = { code: "unavailable", message: `HTTP status ${status} without a node's error body` };
   try {
-    Object.assign(fields, JSON.parse(body).error);
+    const { code, message } = JSON.parse(body).error;
+    // The error bodies of some gateways have the same members, with codes such as 404 or "NotFound".
+    if (typeof code === "string" && /^[a-z_]+$/.test(code)) fields = { code, message };
   } catch {
     // The response is a proxy's.
   }

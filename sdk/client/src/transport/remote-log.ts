@@ -24,8 +24,7 @@ export interface RemoteMessage<Event = LogEvent> {
 export class RemoteLog extends HttpClient {
   /** Returns a position that includes every event acknowledged before the call. */
   async readHead(signal: AbortSignal | undefined): Promise<Cursor> {
-    const text = await this.requestText("head", [], signal);
-    return decodeResponse(() => parseCursor(JSON.parse(text).cursor));
+    return (await this.requestJson("head", [], signal)).cursor;
   }
 
   async readPage(
@@ -41,7 +40,7 @@ export class RemoteLog extends HttpClient {
       ["limit", limit],
       ["event_cursors", "true"],
     ];
-    const text = await this.requestText("events", parameters, signal);
+    const { text } = await this.requestJson("events", parameters, signal);
     return decodeResponse(() => {
       const members = splitMembers(text);
       const messages = splitElements(members.get("events") ?? "")
@@ -65,7 +64,7 @@ export class RemoteLog extends HttpClient {
       const startSeq = cursor.seq;
       const bound = untilSeq === undefined ? (["until", "head"] as const) : (["until_seq", untilSeq] as const);
       const { headers, body } = await this.request("blocks", [...encodeStart(cursor), bound], signal);
-      untilSeq ??= Number(headers.get("Lineal-Head-Seq") ?? Infinity);
+      untilSeq ??= Number(headers.get("Lineal-Head-Seq"));
       try {
         for await (const message of splitDelimited(body)) {
           // Buffered chunks would otherwise be decoded in one task.
@@ -113,7 +112,7 @@ export class RemoteLog extends HttpClient {
       ["signals", "true"],
     ];
     const { headers, body } = await this.request("stream", parameters, signal);
-    const untilSeq = isLive ? Infinity : Number(headers.get("Lineal-Head-Seq") ?? Infinity);
+    const untilSeq = isLive ? Infinity : Number(headers.get("Lineal-Head-Seq"));
     try {
       for await (const texts of splitServerSentEvents(body)) {
         const messages = decodeResponse(() => texts.flatMap((text) => decodeMessage(text, parseEvent) ?? []));

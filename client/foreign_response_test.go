@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+)
+
+func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
+	urls := startCluster(t).URLs()
+	expected := confirm(t, openStore(t, urls, client.Options{}), newEvent("note", 0))
+	target, err := url.Parse(urls[0])
+	require.NoError(t, err)
+	for _, status := range []int{200, 204, 400, 401, 403, 404, 409, 410, 413} {
+		for _, body := range []string{"<html>", "null", `{"status":"ok"}`, `{"error":{}}`, `{"error":{"code":"NotFound","message":"no route"}}`} {
+			t.Run(fmt.Sprint(status, body), func(t *testing.T) {
+				t.Parallel()
+				var requestCount atomic.Int64
+				server := client.Server{URLs: []string{startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+					if requestCount.Add(1)%2 == 0 {
+						httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
+						return
+					}
+					response.WriteHeader(status)
+					fmt.Fprint(response, body)
+				}))}}
+				require.Equal(t, []client.Event{expected}, readLog(t, server))
+				page, err := newReader(t, server).ReadPage(newContext(t), client.PageOptions{Before: client.Head})
+				require.NoError(t, err)
+				require.Len(t, page.Messages, 1)
+				waitForSeq(t, openStore(t, server.URLs, client.Options{}), expected.Seq)
+			})
+		}
+	}
+}
