@@ -113,19 +113,19 @@ func validateData(data []byte) error {
 		return fmt.Errorf("data has %d bytes, maximum %d: %w", len(data), MaxDataSize, ErrTooLarge)
 	case !utf8.Valid(data):
 		return fmt.Errorf("data is not UTF-8: %w", ErrInvalid)
+	case exceedsMaxDepth(data):
+		return fmt.Errorf("data is nested deeper than %d levels: %w", MaxDataDepth, ErrTooLarge)
 	case !jsontext.Value(data).IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)):
 		// It accepts what json.Valid does, at several times the speed.
 		return fmt.Errorf("data is not JSON (%w): %w", json.Unmarshal(data, new(json.RawMessage)), ErrInvalid)
 	case data[0] <= ' ' || data[len(data)-1] <= ' ':
 		// A JSON document that embeds the payload could not preserve it.
 		return fmt.Errorf("data starts or ends with whitespace: %w", ErrInvalid)
-	case exceedsMaxDepth(data):
-		return fmt.Errorf("data is nested deeper than %d levels: %w", MaxDataDepth, ErrTooLarge)
 	}
 	return nil
 }
 
-// exceedsMaxDepth requires data to be valid JSON.
+// exceedsMaxDepth counts the brackets outside strings. data need not be valid JSON.
 func exceedsMaxDepth(data []byte) bool {
 	if bytes.Count(data, []byte("{"))+bytes.Count(data, []byte("[")) <= MaxDataDepth {
 		return false

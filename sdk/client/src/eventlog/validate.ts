@@ -45,7 +45,6 @@ function checkSize(field: string, text: string, maxSize: number): void {
 /** Returns the record of event, or throws if it is malformed or exceeds a limit. */
 export function createValidRecord(clientId: string, id: string, event: NewEvent): LogRecord {
   const { type, conflictKeys = null } = event;
-  validateName("type", type);
   if (conflictKeys !== null) {
     if (!Array.isArray(conflictKeys))
       throw new LinealError("invalid", `conflictKeys is a ${typeof conflictKeys}, expected an array`);
@@ -54,6 +53,7 @@ export function createValidRecord(clientId: string, id: string, event: NewEvent)
     }
     for (const key of conflictKeys) validateName("conflict key", key);
   }
+  validateName("type", type);
   try {
     return createRecord({ clientId, id, type, conflictKeys, dataJson: encodeData(event) });
   } catch (error) {
