@@ -102,9 +102,12 @@ func formatEvent(event *eventlog.Event) string {
 	return text
 }
 
+// maxListLength keeps written scenarios readable. Generated ones print every element.
+var maxListLength = 8
+
 // abbreviateList replaces the middle of a long list with its length.
 func abbreviateList(elements []string) []string {
-	if len(elements) <= 8 {
+	if len(elements) <= maxListLength {
 		return elements
 	}
 	return []string{elements[0], fmt.Sprintf("(%d more)", len(elements)-2), elements[len(elements)-1]}

@@ -29,12 +29,7 @@ func TestScenarios(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			s := &scenario{
-				now: time.Unix(1000, 0), server: scriptedServer{queued: map[uint64]eventlog.Record{}},
-				saved: syncstate.State{View: new(keyvalue.Table)}, consumers: map[string]*eventstream.Position{},
-			}
-			s.openDevice(command{})
-			datadriven.RunTest(t, path, s.runStep)
+			datadriven.RunTest(t, path, newScenario().runStep)
 		})
 	}
 }
@@ -48,6 +43,17 @@ type scenario struct {
 	drops     []eventstream.Drop
 	consumers map[string]*eventstream.Position
 	output    []string
+	// onEffects, if not nil, receives the result of each flush.
+	onEffects func(syncstate.Effects)
+}
+
+func newScenario() *scenario {
+	s := &scenario{
+		now: time.Unix(1000, 0), server: scriptedServer{queued: map[uint64]eventlog.Record{}},
+		saved: syncstate.State{View: new(keyvalue.Table)}, consumers: map[string]*eventstream.Position{},
+	}
+	s.openDevice(command{})
+	return s
 }
 
 func (s *scenario) printLine(format string, arguments ...any) {
@@ -182,6 +188,9 @@ func (s *scenario) saveCheckpoints() {
 
 func (s *scenario) flushDevice() {
 	effects := s.machine.Flush(s.now)
+	if s.onEffects != nil {
+		s.onEffects(effects)
+	}
 	for _, message := range effects.Messages {
 		s.printMessage(message)
 	}

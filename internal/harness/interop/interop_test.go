@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/harness/typescript"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
@@ -31,7 +32,7 @@ var (
 )
 
 func TestTypeScriptAndGoDevicesUnderFaults(t *testing.T) {
-	requireTypeScriptSDK(t)
+	typescript.RequireSDK(t)
 	t.Run("store", func(t *testing.T) { runMixedDevices(t, false) })
 	t.Run("keys", func(t *testing.T) { runMixedDevices(t, true) })
 }

@@ -15,10 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/typescript"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
-
-const packageDirectory = "../../../sdk/client"
 
 // typeScriptDevice is the input of test/interop/device.js.
 type typeScriptDevice struct {
@@ -31,20 +30,12 @@ type typeScriptDevice struct {
 	MinSeq uint64 `json:"minSeq"`
 }
 
-func requireTypeScriptSDK(t *testing.T) {
-	_, err := os.Stat(filepath.Join(packageDirectory, "dist"))
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("the TypeScript SDK is not built; run make build-typescript")
-	}
-	require.NoError(t, err)
-}
-
 func (d typeScriptDevice) runProcess(ctx context.Context) error {
 	input, err := json.Marshal(d)
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "node", filepath.Join(packageDirectory, "test/interop/device.js"))
+	command := exec.CommandContext(ctx, "node", filepath.Join(typescript.Directory, "test/interop/device.js"))
 	command.Stdin = bytes.NewReader(input)
 	output, err := command.CombinedOutput()
 	if state := command.ProcessState; err == nil ||

@@ -64,9 +64,11 @@ export function formatRecord(record: LogRecord): string {
   return formatEvent(record.isTombstone ? { ...record, dataJson: "" } : record.event);
 }
 
+const MAX_LIST_LENGTH = process.env.GENERATED_SCENARIO_DIRECTORY ? Infinity : 8;
+
 /** Replaces the middle of a long list with its length. */
 export function abbreviateList(elements: readonly string[]): readonly string[] {
-  return elements.length <= 8
+  return elements.length <= MAX_LIST_LENGTH
     ? elements
     : [...elements.slice(0, 1), `(${elements.length - 2} more)`, ...elements.slice(-1)];
 }

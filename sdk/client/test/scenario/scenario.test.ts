@@ -19,7 +19,8 @@ import { REPOSITORY_DIRECTORY } from "../support/server.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
 import { Command, ScriptedServer, STORE_ID } from "./server.js";
 
-const SCENARIO_DIRECTORY = join(REPOSITORY_DIRECTORY, "spec/scenarios");
+// Go's TestDifferential sets the variable.
+const SCENARIO_DIRECTORY = process.env.GENERATED_SCENARIO_DIRECTORY ?? join(REPOSITORY_DIRECTORY, "spec/scenarios");
 
 test.each(readdirSync(SCENARIO_DIRECTORY).filter((name) => name.endsWith(".txt")))("%s", (name) => {
   const text = readFileSync(join(SCENARIO_DIRECTORY, name), "utf8").replaceAll("\r\n", "\n");
