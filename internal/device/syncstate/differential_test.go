@@ -107,7 +107,7 @@ func (g *generator) injectFault(link *simulatedLink) {
 		g.node.closeLink(g.node.links[0])
 		g.addCommand("open%s", drawElement(g, "", " skip"))
 	case 6, 7:
-		g.addCommand("wait ms=%d", drawElement(g, 1000, 10_000, 15_000, 120_000, 3_600_000))
+		g.addCommand("wait ms=%d", drawElement(g, 1000, 10_000, 15_000, 120_000, 3_600_000, 3_600_000))
 	case 8:
 		g.node.startTerm()
 	case 9:
