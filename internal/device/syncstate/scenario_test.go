@@ -163,7 +163,7 @@ func (s *scenario) recoverDevice(c command) {
 		pending = append(pending, syncstate.Pending{Event: event.Event, Metadata: syncstate.Metadata{GroupID: event.GroupID}})
 	}
 	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], discarded)
-	recovery.StartTime = s.now
+	recovery.StartTime, s.drops = s.now, nil
 	s.saved = syncstate.State{View: new(keyvalue.Table), Pending: pending, Recovery: &recovery}
 	s.openDevice(c)
 }

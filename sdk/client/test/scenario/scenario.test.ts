@@ -139,6 +139,7 @@ class Scenario {
 
   #recoverDevice(command: Command): void {
     this.#saveCheckpoints();
+    this.#drops.length = 0;
     const { cursor: end, pending } = this.#saved;
     const log = this.#server.log.slice(0, end.seq).map((record, index) => record.withSeq(index + 1));
     const [startSeq, ownStartSeq] = [command.getNumber("retained_after"), command.getNumber("own_after")];
