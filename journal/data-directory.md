@@ -21,3 +21,10 @@ The first rule that I considered was only "every partition has a leader". It dea
 An empty disk must restart with its old command line, so the cluster ID cannot be random: it is a digest of the flags. That left two holes.
 - A cluster that is created again with the same flags accepts the disks of its predecessor. `--cluster-name` separates them, and `lineal dev` draws one for each directory.
 - A single node that has grown into a cluster would, with an empty disk and its old flags, create the cluster again and elect itself, since it knows of no peer to ask. Waiting a few seconds for peers would make safety depend on time. Instead it accepts no joining node until it runs with `--join`, with which an empty disk can only join.
+
+## Read errors
+`EIO` in one table or log segment was a plain error, so every start failed. A wrapper of the file system now marks `EIO`, `EBADMSG` and `EUCLEAN` of any read as damage, and the rule above decides. `EACCES` and `EMFILE` stay plain errors.
+
+Unlike a wrong checksum, a read error may pass, as when a network volume returns. With the marker of a running node, an outage of all volumes would have kept every node from starting until an operator deleted the markers. So a start whose rebuild is refused deletes the marker and exits. Trying the database in the same start was rejected: a single node with a damaged compaction input would replace its process in a tight loop.
+
+Damage that appeared after the database had opened, while the groups were loaded, wrote no marker and would have failed every start too. It now takes the same path.

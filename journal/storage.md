@@ -121,3 +121,14 @@ Open: `Options.MaxActiveSize` is enforced by one maintenance goroutine and does 
 **A write error could end the process.** I first let Pebble's `Fatalf` return for commit errors and recovered its panics. When log rotation fails, Pebble panics with a mutex unlocked, and a deferred unlock turns that into a fatal runtime error. Now the file system wrapper records the error and blocks the goroutine, so Pebble never sees it. Each write runs on its own goroutine, so that its caller still gets an error.
 
 **One flipped bit in the manifest gave wrong data.** Pebble took the damage for a torn write, forgot the tables after it, and replayed the newest log on the rest. The result lacked old keys and had new ones, so it was no rollback, and no checksum could see it. Each batch then replaced a numbered marker, so that a gap left a marker too many. Today it stores the position up to which our log is released, which an older manifest gets wrong. The check opens the files read-only, because a normal open deletes tables that the manifest does not list.
+
+## Strength of the power loss test
+The planted bug removes the sync of the log before a table is created. Random disks rarely show it, because another writer's sync soon follows. Each round now ends with unsynced writes, a flush and a disk without any unsynced data.
+
+| Test | Failing runs of 50, on 2 cores |
+|---|---|
+| 3 rounds, a disk before one of 25 file operations | 40 |
+| Only the constructed disks | 50 |
+| Those and the original sampling: 4 rounds, one of 10 (chosen) | 50 |
+
+It takes 61 s on 2 cores under the race detector.

@@ -36,3 +36,14 @@ Three mistakes in the first version:
 - The budget was a plain share of the node's. On a 256 MiB node it was smaller than the largest valid push needs, which would have been refused with 503 for ever. The test of the limits found it; the budget now has a floor.
 - Every buffer needed the budget, so about a hundred stalled downloads would have ended all live streams. Buffers of up to 16 KiB are now exempt.
 - A stream sent its keep-alive by timing out its read. That also gave up its position in the catch-up queue, so a wait of more than 5 s could have repeated for ever.
+
+## Audience
+A node without `--jwt-audience` accepted a token for any other service of the same provider. Requiring the flag with a JWKS would lock out providers whose access tokens have no `aud`. So a default node accepts no audience or `lineal`, and a configured one requires its own.
+
+## JWKS
+`keyfunc` used one timeout for its rate limiter and the fetch, replaced the keys with an empty set, and rejected a set for one key. A longer timeout would have made requests queue for the limiter, and fixed only the first. The node now fetches by itself: all requests with an unknown `kid` share one fetch, and others fail at once until the next is due. `jwkset` still decodes the key material. Skipping a nonconforming key is not enough, because a provider that writes `x5t` in hex does so for every key, so members that verification does not need are not read.
+
+## Empty settings and file modes
+A check of the secret alone would have left an empty `LINEAL_JWT_ISSUER` (no check of the issuer), `LINEAL_PEERS` (a cluster of one) and `LINEAL_DATA_DIR`. One hook now refuses every empty setting but three harmless ones.
+
+Pebble has no option for file modes, so `serve` sets the umask. It restricts an existing data directory itself only if that holds nothing else: `--data-dir .` must not close a home directory.
