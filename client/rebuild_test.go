@@ -307,3 +307,16 @@ func TestPartialViewSaysSoAfterOfflineRestart(t *testing.T) {
 	f.runUntilStopped(1, failAfterSeq(100))
 	checkStatus(true, 10, 0)
 }
+
+func TestReleasedStorageHasVersion1(t *testing.T) {
+	f := &versionFixture{t: t, path: newPath(t)}
+	require.NoError(t, os.CopyFS(filepath.Dir(f.path), os.DirFS("testdata/4a471a4")))
+	status, view := f.readOffline(1)
+	require.Equal(t, []bool{false, true}, []bool{status.IsViewOutdated, status.HasSynced})
+	require.Contains(t, view, "digest")
+
+	store := f.open(2, client.Options{})
+	rebuilt := waitForStatus(t, store, func(status client.Status) bool { return !status.IsViewOutdated })
+	require.Equal(t, status.PendingCount, rebuilt.PendingCount)
+	store.QueryConfirmed(func(view client.View, at client.Cursor) { require.EqualValues(t, 2*at.Seq, getCount(view)) })
+}

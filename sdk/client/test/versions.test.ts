@@ -1,3 +1,4 @@
+import { copyFileSync } from "node:fs";
 import { describe, expect, test } from "vitest";
 import type { Server, StorageBackend, Store, StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
@@ -10,6 +11,7 @@ import {
   startProxy,
 } from "./support/fixture.js";
 import { collect, type Events, listEvents, type Values } from "./support/jobs.js";
+import { FIXTURE_STORE_ID } from "./support/observe.js";
 import { createStoreId } from "./support/server.js";
 import { createApp } from "./support/versioned-app.js";
 
@@ -255,4 +257,18 @@ test("a partial view says so after an offline restart", async () => {
   expect(await readOfflineStatus()).toMatchObject({ hasSynced: false, lag: 4501, catchUpProgress: 1500 / 6001 });
   await (await openSynced(1)).close();
   expect(await readOfflineStatus()).toMatchObject({ hasSynced: true, lag: 0, catchUpProgress: 1 });
+});
+
+test("a released storage has version 1", async () => {
+  const path = createTemporaryPath();
+  copyFileSync(new URL("../testdata/4a471a4/sqlite.db", import.meta.url), path);
+  const open = (version: number) =>
+    openDevice(FIXTURE_STORE_ID, undefined, { storage: sqliteFileStorage(path), ...createApp(version) });
+  const old = await open(1);
+  const status = old.getStatus();
+  expect(status).toMatchObject({ isViewOutdated: false, hasSynced: true });
+  await old.close();
+  const store = await open(2);
+  await expect.poll(() => store.getStatus()).toEqual(status);
+  expect(store.queryConfirmed((view) => view.get("count"))).toBe(2 * status.seq);
 });
