@@ -55,7 +55,7 @@ func encodeUTF16(t *testing.T, text string, order unicode.Endianness, policy uni
 func listSavedForms(t *testing.T, text string) []string {
 	withCRLF := strings.ReplaceAll(text+"\n", "\n", "\r\n")
 	return []string{
-		text, "\n" + text + " \n\n", withCRLF, "\uFEFF" + withCRLF,
+		text, "\n" + text + " \n\n", withCRLF, "\uFEFF" + withCRLF, strings.ReplaceAll(text, "\n", " \t\n"), strings.ReplaceAll(text, "\n", "\r"),
 		encodeUTF16(t, withCRLF, unicode.LittleEndian, unicode.UseBOM), encodeUTF16(t, text, unicode.BigEndian, unicode.UseBOM),
 	}
 }

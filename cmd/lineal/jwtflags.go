@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -47,10 +48,12 @@ func readSecretFile(path string) (string, error) {
 	}
 }
 
-// normalizeSecret drops what editors and shells add. A secret of random bytes keeps its CRLF.
+var lineEndPattern = regexp.MustCompile(`[ \t]*(\r\n?|\n)`)
+
+// normalizeSecret drops what editors and shells add. A secret of random bytes keeps its inner bytes.
 func normalizeSecret(secret string) string {
 	if utf8.ValidString(secret) {
-		secret = strings.ReplaceAll(secret, "\r\n", "\n")
+		secret = lineEndPattern.ReplaceAllString(secret, "\n")
 	}
 	return strings.TrimSpace(strings.TrimPrefix(secret, "\uFEFF"))
 }
