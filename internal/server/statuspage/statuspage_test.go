@@ -103,7 +103,7 @@ func TestPageShowsAClusterAndKeepsMarkupAsText(t *testing.T) {
 	require.NoError(t, err)
 	pushEvent("first", string(payload))
 
-	// A client that asks for turns and never uses them keeps the store busy and its queue filled.
+	// Clients that ask for a turn and never use it keep the store busy and its queue filled.
 	ctx, cancel := context.WithCancel(t.Context())
 	var contender sync.WaitGroup
 	stopContender := func() {
@@ -112,8 +112,8 @@ func TestPageShowsAClusterAndKeepsMarkupAsText(t *testing.T) {
 	}
 	defer stopContender()
 	contender.Go(func() {
-		for ctx.Err() == nil {
-			_, _ = client.Push(ctx, storeID, apiwire.Push{ClientID: "contender" + markup, WaitForTurn: true, Events: []eventlog.Event{{ID: "stale", Type: "t", Data: []byte("1")}}})
+		for index := 0; ctx.Err() == nil; index++ {
+			_, _ = client.Push(ctx, storeID, apiwire.Push{ClientID: fmt.Sprint("contender", markup, index), WaitForTurn: true, Events: []eventlog.Event{{ID: "stale", Type: "t", Data: []byte("1")}}})
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
