@@ -21,7 +21,7 @@ func (o *Options) isolateFunctions() {
 	}
 	if reduce := o.Reduce; reduce != nil {
 		o.Reduce = func(transaction Transaction, event *Event) error {
-			call := &reducerCall{transaction, cloneEvent(*event)}
+			call := &reducerCall{transaction, cloneEvent(*event), event.Data}
 			defer func() { call.transaction = nil }()
 			return reduce(call, &call.event)
 		}
@@ -63,6 +63,8 @@ type reducerCall struct {
 	// transaction is nil after the call.
 	transaction Transaction
 	event       Event
+	// originalData is the payload that the app cannot reach.
+	originalData []byte
 }
 
 func (c *reducerCall) getTransaction() Transaction {
@@ -89,7 +91,14 @@ func (c *reducerCall) Scan(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
-func (c *reducerCall) Set(key string, value []byte) { c.getTransaction().Set(key, bytes.Clone(value)) }
+func (c *reducerCall) Set(key string, value []byte) {
+	// Many reducers store the payload, which needs no second copy.
+	stored := c.originalData
+	if !bytes.Equal(value, stored) {
+		stored = bytes.Clone(value)
+	}
+	c.getTransaction().Set(key, stored)
+}
 
 func (c *reducerCall) Delete(key string) { c.getTransaction().Delete(key) }
 
