@@ -1,0 +1,92 @@
+# One behavior in two SDKs
+
+## Problem
+
+The SDKs shared only written scenarios with ASCII keys. `scan` over U+FF21 and U+1F600 gave opposite orders. A
+TypeScript value with an `undefined` member changed at a restart. A Go reducer that changed a value in place escaped
+rollbacks, and one that changed an event changed the log that its device retained.
+
+## Key order
+
+UTF-8 order is that of Go, SQLite and most databases, so TypeScript changed. It keeps the default `sort` when no key has
+a surrogate. Three options existed for keys that are not Unicode:
+
+- Refusing them lets one event stop every device: `title.slice(0, 80)` can cut a pair.
+- Replacing them with U+FFFD merges distinct keys, and hides keys that are already stored.
+- Keeping them, ordered by bytes or code points, needs no migration. This was chosen.
+
+## TypeScript values
+
+`set` froze its argument and trusted whatever was frozen already. `Object.freeze({ list: [] })` thus stayed mutable, and a
+frozen `Date` passed. Refusing `undefined` members would break `{ ...job, owner: undefined }`, and no check of an object
+detects a proxy. So `set` copies. A private field marks the copies, so an update copies only its new objects, and it holds
+their depth, so a value cannot grow step by step until `JSON.stringify` overflows the stack. A `WeakMap` could do the same,
+but would hold an entry for every object of the view; it was not measured.
+
+The payload `[1e999]` is stored as `[null]`, as it already was after a restart. An error would let any writer stop each
+device whose reducer stores payloads.
+
+## Go slices
+
+The SDK copies at its public boundary, in `client/isolation.go`. Checksums after each call would report a change only after
+it has damaged the buffers, and would miss a later one. A reused buffer for the event would corrupt apps that keep
+`event.Data`. The harness's devices that share a decode cache skip the copies.
+
+## Cost
+
+Catch-up in thousands of events/s, on commit 4a471a4 with and without this change alone. Three alternating runs, on a
+machine with a load of 10 to 30 on 32 cores. Go read 1,000,000 events with 4 threads, and Chromium 300,000.
+
+| Client and reducer | Before | After |
+|---|---|---|
+| Go, depot | 827, 904, 858 | 677, 824, 831 |
+| Go, JSON with a key per event | 242, 195, 228 | 223, 199, 242 |
+| Go, JSON that stores each payload | 243, 209, 210 | 145, 180, 200 |
+| Chromium, `revisions` | 149, 123, 127 | 153, 116, 126 |
+| Chromium, `jobs` | 89, 94, 100 | 82, 77, 120 |
+| Chromium, `rows` | 56, 67, 73 | 66, 66, 80 |
+
+The third row copied each payload for the reducer and again in `Set`. `Set` now uses the original bytes if the value equals
+them. Alternating runs were too noisy to show a gain (213, 220, 270 without copies; 162, 152, 221 with two; 173, 150, 174
+with one). Running the three builds at the same time gave 184, 198, 202; then 144, 167, 167; then 153, 178, 175. So it gains 5 to
+7%, and this reducer remains 10 to 17% slower than before. The profile attributes that to the copy and the garbage collector.
+
+## Differential tests
+
+One test cannot cover both levels. The state machines are deterministic, so their pushes can be compared exactly
+under contention. The stores have timers, so their test keeps them offline between explicit syncs. The first test writes
+scenario files, which lets it use every command of the written scenarios without a second driver.
+
+| Finding | Cause |
+|---|---|
+| `invalid` in one SDK and `too_large` in the other, in at least 5 of the first 8 seeds | They checked type and keys, and depth and syntax, in opposite orders. Go's parser also has its own depth limit. |
+| Another reason in a stream's drop message, in 1 of 400 seeds | The scenario drivers kept their drops across a recovery, unlike a new storage. |
+| `isViewOutdated` differed in 3 of 40 seeds | The test did not wait for the background rebuild. |
+
+Reading the code found one more: Go's `Scan` showed the writes of its own loop, while TypeScript's returns an array.
+
+Each of these differences was then planted alone. The table counts the failing default seeds.
+
+| Planted difference | State machines, of 40 | Public API, of 8 |
+|---|---|---|
+| None | 0 | 0 |
+| TypeScript sorts by UTF-16 code unit | 36 | 8 |
+| Half of a surrogate pair matches as a prefix | 0 | 4 |
+| Go's `Scan` omits a key that its loop has deleted | 0 | 4 |
+| A dropped atomic commit keeps its writes | 28 | 8 |
+| The pending layer is not cleared | 40 | 8 |
+| A conflict needs all keys instead of one | 6 | 0 |
+| Recovery settles one event too few | 5 | 6 |
+| Go ignores the base of a pending event | 4 | 0 |
+| A rebuild skips the first event of a batch | 0 | 5 |
+| An offer is replayed from one index later | 24 | 0 |
+
+## Responses of proxies
+
+The HTTP clients took every 4xx as final and most 200s as a success, so `{"status":"ok"}` was an empty last page. Now only
+a node's error body refuses a request, and a success needs a node's cursor, headers or results. A marker header would be
+exact, but released nodes do not send one. A gateway whose error body has a node's form and a lowercase code is therefore
+still taken for a node. The WebSocket dialers already retried every failed handshake.
+
+LiveStore pushes as soon as `isConnected` is true, which is why only a pull used to set it. Setting it in `connect` alone
+would let a device push onto a replaced history, so the pusher now waits for the pull's verification itself.
