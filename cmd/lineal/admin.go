@@ -21,6 +21,7 @@ type adminCommand struct {
 	Activate          activateCommand    `cmd:"" help:"Let a draining or drained node hold replicas again."`
 	Remove            removeCommand      `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
 	DeleteStore       deleteStoreCommand `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
+	AcceptDataLoss    acceptLossCommand  `cmd:"" help:"Resume the partitions that have stopped because a majority of their replicas have lost their data."`
 	AssertDiskCurrent assertDiskCommand  `cmd:"" help:"Let a restarted node resume without peers that are gone for good."`
 }
 

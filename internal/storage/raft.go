@@ -47,6 +47,8 @@ type Bootstrap struct {
 	Applied   EntryID
 	ConfState *raftpb.ConfState
 	Values    []Value
+	// KeepsStores carries the stores and values of the group's current state machine over.
+	KeepsStores bool
 }
 
 // RaftUpdate changes one group, in the order of the fields. Zero fields change nothing.
@@ -165,6 +167,8 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 		w.DeleteRange(groupPrefix(spaceGroup, group), groupKey(group, fieldTombstone))
 	}
 	switch installer := update.Install; {
+	case update.Bootstrap != nil && update.Bootstrap.KeepsStores:
+		deleteStagedState(w.batch, current)
 	case installer == nil:
 		w.deletePrefix(groupPrefix(spaceState, group))
 		current.generation = 0

@@ -5,6 +5,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -16,6 +17,8 @@ var (
 	// ErrUnavailable means that the store has no reachable leader or replica. The
 	// outcome of an append is unknown.
 	ErrUnavailable = errors.New("store unavailable")
+	// ErrPartitionReset means that an operator has reset the store's partition, which may have shortened its log.
+	ErrPartitionReset = fmt.Errorf("an operator has reset its partition: %w", ErrUnavailable)
 	// ErrStoreDeleted means that an operator deleted the store.
 	ErrStoreDeleted = errors.New("store deleted")
 	// ErrNoReplica means that a read of this node's own replica found none.
@@ -31,7 +34,8 @@ type Listener interface {
 	// OnMessage delivers a sequencer's message for one connection.
 	OnMessage(connectionID uint64, message *wire.ServerMessage)
 	// OnStatus reports nil while the leader has recent contact with a majority, and
-	// else ErrUnavailable or ErrStoreDeleted. It is called on changes.
+	// else ErrUnavailable or ErrStoreDeleted. It is called on changes. After
+	// ErrPartitionReset, the listener must discard its state and subscribe again.
 	OnStatus(err error)
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	// Memory and ObserveCommit are optional; see leader.Config.
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
+	// ObserveReset is optional; see relay.Relay.
+	ObserveReset func()
 }
 
 // Message is an envelope for another node. It may be lost, delayed, duplicated or reordered.
@@ -84,6 +86,8 @@ type Engine struct {
 	outbox           outbox
 	output           Output
 	contactCheckTime time.Time
+	// losses holds, by partition, the nodes that are known to have lost its data since it last had a leader.
+	losses map[uint64][]uint64
 }
 
 // New loads the node's groups from config.DB.
@@ -102,15 +106,15 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if current == nil || current.Version < config.Placement.Version {
 		current = config.Placement
 	}
-	var initialGroups []replication.Group
+	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning}
 	if config.Placement.IsInitial() {
-		initialGroups = config.Placement.ListGroups(config.NodeID)
+		hostConfig.InitialGroups = config.Placement.ListGroups(config.NodeID)
+		for _, node := range config.Placement.Nodes() {
+			hostConfig.InitialNodes = append(hostConfig.InitialNodes, node.ID)
+		}
 	}
-	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now}
-	e.Host, err = replication.NewHost(now, replication.Config{
-		NodeID: config.NodeID, Seed: random.Uint64(), InitialGroups: initialGroups,
-		Logger: config.Logger, Tuning: config.Tuning,
-	}, stored)
+	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now, losses: map[uint64][]uint64{}}
+	e.Host, err = replication.NewHost(now, hostConfig, stored)
 	if err != nil {
 		return nil, fmt.Errorf("start the replicas of node %d: %w", config.NodeID, err)
 	}
@@ -120,6 +124,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		Memory: cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
+	e.Relay.ObserveReset = config.ObserveReset
 	return e, nil
 }
 
@@ -137,9 +142,15 @@ func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope
 	for _, partition := range envelope.GetLocatedPartitions() {
 		if location := e.findLeader(partition); location.GetNodeId() != 0 {
 			e.outbox.addLocation(from, location)
+		} else {
+			e.reportDataLoss(from, partition)
 		}
 	}
+	for _, loss := range envelope.GetDataLosses() {
+		e.recordDataLoss(loss)
+	}
 	for _, location := range envelope.GetLocations() {
+		delete(e.losses, location.GetPartition())
 		e.Relay.UpdateLocation(now, location)
 	}
 	if data := envelope.GetReplication(); len(data) > 0 {
@@ -230,6 +241,7 @@ func (e *Engine) updateLeadership(now time.Time, leadership replication.Leadersh
 	} else if e.Leader.GetTerm(leadership.Group) != leadership.Term {
 		e.Leader.StartTerm(now, leadership.Group, leadership.Term)
 	}
+	delete(e.losses, leadership.Group)
 	e.Relay.UpdateLocation(now, &peerwire.Location{Partition: leadership.Group, NodeId: leadership.Leader, Term: leadership.Term})
 }
 

@@ -36,8 +36,10 @@ type Envelope struct {
 	LocatedPartitions []uint64    `protobuf:"varint,4,rep,packed,name=located_partitions,json=locatedPartitions,proto3" json:"located_partitions,omitempty"`
 	Locations         []*Location `protobuf:"bytes,5,rep,name=locations,proto3" json:"locations,omitempty"`
 	// Calls and replies use the bulk lane and bypass the node loop.
-	Call          *Call  `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
-	Reply         *Reply `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`
+	Call  *Call  `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
+	Reply *Reply `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`
+	// Answers located_partitions for those that have stopped because replicas lost their data.
+	DataLosses    []*DataLoss `protobuf:"bytes,15,rep,name=data_losses,json=dataLosses,proto3" json:"data_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,65 @@ func (x *Envelope) GetReply() *Reply {
 	return nil
 }
 
+func (x *Envelope) GetDataLosses() []*DataLoss {
+	if x != nil {
+		return x.DataLosses
+	}
+	return nil
+}
+
+type DataLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	NodeIds       []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataLoss) Reset() {
+	*x = DataLoss{}
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataLoss) ProtoMessage() {}
+
+func (x *DataLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
+func (*DataLoss) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DataLoss) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *DataLoss) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -135,7 +196,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +208,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +221,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{1}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Call) GetId() uint64 {
@@ -223,7 +284,7 @@ type ReadBlocks struct {
 
 func (x *ReadBlocks) Reset() {
 	*x = ReadBlocks{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +296,7 @@ func (x *ReadBlocks) String() string {
 func (*ReadBlocks) ProtoMessage() {}
 
 func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +309,7 @@ func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocks.ProtoReflect.Descriptor instead.
 func (*ReadBlocks) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{2}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadBlocks) GetStoreId() string {
@@ -283,7 +344,7 @@ type Procedure struct {
 
 func (x *Procedure) Reset() {
 	*x = Procedure{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +356,7 @@ func (x *Procedure) String() string {
 func (*Procedure) ProtoMessage() {}
 
 func (x *Procedure) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +369,7 @@ func (x *Procedure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Procedure.ProtoReflect.Descriptor instead.
 func (*Procedure) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Procedure) GetName() string {
@@ -338,7 +399,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +411,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +424,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -405,7 +466,7 @@ var File_lineal_peer_v1_envelope_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\xe7\x02\n" +
+	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\xa2\x03\n" +
 	"\bEnvelope\x12 \n" +
 	"\vreplication\x18\x01 \x01(\fR\vreplication\x12;\n" +
 	"\vrelay_batch\x18\x02 \x01(\v2\x1a.lineal.peer.v1.RelayBatchR\n" +
@@ -414,7 +475,12 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x12located_partitions\x18\x04 \x03(\x04R\x11locatedPartitions\x126\n" +
 	"\tlocations\x18\x05 \x03(\v2\x18.lineal.peer.v1.LocationR\tlocations\x12(\n" +
 	"\x04call\x18\x06 \x01(\v2\x14.lineal.peer.v1.CallR\x04call\x12+\n" +
-	"\x05reply\x18\a \x01(\v2\x15.lineal.peer.v1.ReplyR\x05reply\"\x98\x01\n" +
+	"\x05reply\x18\a \x01(\v2\x15.lineal.peer.v1.ReplyR\x05reply\x129\n" +
+	"\vdata_losses\x18\x0f \x03(\v2\x18.lineal.peer.v1.DataLossR\n" +
+	"dataLosses\"C\n" +
+	"\bDataLoss\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12=\n" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +
@@ -448,32 +514,34 @@ func file_lineal_peer_v1_envelope_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_envelope_proto_rawDescData
 }
 
-var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_lineal_peer_v1_envelope_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: lineal.peer.v1.Envelope
-	(*Call)(nil),        // 1: lineal.peer.v1.Call
-	(*ReadBlocks)(nil),  // 2: lineal.peer.v1.ReadBlocks
-	(*Procedure)(nil),   // 3: lineal.peer.v1.Procedure
-	(*Reply)(nil),       // 4: lineal.peer.v1.Reply
-	(*RelayBatch)(nil),  // 5: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil), // 6: lineal.peer.v1.LeaderBatch
-	(*Location)(nil),    // 7: lineal.peer.v1.Location
-	(*wire.Block)(nil),  // 8: lineal.v1.Block
+	(*DataLoss)(nil),    // 1: lineal.peer.v1.DataLoss
+	(*Call)(nil),        // 2: lineal.peer.v1.Call
+	(*ReadBlocks)(nil),  // 3: lineal.peer.v1.ReadBlocks
+	(*Procedure)(nil),   // 4: lineal.peer.v1.Procedure
+	(*Reply)(nil),       // 5: lineal.peer.v1.Reply
+	(*RelayBatch)(nil),  // 6: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil), // 7: lineal.peer.v1.LeaderBatch
+	(*Location)(nil),    // 8: lineal.peer.v1.Location
+	(*wire.Block)(nil),  // 9: lineal.v1.Block
 }
 var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
-	5, // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
-	6, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
-	7, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
-	1, // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
-	4, // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
-	2, // 5: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
-	3, // 6: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
-	8, // 7: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
+	7, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
+	8, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
+	2, // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
+	5, // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
+	1, // 5: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
+	3, // 6: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
+	4, // 7: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
+	9, // 8: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_envelope_proto_init() }
@@ -482,7 +550,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 		return
 	}
 	file_lineal_peer_v1_link_proto_init()
-	file_lineal_peer_v1_envelope_proto_msgTypes[1].OneofWrappers = []any{
+	file_lineal_peer_v1_envelope_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_ReadBlocks)(nil),
 		(*Call_Procedure)(nil),
 	}
@@ -492,7 +560,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_envelope_proto_rawDesc), len(file_lineal_peer_v1_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

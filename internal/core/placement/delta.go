@@ -65,6 +65,18 @@ func (m *Map) clone(version uint64) *Map {
 	return &Map{ClusterID: m.ClusterID, Version: version, ReplicaCount: m.ReplicaCount, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups)}
 }
 
+// renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.
+func (m *Map) renumber(version uint64) *Map {
+	next := m.clone(version)
+	for index := range next.nodes {
+		next.nodes[index].Version = version
+	}
+	for index := range next.groups {
+		next.groups[index].Version = version
+	}
+	return next
+}
+
 func (m *Map) setNode(node Node) {
 	if index, isFound := m.findNodeIndex(node.ID); isFound {
 		m.nodes[index] = node

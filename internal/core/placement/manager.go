@@ -26,8 +26,10 @@ const (
 	// tickInterval is the period of a Manager's timers. The Host is flushed about that often.
 	tickInterval = 150 * time.Millisecond
 	// silentReportCount is the number of report intervals after which either side counts as out of contact.
-	silentReportCount      = 4
-	requestTimeout         = 10 * time.Second
+	silentReportCount = 4
+	requestTimeout    = 10 * time.Second
+	// rejoinDelay is how long the controller has to answer a known node's request to join.
+	rejoinDelay            = time.Second
 	maxPendingRequestCount = 1024
 	// entryCost is the load of one Raft entry, apart from its data, in bytes.
 	entryCost = 512
@@ -89,9 +91,9 @@ type Manager struct {
 
 type pendingRequest struct {
 	// id identifies the request to the controller and differs between starts. callerID is the caller's.
-	id, callerID        uint64
-	request             Request
-	retryTime, deadline time.Duration
+	id, callerID         uint64
+	request              Request
+	startTime, retryTime time.Duration
 }
 
 // NewManager returns the Manager of host's node.
@@ -111,8 +113,16 @@ func (m *Manager) Submit(requestID uint64, request Request) {
 		m.effects.Results = append(m.effects.Results, Result{RequestID: requestID, Err: err})
 		return
 	}
-	m.requests = append(m.requests, pendingRequest{id: m.host.DrawNonce(), callerID: requestID, request: request, deadline: m.now + requestTimeout})
+	m.requests = append(m.requests, pendingRequest{id: m.host.DrawNonce(), callerID: requestID, request: request, startTime: m.now})
 	m.sendRequests()
+}
+
+// ResetGroup passes reset to the Host. The metadata group continues with newest, the newest map of any node.
+func (m *Manager) ResetGroup(reset replication.Reset, newest *Map) error {
+	if reset.Group == replication.MetadataGroup {
+		reset.Values = []storage.Value{{Key: mapKey, Data: mustMarshal(newest.renumber(newest.Version + replication.ResetGap))}}
+	}
+	return m.host.ResetGroup(reset)
 }
 
 // HandleOutput must follow every Flush of the Host, and precede the call of its Deadline.
@@ -210,6 +220,10 @@ func (m *Manager) receiveMessage(from uint64, data []byte) error {
 			answer.Controller = leader
 		}
 		m.sendMessage(from, message{Instruction: answer})
+		if incoming.Report.MapVersion > m.current.Version {
+			// All the nodes in this node's map may have left, and no controller may run that would contact it.
+			m.sendMessage(from, message{Report: &report{MapVersion: m.current.Version}})
+		}
 	case incoming.Instruction != nil:
 		if err := m.receiveInstruction(from, incoming.Instruction); err != nil {
 			return err
@@ -268,6 +282,7 @@ func (m *Manager) runTimers() {
 // has just confirmed; with an old one, as after a lost disk, it would undo moves.
 func (m *Manager) setTargets() {
 	m.isConfirmed = m.now < m.confirmationDeadline
+	m.host.SetRemovedNodes(m.current.ListRemovedNodes())
 	for _, group := range m.host.ListGroups() {
 		if groupIndex := m.current.findGroupIndex(group); groupIndex >= 0 {
 			assigned := m.current.groups[groupIndex]
@@ -281,11 +296,17 @@ func (m *Manager) setTargets() {
 
 func (m *Manager) sendRequests() {
 	m.requests = slices.DeleteFunc(m.requests, func(pending pendingRequest) bool {
-		if m.now >= pending.deadline {
+		// The metadata group may be waiting for the very node that has lost its disk and asks for its ID.
+		if member, isMember := m.current.FindMember(pending.request.Node); isMember && pending.request.Action == ActionJoin && m.now >= pending.startTime+rejoinDelay {
+			m.effects.Results = append(m.effects.Results, Result{RequestID: pending.callerID, NodeID: member.ID, Map: m.current})
+			return true
+		}
+		isExpired := m.now >= pending.startTime+requestTimeout
+		if isExpired {
 			err := fmt.Errorf("%s: no answer within %v: %w", pending.request.Action, requestTimeout, ErrUnavailable)
 			m.effects.Results = append(m.effects.Results, Result{RequestID: pending.callerID, Err: err})
 		}
-		return m.now >= pending.deadline
+		return isExpired
 	})
 	for index := range m.requests {
 		if pending := &m.requests[index]; m.now >= pending.retryTime && m.controllerID != 0 {

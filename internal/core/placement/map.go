@@ -215,6 +215,21 @@ func (m *Map) Replicas(group uint64) []uint64 {
 	return nodeIDs
 }
 
+// ListGroupIDs returns the partitions, followed by the metadata group.
+func (m *Map) ListGroupIDs() []uint64 {
+	groupIDs := make([]uint64, len(m.groups))
+	for groupIndex := range m.groups {
+		groupIDs[groupIndex] = m.getGroupID(groupIndex)
+	}
+	return groupIDs
+}
+
+// IsSettledOn reports whether a node holds group, which must exist, and the group is not moving away from it.
+func (m *Map) IsSettledOn(group, nodeID uint64) bool {
+	assigned := m.groups[m.findGroupIndex(group)]
+	return slices.Contains(assigned.Replicas, nodeID) && slices.Contains(assigned.getDestination(), nodeID)
+}
+
 // ListGroups returns the groups that a node holds. For the initial map, this is replication.Config.InitialGroups.
 func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 	var groups []replication.Group
@@ -229,6 +244,26 @@ func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 // Nodes returns the nodes that are not removed, in ascending order of ID.
 func (m *Map) Nodes() []Node {
 	return slices.DeleteFunc(slices.Clone(m.nodes), func(node Node) bool { return node.State == NodeRemoved })
+}
+
+// ListRemovedNodes returns the IDs of the nodes that have left for good, in ascending order.
+func (m *Map) ListRemovedNodes() (nodeIDs []uint64) {
+	for _, node := range m.nodes {
+		if node.State == NodeRemoved {
+			nodeIDs = append(nodeIDs, node.ID)
+		}
+	}
+	return nodeIDs
+}
+
+// FindMember returns the node, unless it is removed, with the peer address of described and with its ID if that is set.
+func (m *Map) FindMember(described Node) (Node, bool) {
+	for _, node := range m.nodes {
+		if node.State != NodeRemoved && node.PeerAddress == described.PeerAddress && (described.ID == 0 || described.ID == node.ID) {
+			return node, true
+		}
+	}
+	return Node{}, false
 }
 
 // FindNode returns the node with nodeID, which may be a removed one.

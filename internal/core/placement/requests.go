@@ -55,13 +55,12 @@ func admitNode(next *Map, joining Node) (Node, error) {
 	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
 		return joining, fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
 	}
+	if member, isMember := next.FindMember(joining); isMember {
+		return mergeSettings(member, joining), nil
+	}
 	for _, node := range next.Nodes() {
-		hasSameAddress := node.PeerAddress == joining.PeerAddress
-		if hasSameAddress && (joining.ID == 0 || joining.ID == node.ID) {
-			return mergeSettings(node, joining), nil
-		}
 		// Two processes with one ID could vote twice.
-		if hasSameAddress || node.ID == joining.ID {
+		if node.PeerAddress == joining.PeerAddress || node.ID == joining.ID {
 			return joining, fmt.Errorf("node %d is registered at %s; remove it first, or use another ID and address", node.ID, node.PeerAddress)
 		}
 	}

@@ -133,6 +133,8 @@ func (n *network) Locate(partition uint64) {
 	n.transmit(func() { n.relay.UpdateLocation(n.now, location) })
 }
 
+func (*network) DescribeOutage(uint64) string { return "no leader is reachable" }
+
 func (n *network) SendToLeader(nodeID uint64, batch *peerwire.RelayBatch) {
 	n.batchCount++
 	n.transmit(func() { n.leaders[nodeID].Receive(n.now, 3, batch) })

@@ -31,6 +31,8 @@ type Cluster interface {
 	// Locate asks the replicas of a partition for its leader. Their answers, if any,
 	// go to Relay.UpdateLocation.
 	Locate(partition uint64)
+	// DescribeOutage says why a partition has no leader.
+	DescribeOutage(partition uint64) string
 	// SendToLeader may lose, delay, duplicate or reorder batches.
 	SendToLeader(nodeID uint64, batch *peerwire.RelayBatch)
 }
@@ -44,6 +46,10 @@ type Stats struct {
 
 // Relay is the state of one node.
 type Relay struct {
+	// ObserveReset, if set, is called before the first use of a partition that an operator has reset.
+	// Events that were read from it earlier may no longer be part of its history.
+	ObserveReset func()
+
 	cluster Cluster
 	lastID  uint64
 	// clock converts the time that each exported method receives.

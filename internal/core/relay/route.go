@@ -9,6 +9,7 @@ import (
 	"github.com/wistera/lineal/internal/base/ordered"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 const (
@@ -92,7 +93,7 @@ func (r *Relay) updateLocation(now time.Time, location *peerwire.Location) {
 		updated.searchStartTime = now
 		r.scheduleSearch(updated, now.Add(minSearchInterval))
 	}
-	updated.leaderID, updated.term = location.GetNodeId(), location.GetTerm()
+	r.setLeader(updated, location.GetNodeId(), location.GetTerm())
 	if previous := updated.link; previous != nil && previous.nodeID != updated.leaderID {
 		r.send(previous, &peerwire.RelayMessage{Id: updated.attachmentID, Body: &peerwire.RelayMessage_Detach{Detach: &peerwire.Empty{}}})
 		if updated.isAttached && len(updated.requests) > 0 && previous.getWaitDuration(now) < abandonDelay {
@@ -107,6 +108,18 @@ func (r *Relay) updateLocation(now time.Time, location *peerwire.Location) {
 	}
 }
 
+func (r *Relay) setLeader(target *route, leaderID, term uint64) {
+	if target.term != 0 && replication.HasResetBetween(target.term, term) {
+		if r.ObserveReset != nil {
+			r.ObserveReset()
+		}
+		for _, affected := range ordered.ListValues(target.subscriptions) {
+			affected.setStatus(backend.ErrPartitionReset)
+		}
+	}
+	target.leaderID, target.term = leaderID, term
+}
+
 func (r *Relay) requestAttachment(now time.Time, target *route) {
 	target.link, target.attachmentID, target.requestCount = r.getLink(now, target.leaderID), r.newID(), 0
 	target.link.routes[target.attachmentID] = target
@@ -118,7 +131,7 @@ func (r *Relay) requestAttachment(now time.Time, target *route) {
 func (r *Relay) completeAttachment(target *route, term uint64) {
 	target.isAttached, target.isReportedUnavailable = true, false
 	if term >= target.term {
-		target.leaderID, target.term = target.link.nodeID, term
+		r.setLeader(target, target.link.nodeID, term)
 	}
 	for _, waiting := range ordered.ListValues(target.requests) {
 		r.sendRequest(waiting)
@@ -199,7 +212,7 @@ func (r *Relay) reportOutage(now time.Time, target *route) {
 	if duration >= requestDelay {
 		for _, waiting := range ordered.ListValues(target.requests) {
 			target.failureTime = now
-			r.failRequest(waiting, "no leader is reachable", backend.ErrUnavailable)
+			r.failRequest(waiting, r.cluster.DescribeOutage(target.partition), backend.ErrUnavailable)
 		}
 	}
 }

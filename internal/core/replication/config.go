@@ -25,6 +25,8 @@ type Config struct {
 	// InitialGroups lists the groups of which this node was a member when the
 	// cluster was created. It is the same on every start.
 	InitialGroups []Group
+	// InitialNodes lists the nodes that created the cluster if this node is one of them, and is nil otherwise.
+	InitialNodes []uint64
 	// Logger may be nil.
 	Logger *slog.Logger
 	Tuning Tuning
@@ -42,6 +44,9 @@ type Tuning struct {
 	PingInterval time.Duration
 	// PeerTimeout is the silence after which a peer counts as failed. Default 1 s.
 	PeerTimeout time.Duration
+	// CreationDelay is how long a node with an empty disk listens for nodes that know it with
+	// another one, before it may conclude that the cluster is new. Default 1 s.
+	CreationDelay time.Duration
 	// HeartbeatInterval is the retransmission timer of a group with unacknowledged work. Default 100 ms.
 	HeartbeatInterval time.Duration
 	// IdleHeartbeatInterval is the heartbeat interval of a quiescent group. Default 20 s.
@@ -70,6 +75,7 @@ func (t Tuning) fillDefaults() Tuning {
 	return Tuning{
 		PingInterval:          cmp.Or(t.PingInterval, 200*time.Millisecond),
 		PeerTimeout:           cmp.Or(t.PeerTimeout, DefaultPeerTimeout),
+		CreationDelay:         cmp.Or(t.CreationDelay, time.Second),
 		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
 		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),
 		ElectionStagger:       cmp.Or(t.ElectionStagger, 50*time.Millisecond),

@@ -26,7 +26,9 @@ func NewDisk(db *storage.DB) *Disk { return &Disk{db: db} }
 func (d *Disk) Run(task *Task) {
 	switch task.Lane {
 	case LogLane:
-		task.err = d.writeLogs(task)
+		if task.err = d.writeNodeRecord(task.nodeRecord); task.err == nil {
+			task.err = d.writeLogs(task)
+		}
 	case ApplyLane:
 		task.err = d.applyEntries(task)
 	case FetchLane:

@@ -179,7 +179,8 @@ func TestIsolatedLeaderStopsAnswering(t *testing.T) {
 func TestLaggingFollowerCatchesUpInBoundedMemory(t *testing.T) {
 	for _, test := range []struct{ retainedLogSize, expectedSnapshotCount int }{{1 << 20, 0}, {16 << 10, 1}} {
 		t.Run(fmt.Sprint("retained=", test.retainedLogSize), func(t *testing.T) {
-			tuning := replication.Tuning{CacheSize: 8 << 10, RetainedLogSize: test.retainedLogSize}
+			// A checkpoint entry at a random time would end the idle period.
+			tuning := replication.Tuning{CacheSize: 8 << 10, RetainedLogSize: test.retainedLogSize, CheckpointInterval: time.Hour}
 			c := startCluster(t, 3, 3, 1, replicationtest.Options{Tuning: tuning})
 			waitForConvergence(t, c, 0)
 			leader := c.FindLeader(0)

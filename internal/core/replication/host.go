@@ -10,6 +10,8 @@
 //     state behind it is synced.
 //   - Every start is a possible rollback of the disk. A replica takes no part in
 //     Raft until it has compared its state with its peers (recovery.go).
+//   - A group stops if the voters that have lost their data could have committed
+//     without the others (loss.go). Only an operator resets it (reset.go).
 //   - A replica ID is never reused after its removal.
 //   - Time affects progress only, never safety.
 package replication
@@ -104,6 +106,10 @@ type Host struct {
 	remnants  map[uint64]*remnant
 	peers     orderedMap[*peer]
 	hasOutbox bool
+	origin    diskOrigin
+	// removedNodes lists the nodes that an operator has removed from the cluster.
+	removedNodes []uint64
+	lossLog      lossLog
 
 	lanes     lanes
 	disk      diskHealth
@@ -134,6 +140,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.clock = deadline.NewClock(now, 2*h.tuning.PingInterval)
 	h.incarnation = h.DrawNonce()
 	h.lanes.barrierCounts = map[uint64]int{}
+	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
 	h.restoreGroups(stored, config.InitialGroups)
 	return h, nil
 }
@@ -175,6 +182,8 @@ func (h *Host) Deadline() time.Time {
 func (h *Host) runTimers() {
 	h.scanTime = h.now + h.tuning.PingInterval
 	h.runPeerTimers()
+	h.runOriginTimers()
+	h.logStoppedGroups()
 	shouldHandOver := h.shouldAvoidLeadership()
 	for _, r := range h.replicas.values {
 		if r.leader != nil {

@@ -46,8 +46,8 @@ func (h *Host) getRemnant(group uint64) *remnant {
 	return h.remnants[group]
 }
 
-func encodeReplicaRecord(id replicaID) []byte {
-	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id)})
+func (r *replica) encodeRecord() []byte {
+	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsIncomplete: r.dataState != dataComplete})
 }
 
 // restoreGroups starts the stored replicas, and those initial ones of which the disk has no trace.
@@ -62,7 +62,7 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 				members: group.members, damage: group.damage, term: group.term,
 			})
 		case group.log != nil:
-			h.createReplica(group.id, group.replicaID, group.log, group.members.entry)
+			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, h.origin.getDataState(group.record))
 			if group.id == MetadataGroup {
 				h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{IsReset: true, Values: group.values})
 			}
@@ -75,32 +75,30 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 	}
 }
 
-// BuildInitialUpdate returns the write that creates the initial replica of group on a node.
-// A restore from a backup passes the index up to which it fills the replica, above 1, so
-// that a node which later starts with an empty disk is seen to be behind.
-func BuildInitialUpdate(group Group, nodeID, appliedIndex uint64) storage.RaftUpdate {
-	var members membership
-	for _, member := range group.Nodes {
-		members.voters = append(members.voters, uint64(makeReplicaID(initialEntry.Index, member)))
-	}
-	return storage.RaftUpdate{
-		Group:     group.ID,
-		Bootstrap: &storage.Bootstrap{Applied: storage.EntryID{Index: appliedIndex, Term: initialEntry.Term}, ConfState: members.buildConfState()},
-		HardState: &raftpb.HardState{Term: new(initialEntry.Term), Commit: &appliedIndex},
-		Metadata:  encodeReplicaRecord(makeReplicaID(initialEntry.Index, nodeID)),
-	}
+func (h *Host) createInitialReplica(group Group) {
+	h.bootstrapReplica(group, &storage.Bootstrap{Applied: initialEntry})
 }
 
-func (h *Host) createInitialReplica(group Group) {
-	update := BuildInitialUpdate(group, h.nodeID, initialEntry.Index)
-	log := &raftLog{truncated: initialEntry, last: initialEntry, hardState: update.HardState, confState: update.Bootstrap.ConfState}
-	r := h.createReplica(group.ID, makeReplicaID(initialEntry.Index, h.nodeID), log, initialEntry)
+// bootstrapReplica starts this node's replica of a group whose voters are all created at bootstrap.Applied.
+func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *replica {
+	start := bootstrap.Applied
+	var members membership
+	for _, nodeID := range group.Nodes {
+		members.voters = append(members.voters, uint64(makeReplicaID(start.Index, nodeID)))
+	}
+	bootstrap.ConfState = members.buildConfState()
+	id := makeReplicaID(start.Index, h.nodeID)
+	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id), IsInitial: start == initialEntry}
+	log := &raftLog{truncated: start, last: start, hardState: &raftpb.HardState{Term: &start.Term, Commit: &start.Index}, confState: bootstrap.ConfState}
+	r := h.createReplica(group.ID, id, log, start, h.origin.getDataState(record))
 	r.hasData = false
+	update := storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: log.hardState, Metadata: mustMarshal(record)}
 	h.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
+	return r
 }
 
 func (h *Host) createEmptyReplica(group uint64, id replicaID) *replica {
-	r := h.createReplica(group, id, &raftLog{hardState: &raftpb.HardState{}, confState: membership{}.buildConfState()}, storage.EntryID{})
+	r := h.createReplica(group, id, &raftLog{hardState: &raftpb.HardState{}, confState: membership{}.buildConfState()}, storage.EntryID{}, dataLost)
 	if known := h.remnants[group]; known != nil {
 		r.recovery.newest = known.members
 	}

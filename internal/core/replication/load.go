@@ -17,11 +17,16 @@ import (
 )
 
 // StoredState is what a Host needs from its disk at the start. The zero value is an empty disk.
-type StoredState struct{ groups []storedGroup }
+type StoredState struct {
+	groups []storedGroup
+	// nodeRecord is nil if there is none, and zero if it is damaged.
+	nodeRecord *nodeRecord
+}
 
 type storedGroup struct {
 	id        uint64
 	tombstone *replicationpb.ReplicaRecord
+	record    *replicationpb.ReplicaRecord
 	replicaID replicaID
 	// members is as of the applied entry.
 	members membership
@@ -41,6 +46,9 @@ func (d *Disk) Load() (StoredState, error) {
 		return StoredState{}, fmt.Errorf("load Raft groups: %w", err)
 	}
 	var stored StoredState
+	if stored.nodeRecord, err = d.readNodeRecord(); err != nil {
+		return StoredState{}, err
+	}
 	for _, state := range states {
 		if state.Err != nil && state.Tombstone == nil && state.Metadata == nil && state.Applied.Index == 0 {
 			if state, err = d.resetTombstone(state.Group); err != nil {
@@ -80,7 +88,7 @@ func (d *Disk) loadGroup(state storage.GroupState, group *storedGroup) (err erro
 		return err
 	}
 	record, err := decodeReplicaRecord(state.Metadata)
-	group.replicaID = replicaID(record.GetReplicaId())
+	group.record, group.replicaID = record, replicaID(record.GetReplicaId())
 	switch {
 	case err != nil || state.Err != nil:
 		return errors.Join(err, state.Err)

@@ -107,6 +107,10 @@ func (h *Host) findReceiver(p *peer, group uint64, id replicaID, isRequest bool)
 		r = h.createEmptyReplica(group, id)
 	}
 	if r == nil || r.id != id {
+		if r != nil && isRequest && id < r.id {
+			// After a reset, replicas on disks that have returned may have a leader, and then send no probes.
+			h.sendProbeReply(p, h.describeGroup(group))
+		}
 		return nil
 	}
 	if r.recovery.isComparing {

@@ -29,6 +29,7 @@ type peer struct {
 	receiveTime time.Duration
 	holdTime    time.Duration
 
+	diskOrigin       replicationpb.DiskOrigin
 	avoidsLeadership bool
 	diskDelay        peakDelay
 
@@ -131,6 +132,9 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.getPeer(from)
+	if !h.origin.checkPeer(from, envelope) {
+		return nil
+	}
 	h.receiveHeader(p, envelope)
 	for _, probe := range envelope.Probes {
 		h.receiveProbe(p, probe)
@@ -170,6 +174,7 @@ func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 		h.reserveOutbox(p, 0)
 	}
 	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, h.now
+	h.receiveOrigin(p, envelope)
 	p.avoidsLeadership = envelope.AvoidsLeadership
 	p.diskDelay.addSample(h.now, time.Duration(envelope.DiskDelayMs)*time.Millisecond)
 	if envelope.IsWatching {
@@ -217,6 +222,7 @@ func (h *Host) sealEnvelope(p *peer) {
 	envelope := p.outbox
 	envelope.Incarnation = h.incarnation
 	envelope.Sequence = p.sendSequence
+	h.origin.fillHeader(p.nodeID, envelope)
 	envelope.IsReceiving = p.isReceiving
 	envelope.IsWatching = h.isWatching(p)
 	envelope.AvoidsLeadership = h.shouldAvoidLeadership()

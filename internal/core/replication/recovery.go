@@ -22,6 +22,9 @@ import (
 //  3. Until its log is as complete as the most complete one in the answers, it does
 //     not campaign, and votes only for candidates whose log is that complete.
 //
+// A node that an operator has removed counts as one that answered with an empty disk.
+// The rules hold while a minority has lost data; beyond that, loss.go stops the group.
+//
 // A replica that has never been a voter has nothing to forget, so the word of a
 // confirmed leader is enough for it. That lets a learner replace a dead voter.
 type recovery struct {
@@ -36,6 +39,8 @@ type recovery struct {
 	hints     []uint64
 	termFloor uint64
 	logFloor  storage.EntryID
+	// resetIndex is the index at which Host.ResetGroup created the replica in this start, or 0.
+	resetIndex uint64
 }
 
 func (c *recovery) allowsCandidate(last storage.EntryID) bool { return !isBehind(last, c.logFloor) }
@@ -63,11 +68,28 @@ func (r *replica) listRequiredNodes() []uint64 {
 	return listNodes(members)
 }
 
-// listAwaitedNodes returns the required nodes that have not answered.
-func (r *replica) listAwaitedNodes() []uint64 {
-	return slices.DeleteFunc(r.listRequiredNodes(), func(nodeID uint64) bool {
-		return nodeID == r.id.nodeID() || r.recovery.answers[nodeID] != nil
+// listAwaitedNodes returns the nodes whose answers r still needs.
+func (h *Host) listAwaitedNodes(r *replica) []uint64 {
+	nodeIDs := r.listRequiredNodes()
+	if slices.ContainsFunc(nodeIDs, h.isRemovedAndSilent) {
+		// The removed node may have been the last one to know that the group has moved.
+		nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, r.target...))))
+	}
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
+		return nodeID == h.nodeID || r.recovery.answers[nodeID] != nil || h.isRemovedAndSilent(nodeID)
 	})
+}
+
+// SetRemovedNodes names the nodes that have left the cluster for good. The targets of the same map must be set with it.
+func (h *Host) SetRemovedNodes(nodeIDs []uint64) { h.removedNodes = nodeIDs }
+
+// isRemovedAndSilent leaves a removed node that still runs the time to answer.
+func (h *Host) isRemovedAndSilent(nodeID uint64) bool {
+	if nodeID == h.nodeID || h.now < h.tuning.PeerTimeout || !slices.Contains(h.removedNodes, nodeID) {
+		return false
+	}
+	p := h.peers.get(nodeID)
+	return p == nil || !p.isLive
 }
 
 func (h *Host) addProbeHint(r *replica, nodeID uint64) {
@@ -100,12 +122,13 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 	if stored := h.remnants[group]; stored != nil {
 		known = *stored
 	}
-	reply := &replicationpb.ProbeReply{Group: group}
+	reply := &replicationpb.ProbeReply{Group: group, DataState: dataLost}
 	var last storage.EntryID
 	if r := h.replicas.get(group); r != nil {
 		known.term = max(known.term, r.hardState.GetTerm())
 		known.members = selectNewerMembership(known.members, r.getNewestMembership())
-		reply.PendingMembers = r.listPendingMembers()
+		reply.PendingMembers, reply.DataState = r.listPendingMembers(), r.dataState
+		reply.IsReset = r.hasData && r.recovery.resetIndex == r.hardState.GetCommit()
 		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
 		// While it lags in applying, it cannot be sure that it still is one.
 		if r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit() {
@@ -162,7 +185,7 @@ func (h *Host) confirmLearner(r *replica, probe *replicationpb.Probe) {
 
 func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	r := h.replicas.get(reply.Group)
-	if r == nil {
+	if r == nil || r.reset != nil {
 		return
 	}
 	// A membership is committed, so it is true however old the reply is.
@@ -184,7 +207,8 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 		r.recovery.answers = map[uint64]*replicationpb.ProbeReply{}
 	}
 	r.recovery.answers[p.nodeID] = reply
-	if reply.IsLearnerConfirmed && r.recovery.isComparing {
+	if (reply.IsLearnerConfirmed || reply.IsReset) && r.recovery.isComparing {
+		h.markComplete(r)
 		h.endComparison(r)
 	}
 	h.evaluateAnswers(r)
@@ -205,11 +229,14 @@ func (h *Host) learnCommit(r *replica, committed storage.EntryID) {
 }
 
 func (h *Host) evaluateAnswers(r *replica) {
-	if r.isCaughtUp() {
+	if r.isCaughtUp() || r.reset != nil || h.mayLackCommittedEntries(r) {
 		return
 	}
 	h.updateLogFloor(r)
-	if r.recovery.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(r.listAwaitedNodes()) == 0 {
+	if r.recovery.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(h.listAwaitedNodes(r)) == 0 {
+		if !r.mayBeVoter() {
+			h.markComplete(r)
+		}
 		h.endComparison(r)
 	}
 	h.markDirty(r)
@@ -244,12 +271,12 @@ func (h *Host) endComparison(r *replica) {
 
 // AssertDiskIsCurrent records the operator's assertion that this node's disk is not
 // a restored copy. Replicas that wait for a peer's answer stop waiting; it returns
-// their number. A false assertion can lose acknowledged events. Replicas that started
-// without data keep waiting, because for them the assertion cannot be true.
+// their number. A false assertion can lose acknowledged events. Replicas that have
+// lost data keep waiting, because for them the assertion cannot be true.
 func (h *Host) AssertDiskIsCurrent() int {
 	releasedCount := 0
 	for _, r := range h.replicas.values {
-		if r.canAssert() {
+		if h.canAssert(r) {
 			h.endComparison(r)
 			releasedCount++
 		}
@@ -258,6 +285,6 @@ func (h *Host) AssertDiskIsCurrent() int {
 	return releasedCount
 }
 
-func (r *replica) canAssert() bool {
-	return r.recovery.isComparing && r.hardState.GetTerm() > initialEntry.Term
+func (h *Host) canAssert(r *replica) bool {
+	return r.recovery.isComparing && r.dataState == dataComplete && r.reset == nil && !h.mayLackCommittedEntries(r)
 }

@@ -70,19 +70,6 @@ func TestRolledBackFollowerCatchesUpUnderTheSameLeader(t *testing.T) {
 	require.EqualValues(t, 1, leader.Host.Counters().RollbackCount)
 }
 
-func TestTwoEmptyDisksDoNotStartSecondHistory(t *testing.T) {
-	c, _ := startIdleCluster(t, 1, 1)
-	commitEvents(t, c)
-	c.Isolate(3, true, true)
-	restartWithDisk(c.GetNode(1), kv.NewMemory())
-	restartWithDisk(c.GetNode(2), kv.NewMemory())
-	c.Run(time.Minute)
-	require.Nil(t, c.FindLeader(0))
-	require.Zero(t, c.GetNode(1).Host.AssertDiskIsCurrent())
-	c.HealLinks()
-	waitForConvergence(t, c, 0)
-}
-
 func TestWipedNodeRefillsAllGroups(t *testing.T) {
 	c, groups := startIdleCluster(t, 1, 256)
 	stopWrites := c.StartWrites(time.Millisecond, groups...)
@@ -137,9 +124,9 @@ func TestDamagedTombstoneDoesNotReviveGroup(t *testing.T) {
 	c.Run(time.Second)
 	n := c.GetNode(1)
 	n.Crash(true)
-	// The first key holds the format version of the whole database.
-	key, keyCount := damageValue(t, n.Engine, 1)
-	require.Equal(t, 2, keyCount, "key %q is not the only one of the group", key)
+	// The first keys hold the format version and the node record.
+	key, keyCount := damageValue(t, n.Engine, 2)
+	require.Equal(t, 3, keyCount, "key %q is not the only one of the group", key)
 	n.Start()
 	c.Run(time.Second)
 	require.Empty(t, n.Host.Status().Groups)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -44,7 +45,10 @@ type replica struct {
 	// transferTime is the earliest time for another handover after one that failed.
 	transferTime time.Duration
 
-	recovery recovery
+	recovery  recovery
+	dataState replicationpb.DataState
+	// reset is set while the replica applies the rest of its log for Host.ResetGroup.
+	reset *Reset
 	// target lists the nodes that should hold the group, or is nil.
 	target          []uint64
 	shouldReconcile bool
@@ -63,7 +67,7 @@ type replica struct {
 func (r *replica) isEmpty() bool { return r.log.last.Index == 0 }
 
 // createReplica starts a replica from its durable state. It begins by comparing.
-func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied storage.EntryID) *replica {
+func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied storage.EntryID, dataState replicationpb.DataState) *replica {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(id), Storage: log, Applied: applied.Index, Logger: raftLogger{h.logger, group},
 		// Tick is never called: Raft's own timers cannot be seeded.
@@ -77,7 +81,7 @@ func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied s
 		panic(err)
 	}
 	r := &replica{
-		group: group, id: id, raft: node, log: log, hardState: log.hardState,
+		group: group, id: id, raft: node, log: log, hardState: log.hardState, dataState: dataState,
 		applied: applied, hasData: applied.Index > 0, reported: Leadership{Group: group},
 		appendTime: -busyDuration, probeTime: h.scheduleScan(h.now),
 		recovery: recovery{isComparing: true, nonce: h.DrawNonce(), startTime: h.now},
@@ -135,6 +139,10 @@ func (h *Host) processReplica(r *replica) {
 	if r.isClosed {
 		return
 	}
+	if r.reset != nil {
+		h.advanceReset(r)
+		return
+	}
 	if r.members.hasRemoved(r.id) {
 		h.removeReplica(r)
 		return
@@ -147,6 +155,9 @@ func (h *Host) processReplica(r *replica) {
 	}
 	if !r.recovery.isComparing && r.recovery.answers != nil && r.isCaughtUp() {
 		r.recovery.finish()
+	}
+	if r.dataState != dataComplete && r.isCaughtUp() && !r.isEmpty() {
+		h.markComplete(r)
 	}
 	h.reportLeadership(r)
 }

@@ -139,7 +139,7 @@ func (h *Host) beginSnapshotWrite(r *replica, snapshot *raftpb.Snapshot, write *
 	*r.log = raftLog{truncated: entry, last: entry, confState: metadata.GetConfState()}
 	h.setMembers(r, makeMembership(entry, metadata.GetConfState()))
 	write.update.Install = h.detachIncomingSnapshot(r).installer
-	write.update.Metadata = encodeReplicaRecord(r.id)
+	write.update.Metadata = r.encodeRecord()
 	if known := h.remnants[r.group]; known != nil && known.damage != nil {
 		// The tombstone survives an installation, and may be what is damaged.
 		write.update.Tombstone = known.encodeTombstone()

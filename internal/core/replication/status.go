@@ -27,6 +27,10 @@ type ReplicaState string
 const (
 	// StateComparing: it takes no part in Raft until the nodes in GroupStatus.AwaitedNodes answer.
 	StateComparing ReplicaState = "comparing"
+	// StateStopped: the nodes in GroupStatus.LostNodes may have lost acknowledged events.
+	StateStopped ReplicaState = "stopped"
+	// StateMissing: the placement assigns the group to the node, which has no replica. A Host never reports it.
+	StateMissing ReplicaState = "missing"
 	// StateCatchingUp: it lacks entries or a snapshot, and cannot become the leader yet.
 	StateCatchingUp ReplicaState = "catching_up"
 	// StateDamaged: its data failed a check and has not been replaced yet.
@@ -54,9 +58,16 @@ type GroupStatus struct {
 	Leader       uint64       `json:"leader"`
 	Term         uint64       `json:"term"`
 	LastIndex    uint64       `json:"last_index"`
+	LastTerm     uint64       `json:"last_term"`
 	AppliedIndex uint64       `json:"applied_index"`
-	Voters       []uint64     `json:"voters"`
-	Learners     []uint64     `json:"learners,omitempty"`
+	// Voters and Learners are the newest membership that the replica has heard of, as of MembershipIndex.
+	Voters          []uint64 `json:"voters"`
+	Learners        []uint64 `json:"learners,omitempty"`
+	MembershipIndex uint64   `json:"membership_index"`
+	// HasLostData: the replica was empty or damaged, and has not caught up since.
+	HasLostData bool `json:"has_lost_data,omitempty"`
+	// LostNodes lists the voters that have lost their data, if they are so many that the group has stopped.
+	LostNodes []uint64 `json:"lost_nodes,omitempty"`
 	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
 	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
 	// AwaitedNodes and WaitSeconds explain StateComparing. CanAssert tells whether
@@ -123,7 +134,7 @@ func (h *Host) Status() Status {
 	}
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
 		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil {
-			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, Damage: damage.Error()})
+			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, HasLostData: true, Damage: damage.Error()})
 		}
 	}
 	return status
@@ -133,18 +144,24 @@ func (h *Host) describeReplica(r *replica) GroupStatus {
 	members := r.getNewestMembership()
 	status := GroupStatus{
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
-		LastIndex: r.log.last.Index, AppliedIndex: r.applied.Index,
-		Voters: listNodes(members.voters), Learners: listNodes(members.learners),
+		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index,
+		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
+		HasLostData: r.dataState == dataLost, LostNodes: h.listLostVoters(r),
 	}
 	if known := h.remnants[r.group]; known != nil && known.damage != nil {
 		status.Damage = known.damage.Error()
 	}
 	switch {
-	case r.recovery.isComparing:
-		status.State, status.AwaitedNodes, status.CanAssert = StateComparing, r.listAwaitedNodes(), r.canAssert()
+	case r.recovery.isComparing && status.LostNodes == nil:
+		status.State, status.AwaitedNodes, status.CanAssert = StateComparing, h.listAwaitedNodes(r), h.canAssert(r)
+		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
+			status.AwaitedNodes = slices.Clone(h.origin.unconfirmedNodes)
+		}
 		status.WaitSeconds = (h.now - r.recovery.startTime).Seconds()
 	case status.Damage != "":
 		status.State = StateDamaged
+	case status.LostNodes != nil:
+		status.State = StateStopped
 	case !r.isCaughtUp() || !r.hasData:
 		status.State = StateCatchingUp
 	case r.leader != nil:

@@ -34,10 +34,12 @@ type Task struct {
 	// ShouldSync is set if the task ends with an fsync.
 	ShouldSync bool
 
-	writes    []writeItem
-	applies   []*applyItem
-	fetches   []*fetchItem
-	snapshots []snapshotOperation
+	// nodeRecord, if not nil, is written before writes.
+	nodeRecord *nodeRecord
+	writes     []writeItem
+	applies    []*applyItem
+	fetches    []*fetchItem
+	snapshots  []snapshotOperation
 
 	startTime time.Duration
 	results   []storage.ApplyResult
@@ -159,7 +161,7 @@ const maxFetchCount = 16
 
 func (h *Host) startTasks() {
 	l := &h.lanes
-	if l.running[LogLane] == nil && len(l.writes) > 0 {
+	if l.running[LogLane] == nil && (len(l.writes) > 0 || h.origin.isChanged) {
 		h.startLogTask()
 	}
 	if l.running[ApplyLane] == nil && len(l.applyingReplicas) > 0 {
@@ -188,7 +190,8 @@ func (h *Host) startTask(task *Task) {
 const maxReservedWriteCount = 256
 
 func (h *Host) startLogTask() {
-	task := &Task{Lane: LogLane, writes: h.lanes.writes}
+	task := &Task{Lane: LogLane, writes: h.lanes.writes, nodeRecord: h.origin.takeChange()}
+	task.ShouldSync = task.nodeRecord != nil
 	h.lanes.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
 	for index := range task.writes {
 		write := &task.writes[index]
@@ -198,7 +201,7 @@ func (h *Host) startLogTask() {
 		}
 		task.ShouldSync = task.ShouldSync || write.shouldSync
 	}
-	if len(task.writes) > 0 {
+	if len(task.writes) > 0 || task.nodeRecord != nil {
 		h.startTask(task)
 	}
 }
@@ -235,6 +238,11 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	if task.ShouldSync {
 		h.recordWriteDuration(h.now - task.startTime)
 	}
+	if task.nodeRecord != nil {
+		if err := h.completeNodeRecord(task.nodeRecord); err != nil {
+			return err
+		}
+	}
 	for index := range task.writes {
 		h.completeWrite(&task.writes[index])
 	}
@@ -268,6 +276,9 @@ func (h *Host) completeWrite(write *writeItem) {
 	r.hasData = r.hasData || write.isBarrier()
 	if write.update.Install != nil {
 		h.completeSnapshotWrite(r, write)
+	}
+	if bootstrap := write.update.Bootstrap; bootstrap != nil && len(bootstrap.Values) > 0 {
+		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
 	}
 	h.sendResponses(r, write.responses)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -19,24 +20,32 @@ type cluster struct {
 	newestMap *placement.Map
 	// processes lists every run of every node.
 	processes []*nodeProcess
+	// unmountedCount counts the nodes that run without their disk, which they will get back.
+	unmountedCount int
 }
 
 func (w *world) startCluster() {
-	var members []placement.Node
-	for id := range uint64(w.scenario.nodeCount) {
-		members = append(members, placement.Node{ID: id + 1, PeerAddress: fmt.Sprintf("node%d", id+1)})
-	}
-	var err error
-	w.newestMap, err = placement.NewInitialMap(members, w.scenario.partitionCount, w.scenario.replicaCount)
-	w.require(err)
 	w.network.routes = map[[2]uint64]*route{}
-	for range members {
-		w.addNode()
+	var members []placement.Node
+	for range w.scenario.nodeCount {
+		members = append(members, w.addNode().settings.Self)
 	}
 	for _, added := range w.nodes {
-		added.knownMap, added.isMember = w.newestMap, true
+		settings := &added.settings
+		settings.InitialNodes, settings.PartitionCount, settings.ReplicaCount = members, w.scenario.partitionCount, w.scenario.replicaCount
+		added.isMember = true
+	}
+	var err error
+	w.newestMap, err = w.nodes[0].settings.BuildInitialMap()
+	w.require(err)
+	for _, added := range w.nodes {
+		added.seeds = w.listOtherMembers(added)
 		added.start()
 	}
+}
+
+func (w *world) listOtherMembers(self *node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other == self || !other.isMember })
 }
 
 // drawMember returns a node that is not removed, but may be stopped.
@@ -145,8 +154,14 @@ func (n *node) isRecoveringFromLoss() bool {
 
 // canRestart finds the damage that only a start reads, and that costs the whole disk.
 func (n *node) canRestart() bool {
-	_, err := storage.Open(n.engine.Clone(), n.world.scenario.storage)
-	return err == nil
+	db, err := storage.Open(n.engine.Clone(), n.world.scenario.storage)
+	if err == nil {
+		_, err = startup.Load(db)
+	}
+	return err == nil && !slices.ContainsFunc(n.damagedNodeValues, func(name string) bool {
+		_, err := db.ReadNodeValue(name)
+		return err != nil
+	})
 }
 
 // hasDurableDamage reports whether a power loss would leave n with a damaged replica of one of the

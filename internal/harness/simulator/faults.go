@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -27,6 +28,7 @@ var faults = []fault{
 	{"wiped disk", func(w *world) bool { return w.loseDisk(w.drawNode(), kv.NewMemory()) }},
 	{"old disk", (*world).rollBackDisk},
 	{"lost disk beside a lagging replica", (*world).loseDiskBesideLaggingReplica},
+	{"unmounted disks of a majority", (*world).unmountDisks},
 	{"damaged disk", (*world).damageDisk},
 	{"disk failure", (*world).failDisk},
 	{"slow disk", (*world).slowDisk},
@@ -92,7 +94,6 @@ func (w *world) endFaults() {
 	for _, repair := range w.repairs {
 		repair()
 	}
-	w.schedule(nil, interventionDelay+time.Second, w.assertDisks)
 }
 
 // drawNode favors leaders.
@@ -147,7 +148,7 @@ func (w *world) cutAllPower() bool {
 // mayLoseData keeps to the fault model: synced data is lost on one node at a time,
 // and on the next only once that node has recovered.
 func (w *world) mayLoseData(target *node) bool {
-	return w.scenario.replicaCount >= 3 && !slices.ContainsFunc(w.nodes, func(other *node) bool {
+	return w.scenario.replicaCount >= 3 && w.unmountedCount == 0 && !slices.ContainsFunc(w.nodes, func(other *node) bool {
 		return other != target && (other.isRecoveringFromLoss() || other.hasDurableDamage(target))
 	})
 }
@@ -184,6 +185,9 @@ func (w *world) damageValue(target *node, key, value []byte) {
 	batch.Set(key, value)
 	w.require(target.engine.Write(&batch, true))
 	target.hasLostData, target.wasDamaged = true, true
+	if name, isNodeValue := strings.CutPrefix(string(key), "N"); isNodeValue {
+		target.damagedNodeValues = append(target.damagedNodeValues, name)
+	}
 }
 
 func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
@@ -191,7 +195,7 @@ func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
 		return false
 	}
 	w.log("%s loses its disk", target.name)
-	target.hasLostData = true
+	target.hasLostData, target.hasFirstDisk = true, false
 	return true
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/core/relay"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
@@ -28,8 +29,11 @@ type node struct {
 	id uint64
 	// isMember is false before the node has joined, and once it is removed or destroyed.
 	isMember bool
-	// knownMap is the initial map, or the one from joining.
-	knownMap       *placement.Map
+	// isStarting is set while the node waits for the answer to a startup.Request.
+	isStarting bool
+	settings   startup.Settings
+	// seeds holds the nodes that its settings name.
+	seeds          []*node
 	engine, backup *kv.Memory
 	diskDelay      time.Duration
 	// hasLostData is set from the loss of synced data until the node has recovered.
@@ -38,6 +42,10 @@ type node struct {
 	isBeingRemoved bool
 	// wasDamaged stays set, because a backup may bring the damage back.
 	wasDamaged bool
+	// damagedNodeValues names the values outside any group that were damaged. Only a start reads them.
+	damagedNodeValues []string
+	// hasFirstDisk is false once the disk has been replaced, which also erases what the node knew of its peers' disks.
+	hasFirstDisk bool
 	// refusesConnections tells peers of a stopped node, as after a kill. After a
 	// power loss they hear nothing.
 	refusesConnections bool
@@ -64,52 +72,37 @@ type nodeProcess struct {
 
 // addNode adds a machine that is not running.
 func (w *world) addNode() *node {
-	added := &node{id: uint64(len(w.nodes) + 1), engine: kv.NewMemory()}
+	added := &node{id: uint64(len(w.nodes) + 1), engine: kv.NewMemory(), hasFirstDisk: true}
 	added.nodeProcess = &nodeProcess{process: process{scheduler: &w.scheduler, isStopped: true}, world: w, name: fmt.Sprintf("node%d", added.id)}
+	added.settings.Self = placement.Node{ID: added.id, PeerAddress: added.name}
 	w.nodes = append(w.nodes, added)
 	return added
 }
 
-func (n *node) start() {
+// run starts the process of a node whose membership is established.
+func (n *node) run(db *storage.DB, member startup.Member) error {
 	w := n.world
-	if !n.isMember || !n.isStopped {
-		return
-	}
-	w.log("%s starts", n.name)
-	// A power loss may have dropped the write that replaced a damaged value.
-	n.hasLostData = n.hasLostData || n.hasDurableDamage(n)
 	p := &nodeProcess{
-		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name,
+		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, db: db,
 		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){},
 	}
-	n.nodeProcess, p.flushTimer = p, timer{owner: &p.process, fire: p.flush}
-	err := p.open()
-	if n.isDamage(err) {
-		// The node refuses to start, and its operator empties the disk.
-		w.cover("storage: damage prevents the start")
-		n.engine, n.hasLostData = kv.NewMemory(), true
-		err = p.open()
+	if err := p.openEngine(member); err != nil {
+		return err
 	}
-	w.require(err)
+	n.nodeProcess, n.isMember, p.flushTimer = p, true, timer{owner: &p.process, fire: p.flush}
 	p.relay = p.state.Relay
 	w.processes = append(w.processes, p)
 	p.requestFlush()
 	p.scheduleMaintenance()
+	return nil
 }
 
-func (n *nodeProcess) open() (err error) {
+func (n *nodeProcess) openEngine(member startup.Member) (err error) {
 	w := n.world
-	if n.db, err = storage.Open(n.node.engine, w.scenario.storage); err != nil {
-		return err
-	}
-	if stored, _ := engine.LoadPlacement(n.db); stored == nil && !n.node.knownMap.IsInitial() {
-		// A node that has joined and lost its map joins again.
-		n.node.knownMap = w.newestMap
-	}
 	config := w.scenario.sequencer
 	config.Counters = &n.counters
 	n.state, err = engine.New(n.readClock(), engine.Config{
-		NodeID: n.node.id, Seed: w.random.Uint64(), Placement: n.node.knownMap, RebuildDelay: w.scenario.rebuildDelay,
+		NodeID: member.NodeID, Seed: w.random.Uint64(), Placement: member.Placement, RebuildDelay: w.scenario.rebuildDelay,
 		DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
 		Logger: slog.New(logHandler{world: w, name: n.name}), Memory: memory.NewAccount(w.scenario.memorySize),
 	})

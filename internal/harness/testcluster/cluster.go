@@ -175,6 +175,7 @@ func (c *Cluster) TryRestart(index int) (err error) {
 		InitialNodes: c.initial, PartitionCount: c.options.PartitionCount, DialAddresses: map[uint64]string{},
 		MemoryBudget: 256 << 20, Logger: slog.New(slog.NewTextHandler(newLogWriter(c.t), nil)).With("node", index+1),
 	}
+	config.Replication.CreationDelay = time.Millisecond
 	if started.memory != nil {
 		config.FileSystem = started.memory
 	}

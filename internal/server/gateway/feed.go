@@ -123,7 +123,7 @@ func (f *feed) OnStatus(err error) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
 	f.inbox.input.IsStale = err != nil
-	if errors.Is(err, backend.ErrStoreDeleted) {
+	if errors.Is(err, backend.ErrStoreDeleted) || errors.Is(err, backend.ErrPartitionReset) {
 		f.inbox.err = fmt.Errorf("store %q: %w", f.storeID, err)
 	}
 	f.scheduleFlush()

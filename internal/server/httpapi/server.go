@@ -160,6 +160,12 @@ func (s *Server) EvictStore(storeID string) {
 	s.localLog.Evict(storeID)
 }
 
+// EvictAll discards the cached blocks of all stores.
+func (s *Server) EvictAll() {
+	s.clusterLog.EvictAll()
+	s.localLog.EvictAll()
+}
+
 // ServeHTTP splits the path itself, because a wildcard of http.ServeMux does not
 // match every store ID.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -98,6 +98,14 @@ func (c *cache) removeStore(storeID string) {
 	}
 }
 
+func (c *cache) removeAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.recency.Len() > 0 {
+		c.remove(c.recency.Back().Value.(*cacheEntry))
+	}
+}
+
 func (c *cache) remove(entry *cacheEntry) {
 	if entry.isUnused {
 		c.pausedReadCount = readAheadPauseCount

@@ -150,6 +150,12 @@ func (r *Reader) Evict(storeID string) {
 	r.recent.removeStore(storeID)
 }
 
+// EvictAll empties the cache. It must follow the reset of a partition, the only change to confirmed events.
+func (r *Reader) EvictAll() {
+	r.cache.removeAll()
+	r.recent.removeAll()
+}
+
 func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
 	if r.lane == nil {
 		return r.read(ctx, storeID, seq, maxSize)

@@ -62,6 +62,7 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 		})
 	}
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
+	route(http.MethodPost, "accept-data-loss", n.serveLossAcceptance)
 	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
 	route(http.MethodGet, "backup", n.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))

@@ -13,8 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wistera/lineal/internal/core/engine"
-	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -38,15 +37,9 @@ func (n *Node) getPath(name string) string {
 	return n.config.FileSystem.PathJoin(n.config.DataDirectory, name)
 }
 
-// storedMembership is what a database knows of its node. Both parts are zero in a new one.
-type storedMembership struct {
-	identity  storage.Identity
-	placement *placement.Map
-}
-
 // openStorage opens or creates the database. A damaged one is replaced by an empty
 // one if the other nodes can refill it.
-func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembership, error) {
+func (n *Node) openStorage(ctx context.Context, rebuildRequest startup.Request) (startup.Stored, error) {
 	damage := n.readDamageMarker()
 	if damage == nil {
 		stored, err := n.openDatabase()
@@ -56,18 +49,18 @@ func (n *Node) openStorage(ctx context.Context, clusterID string) (storedMembers
 		closeErr := n.closeStorage()
 		n.pebble, n.db, damage = nil, nil, err
 		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
-			return storedMembership{}, n.writeDamageMarker(damage)
+			return startup.Stored{}, n.writeDamageMarker(damage)
 		}
 	}
 	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
-	if _, err := n.askCluster(ctx, startRequest{Kind: requestRebuild, ClusterID: clusterID, Node: n.config.describeSelf()}); err != nil {
+	if _, err := n.askCluster(ctx, rebuildRequest); err != nil {
 		// A read error may pass, so the next start tries the database again.
 		err = errors.Join(err, n.config.FileSystem.RemoveAll(n.getPath(damageMarkerName)))
-		return storedMembership{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
+		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			n.config.DataDirectory, damage, err)
 	}
 	if err := n.quarantineDatabase(); err != nil {
-		return storedMembership{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
+		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
 	}
 	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.getPath(quarantineName))
 	return n.openDatabase()
@@ -110,7 +103,7 @@ func (n *Node) readDamageMarker() error {
 	return fmt.Errorf("the file %s recorded %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
-func (n *Node) openDatabase() (stored storedMembership, err error) {
+func (n *Node) openDatabase() (stored startup.Stored, err error) {
 	config := &n.config
 	n.pebble, err = kv.OpenPebble(n.getPath(databaseName), kv.PebbleOptions{
 		Logger: n.logger, FS: config.FileSystem,
@@ -125,11 +118,7 @@ func (n *Node) openDatabase() (stored storedMembership, err error) {
 	if n.db, err = storage.Open(n.pebble, config.Storage); err != nil {
 		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	if stored.identity, _, err = n.db.ReadIdentity(); err != nil {
-		return stored, err
-	}
-	stored.placement, err = engine.LoadPlacement(n.db)
-	return stored, err
+	return startup.Load(n.db)
 }
 
 func (n *Node) closeStorage() error {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,8 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/server/peer"
-	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/core/startup"
 )
 
 // placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
@@ -38,90 +36,33 @@ func newMembership() membership {
 	return membership{changed: make(chan struct{}, 1), removed: make(chan struct{}), waiters: map[uint64]chan<- placement.Result{}}
 }
 
-// joinResponse has either a Refusal, which no retry changes, or the other fields.
-type joinResponse struct {
-	Refusal   string         `json:"refusal,omitempty"`
-	NodeID    uint64         `json:"node_id,omitempty"`
-	Placement *placement.Map `json:"placement,omitempty"`
-}
-
-// errFounderNeedsSeeds prevents two histories: with an empty disk and its old settings,
-// the node that created a cluster alone would create it again and elect itself.
-var errFounderNeedsSeeds = fmt.Errorf("a node that created its cluster alone must run with --join and the peer addresses of the other, present or future, nodes: %w", placement.ErrInvalid)
-
 // openMembership opens the database and establishes which node of which cluster this is.
-// It returns the initial map on an initial node, and else the newest one.
-func (n *Node) openMembership(ctx context.Context) (known *placement.Map, err error) {
+func (n *Node) openMembership(ctx context.Context) (startup.Member, error) {
 	config := &n.config
-	var expectedClusterID string
-	if len(config.InitialNodes) > 0 {
-		if known, err = placement.NewInitialMap(config.InitialNodes, config.PartitionCount, config.ReplicaCount); err != nil {
-			return nil, err
-		}
-		if config.ClusterName != "" {
-			known.ClusterID = config.ClusterName + "-" + known.ClusterID
-		}
-		expectedClusterID = known.ClusterID
+	settings := startup.Settings{
+		Self: config.describeSelf(), InitialNodes: config.InitialNodes, PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount,
+		ClusterName: config.ClusterName, DataDirectory: config.DataDirectory,
 	}
-	stored, err := n.openStorage(ctx, expectedClusterID)
+	initial, err := settings.BuildInitialMap()
 	if err != nil {
-		return nil, err
+		return startup.Member{}, err
 	}
-	config.NodeID = cmp.Or(config.NodeID, stored.identity.NodeID)
-	if err := n.checkStoredMembership(stored, expectedClusterID); err != nil {
-		return nil, err
-	}
-	if known = cmp.Or(known, stored.placement); known == nil {
-		if known, err = n.joinCluster(ctx, stored.identity.ClusterID); err != nil {
-			return nil, fmt.Errorf("join the cluster at %s: %w", strings.Join(config.SeedAddresses, ", "), err)
-		}
-	}
-	if stored.placement == nil {
-		err = errors.Join(n.db.WriteIdentity(storage.Identity{ClusterID: known.ClusterID, NodeID: config.NodeID}), engine.StorePlacement(n.db, known))
-	}
-	return known, err
-}
-
-// checkStoredMembership accepts any cluster if expectedClusterID is empty.
-func (n *Node) checkStoredMembership(stored storedMembership, expectedClusterID string) error {
-	config, identity := &n.config, stored.identity
-	switch {
-	case identity.NodeID == 0:
-	case identity.NodeID != config.NodeID:
-		return fmt.Errorf("data directory %s belongs to node %d, but the node ID is %d", config.DataDirectory, identity.NodeID, config.NodeID)
-	case identity.ClusterID != expectedClusterID && expectedClusterID != "":
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster name, initial nodes, partition count and replica count describe cluster %s; these must never change",
-			config.DataDirectory, identity.ClusterID, expectedClusterID)
-	case stored.placement == nil:
-	case n.isRemovedIn(stored.placement):
-		return fmt.Errorf("node %d was removed from its cluster; to add this machine again, empty %s and join with a new node ID", config.NodeID, config.DataDirectory)
-	case len(config.InitialNodes) == 1 && len(stored.placement.Nodes()) > 1:
-		return errFounderNeedsSeeds
-	}
-	return nil
-}
-
-// joinCluster sets the node ID and returns the cluster's map.
-func (n *Node) joinCluster(ctx context.Context, clusterID string) (*placement.Map, error) {
-	data, err := n.askCluster(ctx, startRequest{Kind: requestJoin, ClusterID: clusterID, Node: n.config.describeSelf()})
+	stored, err := n.openStorage(ctx, settings.BuildRebuildRequest(initial))
 	if err != nil {
-		return nil, err
+		return startup.Member{}, err
 	}
-	var response joinResponse
-	if err := json.Unmarshal(data, &response); err != nil {
-		return nil, err
+	member, err := settings.Resume(n.db, stored, initial)
+	if err != nil || member.Placement != nil {
+		return member, err
 	}
-	if response.Placement == nil {
-		return nil, fmt.Errorf("%w: %s", peer.ErrRefused, response.Refusal)
+	response, err := n.askCluster(ctx, settings.BuildJoinRequest(stored))
+	if err == nil {
+		member, err = startup.CompleteJoin(n.db, response)
 	}
-	n.config.NodeID = response.NodeID
-	return response.Placement, nil
-}
-
-// isRemovedIn is false while a group still counts on the removed node: its other replicas wait for it after a restart.
-func (n *Node) isRemovedIn(current *placement.Map) bool {
-	self, _ := current.FindNode(n.config.NodeID)
-	return self.State == placement.NodeRemoved && len(current.ListGroups(self.ID)) == 0
+	if err != nil {
+		return member, fmt.Errorf("join the cluster at %s (--join must name a running node): %w", strings.Join(config.SeedAddresses, ", "), err)
+	}
+	return member, nil
 }
 
 // storePlacements keeps the newest map on disk, so that a restarted node finds its peers.
@@ -134,7 +75,7 @@ func (n *Node) storePlacements() {
 		if err := engine.StorePlacement(n.db, current); err != nil {
 			n.logger.Error("cannot store the placement", "error", err)
 		}
-		if n.isRemovedIn(current) {
+		if startup.IsRemoved(current, n.config.NodeID) {
 			n.logger.Warn("this node was removed from the cluster")
 			close(n.membership.removed)
 			return
@@ -158,7 +99,7 @@ func (n *Node) ChangeNode(ctx context.Context, action placement.Action, target p
 
 func (n *Node) changeMembership(ctx context.Context, action placement.Action, target placement.Node) (placement.Result, error) {
 	if action == placement.ActionJoin && len(n.config.InitialNodes) == 1 {
-		return placement.Result{}, fmt.Errorf("restart node %d first: %w", n.config.NodeID, errFounderNeedsSeeds)
+		return placement.Result{}, fmt.Errorf("restart node %d first: %w", n.config.NodeID, startup.ErrFounderNeedsSeeds)
 	}
 	results, requestID := make(chan placement.Result, 1), n.lastID.Add(1)
 	n.inbox.add(func(time.Time) {

@@ -108,12 +108,13 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 
 func (n *Node) openEngine(ctx context.Context) error {
 	config := &n.config
-	known, err := n.openMembership(ctx)
+	member, err := n.openMembership(ctx)
 	if err != nil {
 		return err
 	}
+	config.NodeID = member.NodeID
 	n.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: known,
+		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
 		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/core/leader"
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 )
@@ -33,6 +34,8 @@ type ClusterStatus struct {
 	UnavailablePartitions []uint64               `json:"unavailable_partitions"`
 	PartitionsAtRisk      []uint64               `json:"partitions_at_risk"`
 	BusiestStores         []leader.StoreActivity `json:"busiest_stores"`
+	// Losses lists the partitions that have stopped because a majority of their replicas have lost their data.
+	Losses []outage.Loss `json:"losses,omitempty"`
 	// Problems explains, one sentence each, what needs an operator's attention.
 	Problems []string `json:"problems"`
 }
@@ -66,6 +69,8 @@ type operations struct {
 	describeNode    procedure[struct{}, Status]
 	describeReplica procedure[string, StoreReplica]
 	assertDisk      procedure[struct{}, int]
+	surveyNode      procedure[struct{}, nodeSurvey]
+	resetGroups     procedure[outage.Order, int]
 	evictStore      procedure[string, struct{}]
 }
 
@@ -74,6 +79,8 @@ func registerOperations(n *Node) operations {
 	return operations{
 		evictStore:      registerProcedure(n, "evict_store", n.evictStore),
 		describeNode:    registerProcedure(n, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return n.DescribeNode(ctx) }),
+		surveyNode:      registerProcedure(n, "survey_node", n.surveyNode),
+		resetGroups:     registerProcedure(n, "reset_groups", n.resetGroups),
 		describeReplica: registerProcedure(n, "describe_replica", n.DescribeReplica),
 		assertDisk:      registerProcedure(n, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return n.AssertDiskIsCurrent(ctx) }),
 	}
@@ -170,6 +177,8 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 			status.PartitionsAtRisk = append(status.PartitionsAtRisk, partition)
 		}
 	}
+	status.Losses, _ = status.buildSurvey(current).FindLosses(nil)
+	status.Problems = slices.Insert(status.Problems, 0, listLossProblems(status.Losses)...)
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status
@@ -266,6 +275,9 @@ func (m *MemberStatus) listProblems() (problems []string) {
 	}
 	if count := counts[replication.StateDamaged]; count > 0 {
 		report("has %d damaged replicas, which it rebuilds from its peers (%.300q).", count, damage)
+	}
+	if count := counts[replication.StateMissing]; count > 0 {
+		report("has no data yet for %d of its replicas.", count)
 	}
 	if count := counts[replication.StateCatchingUp]; count > 0 {
 		report("has %d replicas that are catching up and may not vote yet.", count)

@@ -10,26 +10,9 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
 )
-
-const startRequestInterval = 250 * time.Millisecond
-
-// The kinds of a startRequest.
-const (
-	// requestJoin asks for membership. The response is a joinResponse.
-	requestJoin = "join"
-	// requestRebuild asks whether the sender may discard its damaged database.
-	requestRebuild = "rebuild"
-)
-
-// startRequest is what a node that cannot start by itself asks a running one.
-type startRequest struct {
-	Kind      string         `json:"kind"`
-	ClusterID string         `json:"cluster_id,omitempty"`
-	Node      placement.Node `json:"node"`
-}
 
 func (n *Node) listSeedAddresses() []string {
 	addresses := slices.Clone(n.config.SeedAddresses)
@@ -42,7 +25,7 @@ func (n *Node) listSeedAddresses() []string {
 }
 
 // askCluster repeats request until some node accepts it or Config.StartTimeout has passed.
-func (n *Node) askCluster(ctx context.Context, request startRequest) ([]byte, error) {
+func (n *Node) askCluster(ctx context.Context, request startup.Request) ([]byte, error) {
 	addresses := n.listSeedAddresses()
 	if len(addresses) == 0 {
 		return nil, errors.New("no other node is configured")
@@ -66,66 +49,30 @@ func (n *Node) askCluster(ctx context.Context, request startRequest) ([]byte, er
 			}
 			failure = err
 		}
-		if _, err := receiveResult(ctx, n, time.After(startRequestInterval)); err != nil {
+		if _, err := receiveResult(ctx, n, time.After(startup.RetryInterval)); err != nil {
 			return nil, failure
 		}
 	}
 }
 
 func (h peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
-	var request startRequest
+	var request startup.Request
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, fmt.Errorf("decode a starting node's request: %w", err)
 	}
-	if clusterID := h.placement.Load().ClusterID; request.ClusterID != "" && request.ClusterID != clusterID {
-		return nil, fmt.Errorf("node %d belongs to cluster %s, node %d to cluster %s", request.Node.ID, request.ClusterID, h.config.NodeID, clusterID)
+	senderID, err := request.Check(h.placement.Load())
+	if err != nil {
+		return nil, err
 	}
-	switch request.Kind {
-	case requestJoin:
-		result, err := h.changeMembership(ctx, placement.ActionJoin, request.Node)
-		if errors.Is(err, placement.ErrInvalid) {
-			return json.Marshal(joinResponse{Refusal: err.Error()})
-		} else if err != nil {
-			return nil, err
-		}
-		return json.Marshal(joinResponse{NodeID: result.NodeID, Placement: result.Map})
-	case requestRebuild:
-		for _, member := range h.placement.Load().Nodes() {
-			if member.ID == request.Node.ID || (request.Node.ID == 0 && member.PeerAddress == request.Node.PeerAddress) {
-				return nil, h.checkRebuild(h.describeClusterWithout(ctx, member.ID), member.ID)
-			}
-		}
-		return nil, fmt.Errorf("the cluster has no node with the ID %d or the address %s", request.Node.ID, request.Node.PeerAddress)
-	default:
-		return nil, fmt.Errorf("unknown request %.32q", request.Kind)
+	if request.Kind == startup.KindRebuild {
+		return nil, h.checkRebuild(h.describeClusterWithout(ctx, senderID), senderID)
 	}
+	result, err := h.changeMembership(ctx, placement.ActionJoin, request.Node)
+	result.Err = err
+	return startup.EncodeJoinResponse(result)
 }
 
 // checkRebuild returns nil if the other nodes hold every event that damagedID holds.
-// That is so for a group that commits without it, or whose other replicas are all intact.
-// Otherwise an empty disk would turn damage that may be repairable into a silent loss.
 func (n *Node) checkRebuild(others ClusterStatus, damagedID uint64) error {
-	current := n.placement.Load()
-	for _, partition := range others.UnavailablePartitions {
-		replicas := current.Replicas(partition)
-		if !slices.Contains(replicas, damagedID) {
-			continue
-		}
-		if len(replicas) == 1 {
-			return fmt.Errorf("partition %d has no other replica", partition)
-		}
-		for _, member := range others.Nodes {
-			if slices.Contains(replicas, member.NodeID) && !member.hasIntactReplica(partition) {
-				return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, member.NodeID)
-			}
-		}
-	}
-	return nil
-}
-
-func (m *MemberStatus) hasIntactReplica(group uint64) bool {
-	return m.Status != nil && !slices.ContainsFunc(m.TroubledReplicas, func(replica replication.GroupStatus) bool {
-		isEmpty := replica.State == replication.StateComparing && !replica.CanAssert
-		return replica.Group == group && (isEmpty || replica.Damage != "" || replica.State == replication.StateCatchingUp)
-	})
+	return others.buildSurvey(n.placement.Load()).CheckRebuild(damagedID, others.UnavailablePartitions)
 }

@@ -90,7 +90,7 @@ func (n *Node) DescribeNode(ctx context.Context) (Status, error) {
 }
 
 func (n *Node) describeEngine(now time.Time) Status {
-	host := n.engine.Host.Status()
+	host := n.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, Disk: DiskStatus{IsSlow: host.IsDiskSlow}, BusiestStores: n.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.Replicas, status.TroubledReplicas = n.classifyReplicas(host.Groups)
 	status.LedPartitions = slices.DeleteFunc(n.engine.Leader.ListPartitions(), func(partition uint64) bool { return !n.isServing(partition) })
@@ -104,7 +104,7 @@ func (n *Node) isServing(group uint64) bool {
 
 // countReplicas must run on the loop.
 func (n *Node) countReplicas() ReplicaCounts {
-	counts, _ := n.classifyReplicas(n.engine.Host.Status().Groups)
+	counts, _ := n.classifyReplicas(n.engine.DescribeReplicas().Groups)
 	return counts
 }
 

@@ -23,6 +23,123 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskOrigin says whether a data directory has held its node's data from the start.
+type DiskOrigin int32
+
+const (
+	// The sender's version does not record it.
+	DiskOrigin_DISK_ORIGIN_UNSPECIFIED DiskOrigin = 0
+	// The directory is new, and the node does not know yet whether the cluster is.
+	DiskOrigin_DISK_ORIGIN_UNDECIDED DiskOrigin = 1
+	// The directory was created with the cluster.
+	DiskOrigin_DISK_ORIGIN_ORIGINAL DiskOrigin = 2
+	// The directory was created by a version that did not record its origin.
+	DiskOrigin_DISK_ORIGIN_UPGRADED DiskOrigin = 3
+	// The directory is younger than the cluster: the node has joined, or has lost a disk.
+	DiskOrigin_DISK_ORIGIN_ADDED DiskOrigin = 4
+)
+
+// Enum value maps for DiskOrigin.
+var (
+	DiskOrigin_name = map[int32]string{
+		0: "DISK_ORIGIN_UNSPECIFIED",
+		1: "DISK_ORIGIN_UNDECIDED",
+		2: "DISK_ORIGIN_ORIGINAL",
+		3: "DISK_ORIGIN_UPGRADED",
+		4: "DISK_ORIGIN_ADDED",
+	}
+	DiskOrigin_value = map[string]int32{
+		"DISK_ORIGIN_UNSPECIFIED": 0,
+		"DISK_ORIGIN_UNDECIDED":   1,
+		"DISK_ORIGIN_ORIGINAL":    2,
+		"DISK_ORIGIN_UPGRADED":    3,
+		"DISK_ORIGIN_ADDED":       4,
+	}
+)
+
+func (x DiskOrigin) Enum() *DiskOrigin {
+	p := new(DiskOrigin)
+	*p = x
+	return p
+}
+
+func (x DiskOrigin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskOrigin) Descriptor() protoreflect.EnumDescriptor {
+	return file_lineal_replication_v1_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskOrigin) Type() protoreflect.EnumType {
+	return &file_lineal_replication_v1_replication_proto_enumTypes[0]
+}
+
+func (x DiskOrigin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskOrigin.Descriptor instead.
+func (DiskOrigin) EnumDescriptor() ([]byte, []int) {
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{0}
+}
+
+// DataState says whether a replica holds what it has acknowledged, as far as it can tell.
+type DataState int32
+
+const (
+	// The sender's version does not record it.
+	DataState_DATA_STATE_UNSPECIFIED DataState = 0
+	DataState_DATA_STATE_COMPLETE    DataState = 1
+	// The replica is missing, or was empty or damaged and has not caught up since.
+	DataState_DATA_STATE_LOST DataState = 2
+	// The replica is empty, and the origin of its disk is undecided.
+	DataState_DATA_STATE_UNDECIDED DataState = 3
+)
+
+// Enum value maps for DataState.
+var (
+	DataState_name = map[int32]string{
+		0: "DATA_STATE_UNSPECIFIED",
+		1: "DATA_STATE_COMPLETE",
+		2: "DATA_STATE_LOST",
+		3: "DATA_STATE_UNDECIDED",
+	}
+	DataState_value = map[string]int32{
+		"DATA_STATE_UNSPECIFIED": 0,
+		"DATA_STATE_COMPLETE":    1,
+		"DATA_STATE_LOST":        2,
+		"DATA_STATE_UNDECIDED":   3,
+	}
+)
+
+func (x DataState) Enum() *DataState {
+	p := new(DataState)
+	*p = x
+	return p
+}
+
+func (x DataState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DataState) Descriptor() protoreflect.EnumDescriptor {
+	return file_lineal_replication_v1_replication_proto_enumTypes[1].Descriptor()
+}
+
+func (DataState) Type() protoreflect.EnumType {
+	return &file_lineal_replication_v1_replication_proto_enumTypes[1]
+}
+
+func (x DataState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DataState.Descriptor instead.
+func (DataState) EnumDescriptor() ([]byte, []int) {
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{1}
+}
+
 // Envelope is everything that one node sends to another in one turn of its loop.
 // An envelope without messages is a ping.
 type Envelope struct {
@@ -38,7 +155,12 @@ type Envelope struct {
 	IsWatching       bool `protobuf:"varint,5,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	AvoidsLeadership bool `protobuf:"varint,6,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// How long the sender's disk currently takes for a write.
-	DiskDelayMs    uint32           `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
+	DiskDelayMs uint32     `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
+	DiskOrigin  DiskOrigin `protobuf:"varint,20,opt,name=disk_origin,json=diskOrigin,proto3,enum=lineal.replication.v1.DiskOrigin" json:"disk_origin,omitempty"`
+	// Random, and fixed when the sender's data directory is first used. 0 until it is durable.
+	DiskId uint64 `protobuf:"fixed64,21,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The disk ID under which the sender first knew the receiver, or 0.
+	ReceiverDiskId uint64           `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
 	RaftMessages   []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Probes         []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	ProbeReplies   []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
@@ -126,6 +248,27 @@ func (x *Envelope) GetAvoidsLeadership() bool {
 func (x *Envelope) GetDiskDelayMs() uint32 {
 	if x != nil {
 		return x.DiskDelayMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetDiskOrigin() DiskOrigin {
+	if x != nil {
+		return x.DiskOrigin
+	}
+	return DiskOrigin_DISK_ORIGIN_UNSPECIFIED
+}
+
+func (x *Envelope) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *Envelope) GetReceiverDiskId() uint64 {
+	if x != nil {
+		return x.ReceiverDiskId
 	}
 	return 0
 }
@@ -537,9 +680,12 @@ type ProbeReply struct {
 	PendingMembers []uint64 `protobuf:"varint,7,rep,packed,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
 	// The sender confirmed its leadership after the probe arrived, and the
 	// probing replica is a learner that is yet to be promoted.
-	IsLearnerConfirmed bool `protobuf:"varint,8,opt,name=is_learner_confirmed,json=isLearnerConfirmed,proto3" json:"is_learner_confirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsLearnerConfirmed bool      `protobuf:"varint,8,opt,name=is_learner_confirmed,json=isLearnerConfirmed,proto3" json:"is_learner_confirmed,omitempty"`
+	DataState          DataState `protobuf:"varint,9,opt,name=data_state,json=dataState,proto3,enum=lineal.replication.v1.DataState" json:"data_state,omitempty"`
+	// An operator has reset the group to the sender's replica, and nothing has been committed since.
+	IsReset       bool `protobuf:"varint,10,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -624,6 +770,20 @@ func (x *ProbeReply) GetPendingMembers() []uint64 {
 func (x *ProbeReply) GetIsLearnerConfirmed() bool {
 	if x != nil {
 		return x.IsLearnerConfirmed
+	}
+	return false
+}
+
+func (x *ProbeReply) GetDataState() DataState {
+	if x != nil {
+		return x.DataState
+	}
+	return DataState_DATA_STATE_UNSPECIFIED
+}
+
+func (x *ProbeReply) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
 	}
 	return false
 }
@@ -858,7 +1018,11 @@ type ReplicaRecord struct {
 	// In a tombstone: the newest membership known at removal.
 	Membership *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The replica's stores differed from those of a majority.
-	IsDiverged    bool `protobuf:"varint,4,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	IsDiverged bool `protobuf:"varint,4,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The replica has not caught up since it was empty or damaged.
+	IsIncomplete bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The replica was created from the initial placement. It is incomplete unless its disk is original.
+	IsInitial     bool `protobuf:"varint,6,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +1081,20 @@ func (x *ReplicaRecord) GetMembership() *Membership {
 func (x *ReplicaRecord) GetIsDiverged() bool {
 	if x != nil {
 		return x.IsDiverged
+	}
+	return false
+}
+
+func (x *ReplicaRecord) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *ReplicaRecord) GetIsInitial() bool {
+	if x != nil {
+		return x.IsInitial
 	}
 	return false
 }
@@ -1031,7 +1209,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xab\x05\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xb2\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1040,7 +1218,11 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vis_watching\x18\x05 \x01(\bR\n" +
 	"isWatching\x12+\n" +
 	"\x11avoids_leadership\x18\x06 \x01(\bR\x10avoidsLeadership\x12\"\n" +
-	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12G\n" +
+	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12B\n" +
+	"\vdisk_origin\x18\x14 \x01(\x0e2!.lineal.replication.v1.DiskOriginR\n" +
+	"diskOrigin\x12\x17\n" +
+	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +
+	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +
@@ -1080,7 +1262,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xa6\x02\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\x82\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1093,7 +1275,11 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2!.lineal.replication.v1.MembershipR\n" +
 	"membership\x12'\n" +
 	"\x0fpending_members\x18\a \x03(\x04R\x0ependingMembers\x120\n" +
-	"\x14is_learner_confirmed\x18\b \x01(\bR\x12isLearnerConfirmed\"H\n" +
+	"\x14is_learner_confirmed\x18\b \x01(\bR\x12isLearnerConfirmed\x12?\n" +
+	"\n" +
+	"data_state\x18\t \x01(\x0e2 .lineal.replication.v1.DataStateR\tdataState\x12\x19\n" +
+	"\bis_reset\x18\n" +
+	" \x01(\bR\aisReset\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1116,7 +1302,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x04 \x01(\bR\tisRefused\"\xac\x01\n" +
+	"is_refused\x18\x04 \x01(\bR\tisRefused\"\xf0\x01\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1125,14 +1311,29 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2!.lineal.replication.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vis_diverged\x18\x04 \x01(\bR\n" +
-	"isDiverged\"\\\n" +
+	"isDiverged\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\x12\x1d\n" +
+	"\n" +
+	"is_initial\x18\x06 \x01(\bR\tisInitial\"\\\n" +
 	"\n" +
 	"ValueBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06values\x18\x02 \x03(\v2\x1c.lineal.replication.v1.ValueR\x06values\"-\n" +
 	"\x05Value\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04dataBCZAgithub.com/wistera/lineal/internal/core/replication/replicationpbb\x06proto3"
+	"\x04data\x18\x02 \x01(\fR\x04data*\x8f\x01\n" +
+	"\n" +
+	"DiskOrigin\x12\x1b\n" +
+	"\x17DISK_ORIGIN_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15DISK_ORIGIN_UNDECIDED\x10\x01\x12\x18\n" +
+	"\x14DISK_ORIGIN_ORIGINAL\x10\x02\x12\x18\n" +
+	"\x14DISK_ORIGIN_UPGRADED\x10\x03\x12\x15\n" +
+	"\x11DISK_ORIGIN_ADDED\x10\x04*o\n" +
+	"\tDataState\x12\x1a\n" +
+	"\x16DATA_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13DATA_STATE_COMPLETE\x10\x01\x12\x13\n" +
+	"\x0fDATA_STATE_LOST\x10\x02\x12\x18\n" +
+	"\x14DATA_STATE_UNDECIDED\x10\x03BCZAgithub.com/wistera/lineal/internal/core/replication/replicationpbb\x06proto3"
 
 var (
 	file_lineal_replication_v1_replication_proto_rawDescOnce sync.Once
@@ -1146,37 +1347,42 @@ func file_lineal_replication_v1_replication_proto_rawDescGZIP() []byte {
 	return file_lineal_replication_v1_replication_proto_rawDescData
 }
 
+var file_lineal_replication_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_lineal_replication_v1_replication_proto_goTypes = []any{
-	(*Envelope)(nil),      // 0: lineal.replication.v1.Envelope
-	(*RaftMessage)(nil),   // 1: lineal.replication.v1.RaftMessage
-	(*Entry)(nil),         // 2: lineal.replication.v1.Entry
-	(*Membership)(nil),    // 3: lineal.replication.v1.Membership
-	(*Probe)(nil),         // 4: lineal.replication.v1.Probe
-	(*ProbeReply)(nil),    // 5: lineal.replication.v1.ProbeReply
-	(*Digest)(nil),        // 6: lineal.replication.v1.Digest
-	(*SnapshotChunk)(nil), // 7: lineal.replication.v1.SnapshotChunk
-	(*SnapshotAck)(nil),   // 8: lineal.replication.v1.SnapshotAck
-	(*ReplicaRecord)(nil), // 9: lineal.replication.v1.ReplicaRecord
-	(*ValueBatch)(nil),    // 10: lineal.replication.v1.ValueBatch
-	(*Value)(nil),         // 11: lineal.replication.v1.Value
+	(DiskOrigin)(0),       // 0: lineal.replication.v1.DiskOrigin
+	(DataState)(0),        // 1: lineal.replication.v1.DataState
+	(*Envelope)(nil),      // 2: lineal.replication.v1.Envelope
+	(*RaftMessage)(nil),   // 3: lineal.replication.v1.RaftMessage
+	(*Entry)(nil),         // 4: lineal.replication.v1.Entry
+	(*Membership)(nil),    // 5: lineal.replication.v1.Membership
+	(*Probe)(nil),         // 6: lineal.replication.v1.Probe
+	(*ProbeReply)(nil),    // 7: lineal.replication.v1.ProbeReply
+	(*Digest)(nil),        // 8: lineal.replication.v1.Digest
+	(*SnapshotChunk)(nil), // 9: lineal.replication.v1.SnapshotChunk
+	(*SnapshotAck)(nil),   // 10: lineal.replication.v1.SnapshotAck
+	(*ReplicaRecord)(nil), // 11: lineal.replication.v1.ReplicaRecord
+	(*ValueBatch)(nil),    // 12: lineal.replication.v1.ValueBatch
+	(*Value)(nil),         // 13: lineal.replication.v1.Value
 }
 var file_lineal_replication_v1_replication_proto_depIdxs = []int32{
-	1,  // 0: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
-	4,  // 1: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
-	5,  // 2: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
-	6,  // 3: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
-	7,  // 4: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
-	8,  // 5: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
-	2,  // 6: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
-	3,  // 7: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
-	3,  // 8: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
-	11, // 9: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 0: lineal.replication.v1.Envelope.disk_origin:type_name -> lineal.replication.v1.DiskOrigin
+	3,  // 1: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
+	6,  // 2: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
+	7,  // 3: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
+	8,  // 4: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
+	9,  // 5: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
+	10, // 6: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
+	4,  // 7: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
+	5,  // 8: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
+	1,  // 9: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
+	5,  // 10: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
+	13, // 11: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_lineal_replication_v1_replication_proto_init() }
@@ -1189,13 +1395,14 @@ func file_lineal_replication_v1_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_replication_v1_replication_proto_rawDesc), len(file_lineal_replication_v1_replication_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      2,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_lineal_replication_v1_replication_proto_goTypes,
 		DependencyIndexes: file_lineal_replication_v1_replication_proto_depIdxs,
+		EnumInfos:         file_lineal_replication_v1_replication_proto_enumTypes,
 		MessageInfos:      file_lineal_replication_v1_replication_proto_msgTypes,
 	}.Build()
 	File_lineal_replication_v1_replication_proto = out.File

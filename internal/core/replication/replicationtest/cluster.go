@@ -4,7 +4,9 @@
 package replicationtest
 
 import (
+	"cmp"
 	"container/heap"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -53,6 +55,8 @@ type Cluster struct {
 	eventCount uint64
 	cutLinks   map[[2]uint64]bool
 	histories  map[uint64]*history
+	// initialNodes lists the nodes that have initial groups. The others count as having joined.
+	initialNodes []uint64
 }
 
 // Node is one simulated machine.
@@ -67,6 +71,8 @@ type Node struct {
 	SyncDelay time.Duration
 	// ClockOffset is added to the time that the node sees.
 	ClockOffset time.Duration
+	// ExpectedError, if set, stops the node when its Host reports it. Any other error fails the test.
+	ExpectedError error
 
 	cluster     *Cluster
 	disk        *replication.Disk
@@ -102,8 +108,14 @@ func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), ReadRate: 0.25, t: t, options: options,
 		cutLinks: map[[2]uint64]bool{}, histories: map[uint64]*history{},
 	}
+	c.options.Tuning.CreationDelay = cmp.Or(options.Tuning.CreationDelay, time.Millisecond)
 	for range nodeCount {
-		c.AddNode().Start()
+		if n := c.AddNode(); len(options.ListInitialGroups(n.ID)) > 0 {
+			c.initialNodes = append(c.initialNodes, n.ID)
+		}
+	}
+	for _, n := range c.Nodes {
+		n.Start()
 	}
 	return c
 }
@@ -201,9 +213,11 @@ func (n *Node) Start() {
 	n.disk = replication.NewDisk(n.DB)
 	stored, err := n.disk.Load()
 	require.NoError(c.t, err)
-	n.Host, err = replication.NewHost(n.Now(), replication.Config{
-		NodeID: n.ID, Seed: c.Random.Uint64(), InitialGroups: c.options.ListInitialGroups(n.ID), Tuning: c.options.Tuning,
-	}, stored)
+	config := replication.Config{NodeID: n.ID, Seed: c.Random.Uint64(), InitialGroups: c.options.ListInitialGroups(n.ID), Tuning: c.options.Tuning}
+	if len(config.InitialGroups) > 0 {
+		config.InitialNodes = c.initialNodes
+	}
+	n.Host, err = replication.NewHost(n.Now(), config, stored)
 	require.NoError(c.t, err)
 	n.leaderships, n.reads, n.pauseEnd, n.flushTime = map[uint64]*leadership{}, map[uint64]uint64{}, 0, -1
 	if c.options.CreateExtension != nil {
@@ -278,7 +292,7 @@ func (n *Node) flush() {
 		}
 		n.scheduleTimer(delay/2+c.DrawDuration(delay), func() {
 			n.disk.Run(task)
-			n.schedule(c.DrawDuration(100*time.Microsecond), func() { require.NoError(c.t, n.Host.Complete(n.Now(), task)) })
+			n.schedule(c.DrawDuration(100*time.Microsecond), func() { n.completeTask(task) })
 		})
 	}
 	n.checkOutput(&output)
@@ -286,4 +300,12 @@ func (n *Node) flush() {
 		n.Extension.HandleOutput(n.Now(), &output)
 	}
 	n.scheduleFlush(max(n.Host.Deadline().Sub(n.Now()), time.Microsecond))
+}
+
+func (n *Node) completeTask(task *replication.Task) {
+	if err := n.Host.Complete(n.Now(), task); n.ExpectedError != nil && errors.Is(err, n.ExpectedError) {
+		n.Crash(true)
+	} else {
+		require.NoError(n.cluster.t, err)
+	}
 }

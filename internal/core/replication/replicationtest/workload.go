@@ -41,6 +41,13 @@ func (c *Cluster) getHistory(group uint64) *history {
 // CountCommits returns the number of events that have been applied in group.
 func (c *Cluster) CountCommits(group uint64) uint64 { return uint64(len(c.getHistory(group).hashes)) }
 
+// ResetHistory makes the checks expect group to continue after its first commitCount events, as after an accepted loss.
+func (c *Cluster) ResetHistory(group, commitCount uint64) {
+	h := c.getHistory(group)
+	h.hashes = h.hashes[:commitCount]
+	clear(h.leadersByTerm)
+}
+
 // TakeLongestGap returns the longest time without an acknowledged commit in group since the previous call.
 func (c *Cluster) TakeLongestGap(group uint64) time.Duration {
 	h := c.getHistory(group)

@@ -1,0 +1,48 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// DescribeReplicas returns the Host's status, with the replicas that the placement expects and the node lacks.
+func (e *Engine) DescribeReplicas() replication.Status {
+	status := e.Host.Status()
+	isListed := make(map[uint64]bool, len(status.Groups))
+	for _, replica := range status.Groups {
+		isListed[replica.Group] = true
+	}
+	for _, group := range e.Placement().ListGroupIDs() {
+		if !isListed[group] && e.Placement().IsSettledOn(group, e.config.NodeID) {
+			status.Groups = append(status.Groups, replication.GroupStatus{Group: group, State: replication.StateMissing, HasLostData: true})
+		}
+	}
+	return status
+}
+
+// reportDataLoss answers a node that searches for the leader of partition.
+func (e *Engine) reportDataLoss(to, partition uint64) {
+	if partition >= uint64(e.Placement().PartitionCount()) || !e.Placement().IsSettledOn(partition, e.config.NodeID) {
+		return
+	}
+	if nodeIDs := e.Host.ListLostNodes(partition); nodeIDs != nil {
+		envelope := e.outbox.getEnvelope(to, isAlwaysUsable)
+		envelope.DataLosses = append(envelope.DataLosses, &peerwire.DataLoss{Partition: partition, NodeIds: nodeIDs})
+	}
+}
+
+func (e *Engine) recordDataLoss(loss *peerwire.DataLoss) {
+	if partition := loss.GetPartition(); partition < uint64(e.Placement().PartitionCount()) {
+		e.losses[partition] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.losses[partition], loss.GetNodeIds()))))
+	}
+}
+
+func (c collaborator) DescribeOutage(partition uint64) string {
+	if lost := c.losses[partition]; replication.CanCommitAlone(len(lost), len(c.Placement().Replicas(partition))) {
+		return fmt.Sprintf("partition %d has stopped because the nodes %v have lost their data; see lineal status", partition, lost)
+	}
+	return "no leader is reachable"
+}

@@ -1,0 +1,114 @@
+// Package outage explains why groups have no leader, and plans the operator's commands that end it.
+//
+// It works on what the nodes of a cluster have reported at about the same time. The
+// package does no I/O and reads no clock.
+package outage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// Survey holds the reports of the nodes that have answered.
+type Survey struct {
+	// Map is the newest map that is known.
+	Map *placement.Map
+	// nodeIDs lists the nodes that have answered, in ascending order.
+	nodeIDs []uint64
+	// replicas holds the reported replicas by node and by group.
+	replicas map[uint64]map[uint64]replication.GroupStatus
+}
+
+// NewSurvey returns a Survey without reports.
+func NewSurvey(current *placement.Map) *Survey {
+	return &Survey{Map: current, replicas: map[uint64]map[uint64]replication.GroupStatus{}}
+}
+
+// AddReport adds the result of Engine.DescribeReplicas on a node. Healthy replicas that have a leader may be left out.
+func (s *Survey) AddReport(nodeID uint64, replicas []replication.GroupStatus) {
+	s.nodeIDs = mergeIDs(s.nodeIDs, []uint64{nodeID})
+	s.replicas[nodeID] = make(map[uint64]replication.GroupStatus, len(replicas))
+	for _, replica := range replicas {
+		s.replicas[nodeID][replica.Group] = replica
+	}
+}
+
+// group combines the reports about one group.
+type group struct {
+	id uint64
+	// replicas holds the reports by node.
+	replicas map[uint64]replication.GroupStatus
+	// voters is the newest reported membership. members adds its learners and the nodes in the map.
+	voters, members []uint64
+	hasLeader       bool
+}
+
+func (s *Survey) describeGroup(groupID uint64) group {
+	assigned := s.Map.Replicas(groupID)
+	g := group{id: groupID, replicas: map[uint64]replication.GroupStatus{}}
+	// Empty disks report the initial membership, which says less than the map.
+	newest := replication.GroupStatus{MembershipIndex: 1, Voters: assigned}
+	for _, nodeID := range s.nodeIDs {
+		replica, isReported := s.replicas[nodeID][groupID]
+		if !isReported {
+			g.hasLeader = g.hasLeader || s.Map.IsSettledOn(groupID, nodeID)
+			continue
+		}
+		g.replicas[nodeID], g.hasLeader = replica, g.hasLeader || replica.Leader != 0
+		if replica.MembershipIndex > newest.MembershipIndex {
+			newest = replica
+		}
+	}
+	g.voters, g.members = newest.Voters, mergeIDs(newest.Voters, newest.Learners, assigned)
+	return g
+}
+
+func (s *Survey) listLeaderlessGroups() (groups []group) {
+	for _, groupID := range s.Map.ListGroupIDs() {
+		if g := s.describeGroup(groupID); !g.hasLeader {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
+
+// CheckRebuild returns nil if the other nodes hold every event that damagedID holds. That is so
+// for a partition that commits without it, or whose other voters are all intact. Otherwise an
+// empty disk would turn damage that may be repairable into a loss.
+func (s *Survey) CheckRebuild(damagedID uint64, leaderlessPartitions []uint64) error {
+	for _, partition := range leaderlessPartitions {
+		g := s.describeGroup(partition)
+		if !slices.Contains(g.members, damagedID) {
+			continue
+		}
+		if slices.Equal(g.voters, []uint64{damagedID}) {
+			return fmt.Errorf("partition %d has no other replica", partition)
+		}
+		for _, nodeID := range g.voters {
+			if nodeID != damagedID && (!s.hasAnswered(nodeID) || !isIntact(g.replicas[nodeID])) {
+				return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, nodeID)
+			}
+		}
+	}
+	return nil
+}
+
+// isIntact does not rely on HasLostData alone, which nodes of an earlier version omit.
+func isIntact(replica replication.GroupStatus) bool {
+	isEmpty := replica.State == replication.StateComparing && !replica.CanAssert && replica.LastIndex <= 1
+	return !isEmpty && !replica.HasLostData && replica.Damage == ""
+}
+
+// mergeIDs returns the sorted union of lists.
+func mergeIDs(lists ...[]uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func filterIDs(ids []uint64, isIncluded func(uint64) bool) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !isIncluded(id) })
+}

@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	dataComplete  = replicationpb.DataState_DATA_STATE_COMPLETE
+	dataLost      = replicationpb.DataState_DATA_STATE_LOST
+	dataUndecided = replicationpb.DataState_DATA_STATE_UNDECIDED
+
+	// lossLogInterval is the time between two log entries about stopped groups.
+	lossLogInterval = time.Minute
+)
+
+// CanCommitAlone reports whether count of voterCount voters may have committed an entry without
+// the others. Half can be enough, because the voters may be the union of a joint configuration.
+func CanCommitAlone(count, voterCount int) bool {
+	return voterCount > 0 && 2*count >= voterCount && count >= min(voterCount, 2)
+}
+
+// getDataState returns what r knows of the replica on nodeID. It is unspecified without an answer.
+func (h *Host) getDataState(r *replica, nodeID uint64) replicationpb.DataState {
+	answer := r.recovery.answers[nodeID]
+	switch {
+	case nodeID == h.nodeID:
+		return r.dataState
+	case answer == nil && h.isRemovedAndSilent(nodeID):
+		return dataLost
+	case answer != nil && answer.DataState == replicationpb.DataState_DATA_STATE_UNSPECIFIED && answer.LastIndex <= initialEntry.Index:
+		// A node of an earlier version shows a loss only by an empty log.
+		return dataLost
+	}
+	return answer.GetDataState()
+}
+
+// findQuorum returns the voters that are in one of states, or nil if they cannot have committed alone.
+func (h *Host) findQuorum(r *replica, states ...replicationpb.DataState) []uint64 {
+	voters := r.getNewestMembership().voters
+	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, h.getDataState(r, nodeID)) })
+	if !CanCommitAlone(len(found), len(voters)) {
+		return nil
+	}
+	return found
+}
+
+// mayLackCommittedEntries reports whether a committed entry may be in no log that r has heard of.
+// The answers then give no floor, so r neither ends its comparison nor lowers the floor that it has.
+func (h *Host) mayLackCommittedEntries(r *replica) bool {
+	return h.origin.stored.HasConflict || h.findQuorum(r, dataLost, dataUndecided) != nil
+}
+
+// listLostVoters returns the voters whose loss has stopped the group of r, or nil.
+func (h *Host) listLostVoters(r *replica) []uint64 {
+	if r.leaderID != 0 || r.isCaughtUp() {
+		return nil
+	}
+	return h.findQuorum(r, dataLost)
+}
+
+// ListLostNodes returns the nodes whose loss of data has stopped group, or only this node if it has no replica.
+func (h *Host) ListLostNodes(group uint64) []uint64 {
+	if r := h.replicas.get(group); r != nil {
+		return h.listLostVoters(r)
+	}
+	return []uint64{h.nodeID}
+}
+
+// mayBeVoter is false for a learner without a pending promotion. No commit relies on such a replica.
+func (r *replica) mayBeVoter() bool {
+	for _, answer := range r.recovery.answers {
+		if slices.Contains(answer.PendingMembers, uint64(r.id)) {
+			return true
+		}
+	}
+	return r.getNewestMembership().hasVoter(r.id)
+}
+
+// markComplete records that no commit relies on data that r has lost. Its later acknowledgements wait for that write.
+func (h *Host) markComplete(r *replica) {
+	if r.dataState == dataComplete {
+		return
+	}
+	if r.dataState = dataComplete; !r.isEmpty() {
+		h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
+	}
+}
+
+// lossLog limits the log entries about stopped groups, of which a node may have thousands.
+type lossLog struct {
+	checkTime time.Duration
+	// wasStopped: some group was stopped at the previous check. Answers from a moment ago can be outdated.
+	wasStopped bool
+}
+
+func (h *Host) logStoppedGroups() {
+	if h.now < h.lossLog.checkTime {
+		return
+	}
+	var nodeIDs []uint64
+	groupCount := 0
+	for _, r := range h.replicas.values {
+		if lost := h.listLostVoters(r); lost != nil {
+			nodeIDs, groupCount = append(nodeIDs, lost...), groupCount+1
+		}
+	}
+	interval := h.tuning.PeerTimeout
+	if groupCount > 0 && h.lossLog.wasStopped {
+		slices.Sort(nodeIDs)
+		interval = lossLogInterval
+		h.logger.Error("partitions have stopped because a majority of their replicas have lost their data; restore the data directories of lost_nodes, or see lineal status",
+			"group_count", groupCount, "lost_nodes", slices.Compact(nodeIDs))
+	}
+	h.lossLog = lossLog{checkTime: h.now + interval, wasStopped: groupCount > 0}
+}

@@ -1,0 +1,95 @@
+package startup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// RetryInterval is the time between two attempts of a Request, each at the next of the known nodes.
+const RetryInterval = 250 * time.Millisecond
+
+// ErrRefused means that the cluster does not admit the node with its settings.
+var ErrRefused = errors.New("refused by the cluster")
+
+// The kinds of a Request.
+const (
+	// KindJoin asks for membership.
+	KindJoin = "join"
+	// KindRebuild asks whether the sender may discard its damaged database.
+	KindRebuild = "rebuild"
+)
+
+// Request is what a node that cannot start by itself asks a running one. It repeats the request after an error.
+type Request struct {
+	Kind      string         `json:"kind"`
+	ClusterID string         `json:"cluster_id,omitempty"`
+	Node      placement.Node `json:"node"`
+}
+
+// joinResponse has either a Refusal, which no retry changes, or a Member.
+type joinResponse struct {
+	Refusal string `json:"refusal,omitempty"`
+	Member
+}
+
+// BuildJoinRequest returns the request of a node without a map.
+func (s Settings) BuildJoinRequest(stored Stored) Request {
+	s.Self.ID = cmp.Or(s.Self.ID, stored.Identity.NodeID)
+	return Request{Kind: KindJoin, ClusterID: stored.Identity.ClusterID, Node: s.Self}
+}
+
+// BuildRebuildRequest returns the request of a node whose database cannot be read.
+func (s Settings) BuildRebuildRequest(initial *placement.Map) Request {
+	request := Request{Kind: KindRebuild, Node: s.Self}
+	if initial != nil {
+		request.ClusterID = initial.ClusterID
+	}
+	return request
+}
+
+// Check is the first step of the node that receives r. For KindRebuild it returns the ID of the
+// sender, for outage.Survey.CheckRebuild. A KindJoin goes on to the placement.Manager.
+func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
+	switch {
+	case r.ClusterID != "" && r.ClusterID != current.ClusterID:
+		return 0, fmt.Errorf("node %d belongs to cluster %s, the node that it asked to cluster %s", r.Node.ID, r.ClusterID, current.ClusterID)
+	case r.Kind == KindJoin:
+		return 0, nil
+	case r.Kind != KindRebuild:
+		return 0, fmt.Errorf("unknown request %.32q", r.Kind)
+	}
+	for _, member := range current.Nodes() {
+		if member.ID == r.Node.ID || (r.Node.ID == 0 && member.PeerAddress == r.Node.PeerAddress) {
+			return member.ID, nil
+		}
+	}
+	return 0, fmt.Errorf("the cluster has no node with the ID %d or the address %s", r.Node.ID, r.Node.PeerAddress)
+}
+
+// EncodeJoinResponse turns the result of placement.ActionJoin into the answer to a Request.
+func EncodeJoinResponse(result placement.Result) ([]byte, error) {
+	if errors.Is(result.Err, placement.ErrInvalid) {
+		return json.Marshal(joinResponse{Refusal: result.Err.Error()})
+	} else if result.Err != nil {
+		return nil, result.Err
+	}
+	return json.Marshal(joinResponse{Member: Member{NodeID: result.NodeID, Placement: result.Map}})
+}
+
+// CompleteJoin stores the membership in response, the answer to a Request of KindJoin.
+func CompleteJoin(db *storage.DB, response []byte) (Member, error) {
+	var decoded joinResponse
+	if err := json.Unmarshal(response, &decoded); err != nil {
+		return Member{}, err
+	}
+	if decoded.Placement == nil {
+		return Member{}, fmt.Errorf("%w: %s", ErrRefused, decoded.Refusal)
+	}
+	return decoded.Member, decoded.store(db)
+}

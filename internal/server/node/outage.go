@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// LossRequest asks what the stopped partitions would lose, or accepts that loss.
+type LossRequest struct {
+	// GoneNodes lists the nodes that will never run again. All others must answer.
+	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
+	// IsConfirmed resets the partitions. Without it, nothing changes.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
+}
+
+// LossResult answers a LossRequest.
+type LossResult struct {
+	Losses []outage.Loss `json:"losses"`
+}
+
+// nodeSurvey is one node's part of an outage.Survey.
+type nodeSurvey struct {
+	Placement *placement.Map            `json:"placement"`
+	Replicas  []replication.GroupStatus `json:"replicas"`
+	err       error
+}
+
+func (n *Node) surveyNode(ctx context.Context, _ struct{}) (nodeSurvey, error) {
+	return runOnLoop(ctx, n, func(time.Time) nodeSurvey {
+		return nodeSurvey{Placement: n.engine.Placement(), Replicas: n.engine.DescribeReplicas().Groups}
+	})
+}
+
+// surveyCluster asks the nodes of the newest map that any of them has, and returns the errors by node.
+func (n *Node) surveyCluster(ctx context.Context) (*outage.Survey, map[uint64]error) {
+	for current := n.placement.Load(); ; {
+		survey, failures, members := outage.NewSurvey(current), map[uint64]error{}, current.Nodes()
+		answers := mapConcurrently(members, func(member placement.Node) nodeSurvey {
+			answer, err := n.operations.surveyNode(ctx, member.ID, struct{}{})
+			answer.err = err
+			return answer
+		})
+		for index, answer := range answers {
+			if answer.err != nil {
+				failures[members[index].ID] = answer.err
+				continue
+			}
+			if survey.AddReport(members[index].ID, answer.Replicas); answer.Placement.Version > current.Version {
+				current = answer.Placement
+			}
+		}
+		if current == survey.Map {
+			return survey, failures
+		}
+	}
+}
+
+func (s *ClusterStatus) buildSurvey(current *placement.Map) *outage.Survey {
+	survey := outage.NewSurvey(current)
+	for _, member := range s.Nodes {
+		if member.Status != nil {
+			survey.AddReport(member.NodeID, member.TroubledReplicas)
+		}
+	}
+	return survey
+}
+
+func (n *Node) resetGroups(ctx context.Context, order outage.Order) (int, error) {
+	return runOnLoop(ctx, n, func(time.Time) int {
+		groupCount := order.Execute(n.engine.Manager)
+		n.logger.Warn("an operator reset groups to the replicas of this node", "group_count", groupCount)
+		return groupCount
+	})
+}
+
+func (n *Node) executeOrders(ctx context.Context, orders []outage.Order) error {
+	return errors.Join(mapConcurrently(orders, func(order outage.Order) error {
+		startedCount, err := n.operations.resetGroups(ctx, order.NodeID, order)
+		if err == nil && startedCount < len(order.Resets) {
+			return fmt.Errorf("%d replicas on node %d changed during the command; repeat it: %w", len(order.Resets)-startedCount, order.NodeID, backend.ErrUnavailable)
+		}
+		return err
+	})...)
+}
+
+// AcceptDataLoss returns the losses that have stopped partitions. If request is confirmed,
+// each of them continues from its most complete remaining replica.
+func (n *Node) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+	survey, failures := n.surveyCluster(ctx)
+	for _, nodeID := range request.GoneNodes {
+		if member, isMember := survey.Map.FindNode(nodeID); !isMember || (member.State != placement.NodeRemoved && failures[nodeID] == nil) {
+			return LossResult{}, fmt.Errorf("node %d is named as gone, but it answers or is not in the cluster: %w", nodeID, placement.ErrInvalid)
+		}
+	}
+	for _, member := range survey.Map.Nodes() {
+		if err := failures[member.ID]; err != nil && !slices.Contains(request.GoneNodes, member.ID) {
+			return LossResult{}, fmt.Errorf("node %d may hold newer data but does not answer (%s); start it, or name it in --gone if it will never run again: %w",
+				member.ID, err.Error(), placement.ErrInvalid)
+		}
+	}
+	losses, orders := survey.FindLosses(request.GoneNodes)
+	if !request.IsConfirmed {
+		orders = nil
+	}
+	return LossResult{losses}, n.executeOrders(ctx, orders)
+}
+
+func (n *Node) serveLossAcceptance(request *http.Request) (any, error) {
+	var decoded LossRequest
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&decoded); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("decode the request (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return n.AcceptDataLoss(request.Context(), decoded)
+}
+
+func listLossProblems(losses []outage.Loss) (problems []string) {
+	for _, loss := range losses {
+		problems = append(problems, loss.String()+".")
+	}
+	if len(losses) > 0 {
+		problems = append(problems, "They resume when those nodes run on their earlier data directories. "+
+			"Only if these are gone for good, give up the events that no other node holds: lineal admin accept-data-loss")
+	}
+	return problems
+}

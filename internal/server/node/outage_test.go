@@ -1,0 +1,189 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+// unmountDisks restarts the nodes at indexes together, without their data directories.
+func unmountDisks(t *testing.T, c *testcluster.Cluster, indexes ...int) {
+	for _, index := range indexes {
+		c.Stop(index)
+		require.NoError(t, os.Rename(c.DataDirectory(index), c.DataDirectory(index)+".unmounted"))
+	}
+	for _, index := range indexes {
+		c.Restart(index)
+	}
+}
+
+func mountDisk(t *testing.T, c *testcluster.Cluster, index int) {
+	c.Stop(index)
+	require.NoError(t, os.RemoveAll(c.DataDirectory(index)))
+	require.NoError(t, os.Rename(c.DataDirectory(index)+".unmounted", c.DataDirectory(index)))
+	c.Restart(index)
+}
+
+func waitForProblem(c *testcluster.Cluster, askedIndex int, expected string) {
+	c.WaitUntil(func(ctx context.Context) error {
+		if problems := strings.Join(c.Node(askedIndex).DescribeCluster(ctx).Problems, "\n"); !strings.Contains(problems, expected) {
+			return fmt.Errorf("problems are %q, expected %q", problems, expected)
+		}
+		return nil
+	})
+}
+
+// acceptDataLoss repeats the command until all partitions are available, as a node may still be starting.
+func acceptDataLoss(c *testcluster.Cluster, askedIndex int, goneNodes ...uint64) {
+	c.WaitUntil(func(ctx context.Context) error {
+		if _, err := c.Node(askedIndex).AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true}); err != nil {
+			return err
+		}
+		if status := c.Node(askedIndex).DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.Losses) > 0 {
+			return fmt.Errorf("partitions %v are unavailable: %v", status.UnavailablePartitions, status.Problems)
+		}
+		return nil
+	})
+}
+
+func TestMajorityOfMissingDisksStopsPartitionsUntilTheyReturn(t *testing.T) {
+	t.Parallel()
+	c, writes := testcluster.Start(t, testcluster.Options{}), newLoad()
+	c.Isolate(2)
+	writes.start(t, listNodes(c, 0, 1)...)
+	writes.waitForProgress(c)
+	writes.stop()
+	unmountDisks(t, c, 0, 1)
+	c.Heal()
+	for index := range 3 {
+		c.Restart(index)
+		waitForProblem(c, 2, "The nodes [1 2] have lost their data")
+	}
+	c.WaitUntil(func(ctx context.Context) error {
+		_, _, err := tryAppend(ctx, c.Node(2), "store-0", "early")
+		if require.Error(t, err); !strings.Contains(err.Error(), "because the nodes [1 2] have lost their data") {
+			return err
+		}
+		return nil
+	})
+	mountDisk(t, c, 0)
+	writes.verify(t, c, 0, 1, 2)
+}
+
+func TestAcceptedLossLeavesNoLostEventInACache(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1, Configure: func(config *node.Config) { config.Storage.BlockSize = 1 }})
+	var replicaIndexes []int
+	readerIndex := 0
+	for index := range 4 {
+		if slices.Contains(c.Node(0).DescribeStore(t.Context(), testStoreID).Replicas, uint64(index+1)) {
+			replicaIndexes = append(replicaIndexes, index)
+		} else {
+			readerIndex = index
+		}
+	}
+	appendAndRead := func(prefix string) string {
+		for number := range 3 {
+			appendEvent(c, readerIndex, fmt.Sprint(prefix, number))
+		}
+		c.WaitUntil(func(ctx context.Context) error {
+			if blocks, err := c.Node(readerIndex).ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
+				return fmt.Errorf("the first block is not sealed: %w", err)
+			}
+			return nil
+		})
+		code, body := sendRequest(t, http.MethodGet, c.URL(readerIndex)+"/v1/stores/"+testStoreID+"/events", "")
+		require.Equal(t, http.StatusOK, code, body)
+		return body
+	}
+	require.Contains(t, appendAndRead("lost"), "lost0")
+	unmountDisks(t, c, replicaIndexes...)
+	waitForProblem(c, readerIndex, "have lost their data, which has stopped 1 partitions")
+	acceptDataLoss(c, readerIndex)
+	body := appendAndRead("new")
+	require.Contains(t, body, "new0")
+	require.NotContains(t, body, "lost")
+}
+
+func TestLossIsAcceptedOnlyWithAnAnswerFromEveryNodeThatIsNotGone(t *testing.T) {
+	t.Parallel()
+	c, writes := startWrittenCluster(t, testcluster.Options{SpareNodeCount: 2})
+	writes.verify(t, c, 0, 1, 2)
+	c.Stop(0)
+	c.Stop(1)
+	_, err := c.Node(2).AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1}, IsConfirmed: true})
+	require.ErrorContains(t, err, "node 2 may hold newer data but does not answer")
+	_, err = c.Node(2).AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1, 2, 3}, IsConfirmed: true})
+	require.ErrorContains(t, err, "node 3 is named as gone, but it answers")
+	acceptDataLoss(c, 2, 1, 2)
+	writes.verify(t, c, 2)
+	for index := range 2 {
+		c.Restart(3 + index)
+	}
+	for index := range 2 {
+		changeNode(c, 2, placement.ActionRemove, index)
+	}
+	waitUntilHeldBy(c, 2, 3, 4)
+	writes.verify(t, c, 2, 3, 4)
+}
+
+// startWithJoinedNodes returns a cluster in which joined nodes have replaced the first joinedCount of three.
+func startWithJoinedNodes(t *testing.T, joinedCount int) (*testcluster.Cluster, *load) {
+	c, writes := startWrittenCluster(t, testcluster.Options{SpareNodeCount: joinedCount})
+	for index := range joinedCount {
+		c.Restart(3 + index)
+		changeNode(c, 2, placement.ActionDrain, index)
+	}
+	waitUntilHeldBy(c, joinedCount, joinedCount+1, joinedCount+2)
+	for index := range joinedCount {
+		changeNode(c, 2, placement.ActionRemove, index)
+		c.Stop(index)
+	}
+	return c, writes
+}
+
+func TestWipedJoinedNodeStartsWhileTheMetadataGroupWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c, writes := startWithJoinedNodes(t, 1)
+	c.Stop(3)
+	c.Restart(1)
+	unmountDisks(t, c, 3)
+	writes.verify(t, c, 1, 2, 3)
+}
+
+func TestLossOfTwoJoinedNodesCanBeAccepted(t *testing.T) {
+	t.Parallel()
+	c, writes := startWithJoinedNodes(t, 2)
+	unmountDisks(t, c, 3, 4)
+	waitForProblem(c, 2, "The nodes [4 5] have lost their data")
+	acceptDataLoss(c, 3)
+	writes.verify(t, c, 2, 3, 4)
+	changeNode(c, 4, placement.ActionActivate, 4)
+}
+
+func TestRestartedNodeDoesNotWaitForARemovedOne(t *testing.T) {
+	t.Parallel()
+	c, writes := startWrittenCluster(t, testcluster.Options{NodeCount: 5, PartitionCount: 64})
+	c.Stop(0)
+	changeNode(c, 2, placement.ActionRemove, 0)
+	c.Restart(1)
+	c.WaitUntil(func(ctx context.Context) error {
+		if status := c.Node(2).DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.PartitionsAtRisk) > 0 {
+			return fmt.Errorf("partitions %v are unavailable and %v at risk: %v", status.UnavailablePartitions, status.PartitionsAtRisk, status.Problems)
+		}
+		return nil
+	})
+	writes.start(t, c.Node(1))
+	writes.waitForProgress(c)
+	writes.stop()
+}
