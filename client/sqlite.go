@@ -7,10 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"modernc.org/sqlite"
@@ -25,12 +21,13 @@ func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedStat
 	database := &sqliteDatabase{path: path, views: newViewTables()}
 	state, err := database.open(initial)
 	if err == nil {
+		database.removeWorldAccess()
 		return database, state, nil
 	}
 	_ = database.close() // The first error is the useful one.
 	if sqliteErr, ok := errors.AsType[*sqlite.Error](err); ok && sqliteErr.Code()&0xff == sqlitecodes.SQLITE_BUSY {
 		err = ErrLocked
-	} else if !errors.Is(err, ErrInvalid) {
+	} else if !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrLocked) {
 		err = fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	return nil, nil, fmt.Errorf("file %q: %w", path, err)
@@ -38,15 +35,13 @@ func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedStat
 
 // sqliteDatabase is an open storage file. Calls must be sequential.
 type sqliteDatabase struct {
-	path string
-	pool *sql.DB
-	// connection is the only one. It holds the file's lock until close.
-	connection *sql.Conn
-	views      viewTables
+	sqliteFile
+	path  string
+	views viewTables
 }
 
 func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
-	if err := d.connect(); err != nil {
+	if err := d.connect(d.path); err != nil {
 		return nil, err
 	}
 	// A foreign file is recognized before anything modifies it.
@@ -82,41 +77,6 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	return state, err
 }
 
-func (d *sqliteDatabase) connect() error {
-	path, err := filepath.Abs(d.path)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	// SQLite would make the file readable for all users. An existing file must not
-	// be opened here: closing it would release this process's POSIX locks on it.
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err == nil {
-		err = file.Close()
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	address := url.URL{Scheme: "file", Path: filepath.ToSlash(path), RawQuery: "_pragma=locking_mode(EXCLUSIVE)&_txlock=exclusive"}
-	if d.pool, err = sql.Open("sqlite", address.String()); err != nil {
-		return err
-	}
-	d.connection, err = d.pool.Conn(context.Background())
-	return err
-}
-
-func (d *sqliteDatabase) close() (err error) {
-	if d.connection != nil {
-		err = d.connection.Close()
-	}
-	if d.pool != nil {
-		err = errors.Join(err, d.pool.Close())
-	}
-	return err
-}
-
 // save applies change atomically and durably.
 func (d *sqliteDatabase) save(change *storageChange) error {
 	err := d.runTransaction(func(t *sqliteTransaction) {
@@ -140,16 +100,18 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 }
 
 func (d *sqliteDatabase) runTransaction(body func(t *sqliteTransaction)) error {
-	transaction, err := d.connection.BeginTx(context.Background(), nil)
-	if err != nil {
-		return err
-	}
-	t := &sqliteTransaction{transaction: transaction, statements: map[string]*sql.Stmt{}}
-	if body(t); t.err != nil {
-		_ = transaction.Rollback() // SQLite has already rolled back after an I/O error.
-		return t.err
-	}
-	return transaction.Commit()
+	return d.guardWrite(func() error {
+		transaction, err := d.connection.BeginTx(context.Background(), nil)
+		if err != nil {
+			return err
+		}
+		t := &sqliteTransaction{transaction: transaction, statements: map[string]*sql.Stmt{}}
+		if body(t); t.err != nil {
+			_ = transaction.Rollback() // SQLite has already rolled back after an I/O error.
+			return t.err
+		}
+		return transaction.Commit()
+	})
 }
 
 // sqliteTransaction skips all statements after the first error.

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/gofrs/flock"
+)
+
+// sqliteFile is the only connection to a database file. Calls must be sequential.
+//
+// SQLite's own POSIX lock ends when the process closes any descriptor of the file, as a copy
+// does, and two simultaneous opens can both fail to get it. So the owner locks a separate file.
+// SQLite also keeps writing to a deleted file, so each transaction checks the files.
+type sqliteFile struct {
+	lock       *flock.Flock
+	pool       *sql.DB
+	connection *sql.Conn
+	// files holds the database, its WAL and the lock file.
+	files []watchedFile
+}
+
+func (f *sqliteFile) connect(path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if err := createPrivateFile(path); err != nil {
+		return err
+	}
+	realPath, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	f.lock = flock.New(realPath+"-lock", flock.SetPermissions(0o600))
+	if isLocked, err := f.lock.TryLock(); err != nil {
+		return err
+	} else if !isLocked {
+		return ErrLocked
+	}
+	f.files = []watchedFile{{path: path}, {path: realPath + "-wal"}, {path: f.lock.Path()}}
+	if f.pool, err = sql.Open("sqlite", formatSQLiteURI(filepath.ToSlash(realPath))); err != nil {
+		return err
+	}
+	f.connection, err = f.pool.Conn(context.Background())
+	return err
+}
+
+// createPrivateFile creates path if it is missing. SQLite would make it readable for all users.
+func createPrivateFile(path string) error {
+	// An existing file is not opened: closing it would release SQLite's lock, which keeps other programs out.
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// formatSQLiteURI takes an absolute path with slashes. Without a leading one, C: would become the URI's host.
+func formatSQLiteURI(path string) string {
+	uri := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(path, "/"), RawQuery: "_pragma=locking_mode(EXCLUSIVE)&_txlock=exclusive"}
+	return uri.String()
+}
+
+// guardWrite calls write, and fails unless the next open would find what it wrote.
+func (f *sqliteFile) guardWrite(write func() error) error {
+	if err := f.checkFiles(); err != nil {
+		return err
+	}
+	err := write()
+	for index := range f.files {
+		err = errors.Join(err, f.files[index].recordState())
+	}
+	return err
+}
+
+func (f *sqliteFile) checkFiles() error {
+	for _, file := range f.files {
+		if err := file.checkState(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeWorldAccess corrects the permissions of files that a copy or the app has created.
+func (f *sqliteFile) removeWorldAccess() {
+	for _, file := range f.files {
+		if mode := file.info.Mode(); mode&0o007 != 0 {
+			_ = os.Chmod(file.path, mode&^0o007) // Not every file system has permissions.
+		}
+	}
+}
+
+func (f *sqliteFile) close() error {
+	err := f.checkFiles()
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrStorage, err)
+		// SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
+		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(TRUNCATE)`)
+	}
+	if f.connection != nil {
+		err = errors.Join(err, f.connection.Close())
+	}
+	if f.pool != nil {
+		err = errors.Join(err, f.pool.Close())
+	}
+	if f.lock != nil {
+		// The file stays: after a deletion, two processes could lock different files of this name.
+		err = errors.Join(err, f.lock.Unlock())
+	}
+	return err
+}
+
+type watchedFile struct {
+	path string
+	// info is the state after the last transaction, and nil before the first.
+	info fs.FileInfo
+}
+
+// statSameFile fails if path no longer names the file of w.info.
+func (w *watchedFile) statSameFile() (fs.FileInfo, error) {
+	info, err := os.Stat(w.path)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && w.info != nil && !os.SameFile(w.info, info)) {
+		return nil, fmt.Errorf("%q was deleted, renamed or replaced while the store was open", w.path)
+	}
+	return info, err
+}
+
+func (w *watchedFile) recordState() error {
+	info, err := w.statSameFile()
+	if err == nil {
+		w.info = info
+	}
+	return err
+}
+
+func (w *watchedFile) checkState() error {
+	if w.info == nil {
+		return nil
+	}
+	info, err := w.statSameFile()
+	// Windows may update the modification time of an open file at any later time.
+	if err == nil && (info.Size() != w.info.Size() || (runtime.GOOS != "windows" && !info.ModTime().Equal(w.info.ModTime()))) {
+		return fmt.Errorf("%q was modified by another writer while the store was open", w.path)
+	}
+	return err
+}
