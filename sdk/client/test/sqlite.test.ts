@@ -1,29 +1,13 @@
 import { statSync, writeFileSync } from "node:fs";
-import { setImmediate as waitForTask } from "node:timers/promises";
 import { expect, test } from "vitest";
-import { type Outcome, type SqliteDriver, sqliteStorage } from "../src/index.js";
+import { type Outcome, sqliteStorage } from "../src/index.js";
 import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
+import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes, type Events } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode();
-
-/** Has the form of a React Native driver: asynchronous, with ArrayBuffers. It can fail a statement. */
-async function openAsyncDriver(path: string, isFailing: (sql: string) => boolean): Promise<SqliteDriver> {
-  const driver = await openSqliteFile(path);
-  return {
-    async execute(sql, parameters) {
-      await waitForTask();
-      if (isFailing(sql)) throw new Error("disk I/O error");
-      const rows = await driver.execute(sql, parameters);
-      return rows.map((row) =>
-        row.value instanceof Uint8Array ? { ...row, value: new Uint8Array(row.value).buffer } : row,
-      );
-    },
-    close: async () => driver.close(),
-  };
-}
 
 async function runStatement(path: string, sql: string) {
   const driver = await openSqliteFile(path);

@@ -1,0 +1,110 @@
+// SQLite files on Node.js. SQLite keeps writing to a deleted file, so each transaction checks the files.
+import {
+  type BigIntStats,
+  chmodSync,
+  closeSync,
+  existsSync,
+  mkdirSync,
+  openSync,
+  realpathSync,
+  statSync,
+} from "node:fs";
+import { dirname, isAbsolute } from "node:path";
+import type { Database, Statement } from "better-sqlite3";
+import { LinealError } from "../errors.js";
+import type { StorageBackend } from "./database.js";
+import { lockFile } from "./file-lock.js";
+import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
+
+/** Keeps the state in the SQLite file at path, which is created with its directory. It needs better-sqlite3. */
+export function sqliteFileStorage(path: string): StorageBackend {
+  return sqliteStorage(() => openSqliteFile(path));
+}
+
+/** Returns a SqliteDriver on better-sqlite3. */
+export async function openSqliteFile(path: string): Promise<SqliteDriver> {
+  // better-sqlite3 trims the path.
+  if (!/\S$/.test(path)) throw new LinealError("invalid", `the path "${path}" is empty or ends with white space`);
+  const { default: Database } = await import("better-sqlite3");
+  // An existing file is not opened: closing it would release SQLite's lock, which keeps other programs out.
+  if (!existsSync(path)) {
+    mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
+    // SQLite would make the file readable for all users.
+    closeSync(openSync(path, "a", 0o600));
+  }
+  const realPath = realpathSync.native(path);
+  const releaseLock = await lockFile(realPath);
+  try {
+    // Unlike resolve, this keeps the meaning of ".." after a symbolic link.
+    const absolutePath = isAbsolute(path) ? path : `${process.cwd()}/${path}`;
+    const files = [new WatchedFile(absolutePath), new WatchedFile(`${realPath}-wal`)];
+    return createDriver(new Database(realPath, { timeout: 0 }), files, releaseLock);
+  } catch (error) {
+    releaseLock();
+    throw error;
+  }
+}
+
+function createDriver(database: Database, files: readonly WatchedFile[], releaseLock: () => void): SqliteDriver {
+  const statements = new Map<string, Statement>();
+  return {
+    execute(sql, parameters) {
+      if (!database.inTransaction) for (const file of files) file.checkState();
+      const statement = statements.get(sql) ?? database.prepare(sql);
+      statements.set(sql, statement);
+      let rows: SqliteRow[] = [];
+      if (statement.reader) rows = statement.all(parameters) as SqliteRow[];
+      else statement.run(parameters);
+      if (!database.inTransaction) for (const file of files) file.recordState();
+      // A foreign file is refused before the first commit, and keeps its permissions.
+      if (sql === "COMMIT") for (const file of files) file.removeWorldAccess();
+      return rows;
+    },
+    close() {
+      if (!database.open) return;
+      try {
+        // SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
+        database.pragma("wal_checkpoint(TRUNCATE)");
+      } catch {
+        // The WAL keeps the commits.
+      }
+      database.close();
+      releaseLock();
+    },
+  };
+}
+
+class WatchedFile {
+  /** The state after the last transaction. It is undefined until the file exists. */
+  #stats: BigIntStats | undefined;
+
+  constructor(readonly path: string) {}
+
+  #statSameFile(): BigIntStats | undefined {
+    const stats = statSync(this.path, { bigint: true, throwIfNoEntry: false });
+    if (this.#stats && (stats?.ino !== this.#stats.ino || stats.dev !== this.#stats.dev))
+      throw new Error(`"${this.path}" was deleted, renamed or replaced while the store was open`);
+    return stats;
+  }
+
+  recordState(): void {
+    this.#stats = this.#statSameFile();
+  }
+
+  checkState(): void {
+    if (!this.#stats) return;
+    const stats = this.#statSameFile();
+    // Windows may update the modification time of an open file at any later time.
+    if (stats?.size !== this.#stats.size || (process.platform !== "win32" && stats.mtimeNs !== this.#stats.mtimeNs))
+      throw new Error(`"${this.path}" was modified by another writer while the store was open`);
+  }
+
+  removeWorldAccess(): void {
+    const mode = Number(this.#stats?.mode ?? 0);
+    try {
+      if (mode & 0o007 && process.platform !== "win32") chmodSync(this.path, mode & 0o770);
+    } catch {
+      // Not every file system has permissions.
+    }
+  }
+}

@@ -1,0 +1,115 @@
+import { execFileSync } from "node:child_process";
+import * as fs from "node:fs";
+import { dirname, join } from "node:path";
+import { describe, expect, test } from "vitest";
+import { memoryStorage, sqliteStorage } from "../src/index.js";
+import { sqliteFileStorage } from "../src/node.js";
+import { openAsyncDriver } from "./support/async-driver.js";
+import { createTemporaryPath, openDevice } from "./support/fixture.js";
+import { createNotes } from "./support/jobs.js";
+import { REPOSITORY_DIRECTORY } from "./support/server.js";
+
+const openFile = (path: string) => openDevice("store", undefined, { storage: sqliteFileStorage(path) });
+
+/** Returns "opened" or the error's code. */
+function openInOtherProcess(path: string): string {
+  const script = `
+    import { openStore } from "@lineal/client";
+    import { sqliteFileStorage } from "@lineal/client/node";
+    const opening = openStore({ storeId: "store", server: { urls: [] }, storage: sqliteFileStorage(process.argv[1]) });
+    process.stdout.write(await opening.then((store) => store.close()).then(() => "opened", (error) => error.code));`;
+  return execFileSync(process.execPath, ["--input-type=module", "--eval", script, path], {
+    cwd: REPOSITORY_DIRECTORY,
+    encoding: "utf8",
+  });
+}
+
+// The open file has 1 pending event, and the closed one with the suffix .backup has 2.
+test.each<[string, (path: string) => void, Record<string, number>]>([
+  ["directory is deleted", (path) => fs.rmSync(dirname(path), { recursive: true }), { "": 0 }],
+  ["directory is renamed", (path) => fs.renameSync(dirname(path), `${dirname(path)}.old`), {}],
+  ["database is deleted", (path) => fs.rmSync(path), { "": 0 }],
+  ["database is renamed", (path) => fs.renameSync(path, `${path}.old`), { "": 0, ".old": 1 }],
+  ["database is replaced", (path) => fs.renameSync(`${path}.backup`, path), { "": 2 }],
+  ["database is overwritten", (path) => fs.copyFileSync(`${path}.backup`, path), {}],
+  ["WAL is deleted", (path) => fs.rmSync(`${path}-wal`), { "": 1 }],
+  ["WAL is truncated", (path) => fs.truncateSync(`${path}-wal`), {}],
+])("a commit fails after the %s", async (_, changeFiles, expectedCountBySuffix) => {
+  const path = createTemporaryPath("app/store.db");
+  const [backup, store] = [await openFile(`${path}.backup`), await openFile(path)];
+  await backup.commitAll(createNotes(2));
+  await backup.close();
+  await store.commitAll(createNotes(1));
+
+  changeFiles(path);
+  const expected = { code: "storage", message: expect.stringContaining("while the store was open") };
+  await expect(store.commitAll(createNotes(1))).rejects.toMatchObject(expected);
+  expect(store.getStatus().state).toBe("stopped");
+  await expect(store.close()).rejects.toMatchObject(expected);
+  for (const [suffix, expectedCount] of Object.entries(expectedCountBySuffix))
+    expect((await openFile(path + suffix)).getStatus().pendingCount, suffix).toBe(expectedCount);
+});
+
+test("close reports a deleted file", async () => {
+  const path = createTemporaryPath();
+  const store = await openFile(path);
+  fs.rmSync(path);
+  await expect(store.close()).rejects.toMatchObject({ code: "storage" });
+});
+
+test("the lock survives a copy of the directory", async () => {
+  const [path, linkPath] = [createTemporaryPath(), createTemporaryPath()];
+  const store = await openFile(path);
+  fs.symlinkSync(path, linkPath);
+  fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
+  expect([path, linkPath].map(openInOtherProcess)).toEqual(["locked", "locked"]);
+  await store.commitAll(createNotes(1));
+  await store.close();
+  expect(openInOtherProcess(path)).toBe("opened");
+  expect((await openFile(path)).getStatus().pendingCount).toBe(1);
+});
+
+test("no file is world-readable", async () => {
+  const directory = dirname(createTemporaryPath());
+  fs.writeFileSync(join(directory, "existing.db"), "", { mode: 0o644 });
+  fs.symlinkSync("target.db", join(directory, "link.db"));
+  for (const name of ["new.db", "existing.db", "link.db"]) await openFile(join(directory, name));
+  const modes = fs.readdirSync(directory).map((name) => fs.statSync(join(directory, name)).mode & 0o007);
+  expect(new Set(modes)).toEqual(new Set([0]));
+});
+
+test("a path names a file, or is refused if better-sqlite3 would open another", async () => {
+  for (const name of ["file:a.db?mode=memory", "C:/a b/c#%20.db", "é😀.db"]) {
+    const path = createTemporaryPath(name);
+    await (await openFile(path)).close();
+    expect(fs.statSync(path).size).toBeGreaterThan(0);
+  }
+  for (const path of ["", createTemporaryPath("store.db ")])
+    await expect(openFile(path)).rejects.toMatchObject({ code: "invalid" });
+});
+
+describe.each([
+  ["sqliteFileStorage", sqliteFileStorage, true],
+  ["an asynchronous driver", (path: string) => sqliteStorage(() => openAsyncDriver(path)), true],
+  ["memoryStorage", memoryStorage, false],
+] as const)("with %s", (_, createStorage, isPersistent) => {
+  const openPath = (path: string) => openDevice("store", undefined, { storage: createStorage(path) });
+
+  test("a store opens while the previous one closes, as under React's StrictMode", async () => {
+    const path = createTemporaryPath();
+    const closings = [1, 2].map(() => openPath(path).then((store) => store.close()));
+    const store = await openPath(path);
+    const committing = store.commitAll(createNotes(1));
+    closings.push(store.close());
+    expect((await openPath(path)).getStatus().pendingCount).toBe(isPersistent ? 1 : 0);
+    await Promise.all([committing, ...closings]);
+  });
+
+  test.runIf(isPersistent)("the first of simultaneous opens succeeds", async () => {
+    const path = createTemporaryPath();
+    expect(await Promise.allSettled([openPath(path), openPath(path)])).toMatchObject([
+      { status: "fulfilled" },
+      { reason: { code: "locked" } },
+    ]);
+  });
+});
