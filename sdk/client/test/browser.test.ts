@@ -241,7 +241,9 @@ describeBrowsers(({ browserName, loadPage }) => {
       const { state, pendingCount, lastError } = tab.store.getStatus();
       return { code, state, pendingCount, lastCode: lastError?.code };
     });
-    expect(result).toEqual({ code: "storage", state: "stopped", pendingCount: 0, lastCode: "storage" });
+    // Only a full store goes on, because its uploads free the space.
+    const state = method === "Storage.overrideQuotaForOrigin" ? "offline" : "stopped";
+    expect(result).toEqual({ code: "storage", state, pendingCount: 0, lastCode: "storage" });
   });
 
   test("the React hooks follow the view and the status, and skip unrelated changes", async () => {

@@ -1,6 +1,7 @@
 // The contract between a store and its storage engine. The whole state is a few
 // append-only logs, so an engine needs no knowledge of events; saved-state.ts
 // defines their content.
+import type { LinealError } from "../errors.js";
 
 export const LOG_NAMES = [
   "device",
@@ -40,6 +41,10 @@ export interface Batch {
   readonly readAfter: ByLog<number>;
   /** Makes the batch fail with OwnershipLostError if another store has become the owner. */
   readonly needsOwnership?: boolean;
+  /** The caller's last key of each log, counting the checkpoint's rows. With it, a full quota does not fail the batch. */
+  readonly lastKeys?: ByLog<number>;
+  /** Whether the checkpoint keeps no event for a recovery. */
+  readonly isOwnLogEmpty?: boolean;
 }
 
 /** The batch had no effect, and the Database remains usable. */
@@ -49,6 +54,11 @@ export class OwnershipLostError extends Error {}
 export interface Database {
   /** Resolves once the batch is durable. */
   runBatch(batch: Batch): Promise<ByLog<Row[]>>;
+  /**
+   * Is set while the last batch with writes has exceeded the quota. Its commits and its version are then
+   * not stored, and its checkpoint is stored with a later batch.
+   */
+  readonly quotaError?: LinealError | undefined;
   close(): Promise<void>;
   /** Is set if other stores can have the same storage open. */
   readonly tabs?: TabGroup;
@@ -68,6 +78,8 @@ export interface TabGroup {
 
 /** Says where a store keeps its state. */
 export interface StorageBackend {
+  /** Whether only one store at a time can have it open. */
+  readonly isExclusive?: boolean;
   /** Opens the storage. If it is new, it is created atomically with initialRows. */
   open(initialRows: Batch["append"]): Promise<Database>;
 }

@@ -1,21 +1,22 @@
-import { type IDBPDatabase, type IDBPTransaction, openDB, unwrap, wrap } from "idb";
 import { LinealError } from "../errors.js";
 import {
   type Batch,
   type ByLog,
   type Database,
-  FORMAT_VERSION,
   LOG_NAMES,
   type LogName,
-  OLDEST_FORMAT_VERSION,
   OwnershipLostError,
   type Row,
   type StorageBackend,
 } from "./database.js";
-import { BrowserTabGroup, TERM_STORE_NAME } from "./tab-group.js";
+import { DeferredCheckpoint } from "./deferred-checkpoint.js";
+import { IndexedDbConnection, isQuotaError, type Operation } from "./indexeddb-connection.js";
+import { BrowserTabGroup } from "./tab-group.js";
 
-const STORE_NAMES = [...LOG_NAMES, TERM_STORE_NAME];
-const OLDEST_STORE_NAMES = ["device", "pending", "view", "confirmed", "outcomes", "drops", TERM_STORE_NAME];
+/** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
+const PAGE_ROW_COUNT = 128;
+/** The delay after a failed write of a deferred checkpoint, as a multiple of that write's duration. */
+const RETRY_DELAY_FACTOR = 5;
 
 /**
  * Keeps the state in the IndexedDB database of this name. The tabs and workers that open it are one
@@ -30,96 +31,108 @@ export function indexedDbStorage(name: string): StorageBackend {
           "indexedDbStorage needs IndexedDB and Web Locks, which need https or localhost",
         );
       }
-      const createFormatError = () =>
-        new LinealError(
-          "invalid",
-          `the IndexedDB database "${name}" belongs to another application or lacks format version ${OLDEST_FORMAT_VERSION} to ${FORMAT_VERSION}`,
-        );
-      let isForeign = false;
-      const database = await openDB(name, FORMAT_VERSION, {
-        upgrade(created, oldVersion, _newVersion, transaction) {
-          // openDB reports a failure of this transaction.
-          transaction.done.catch(() => {});
-          const hasStore = (storeName: string) => created.objectStoreNames.contains(storeName);
-          isForeign = oldVersion > 0 && (oldVersion < OLDEST_FORMAT_VERSION || !OLDEST_STORE_NAMES.every(hasStore));
-          if (isForeign) return transaction.abort();
-          for (const logName of LOG_NAMES)
-            if (!hasStore(logName)) created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
-          if (oldVersion > 0) return;
-          created.createObjectStore(TERM_STORE_NAME);
-          appendRows(transaction, initialRows);
-        },
-        // Another tab deletes or upgrades the database. The next batch then fails.
-        blocking: () => database.close(),
-      }).catch((error) => {
-        throw isForeign || error?.name === "VersionError" ? createFormatError() : error;
+      const connection = await IndexedDbConnection.open(name, initialRows).catch((error) => {
+        throw isQuotaError(error) ? createQuotaError(name, error) : error;
       });
-      if (!STORE_NAMES.every((storeName) => database.objectStoreNames.contains(storeName))) {
-        database.close();
-        throw createFormatError();
-      }
-      return new IndexedDatabase(database, new BrowserTabGroup(database));
+      return new IndexedDatabase(name, connection, new BrowserTabGroup(name, connection));
     },
   };
 }
 
-type Transaction = IDBPTransaction<unknown, string[], IDBTransactionMode>;
-
-/** The requests are not wrapped in promises, because the transaction reports their failure. */
-function getRawStore(transaction: Transaction, name: LogName): IDBObjectStore {
-  return unwrap(transaction).objectStore(name);
+function createQuotaError(name: string, cause: unknown): LinealError {
+  const message = `a write to the IndexedDB database "${name}" exceeds the browser's storage quota for this site`;
+  return new LinealError("storage", message, { cause });
 }
 
-function appendRows(transaction: Transaction, append: Batch["append"]): void {
-  for (const name of LOG_NAMES) {
-    for (const value of append[name] ?? []) {
-      // Cloning a view would store the whole buffer behind it.
-      getRawStore(transaction, name).add({ value: typeof value === "string" ? value : value.slice() });
-    }
-  }
+function deleteRows(name: LogName, lastKey: number): Operation {
+  return [name, (store) => store.delete(IDBKeyRange.upperBound(lastKey))];
+}
+
+function listWrites({ append, deleteThrough }: Batch, deferred: DeferredCheckpoint | undefined): Operation[] {
+  return LOG_NAMES.flatMap((name) => {
+    // Cloning a view would store the whole buffer behind it.
+    const rows = (append[name] ?? []).map((value) => ({ value: typeof value === "string" ? value : value.slice() }));
+    const writes = [...(deferred?.rows[name] ?? []), ...rows].map(
+      (row): Operation => [name, (store) => store.add(row)],
+    );
+    const lastKey = deleteThrough[name] || deferred?.deleteThrough[name];
+    return lastKey ? [...writes, deleteRows(name, lastKey)] : writes;
+  });
 }
 
 class IndexedDatabase implements Database {
+  quotaError: LinealError | undefined;
+  #deferred: DeferredCheckpoint | undefined;
+
   constructor(
-    readonly database: IDBPDatabase,
+    readonly name: string,
+    readonly connection: IndexedDbConnection,
     readonly tabs: BrowserTabGroup,
   ) {}
 
-  async runBatch({ append, deleteThrough, readAfter, needsOwnership }: Batch): Promise<ByLog<Row[]>> {
-    const isWrite = needsOwnership || LOG_NAMES.some((name) => append[name]?.length || deleteThrough[name]);
-    const transaction = this.database.transaction(STORE_NAMES, isWrite ? "readwrite" : "readonly", {
-      durability: "strict",
-    });
-    const reads: [LogName, IDBRequest<Row[]>][] = [];
-    const fence = needsOwnership ? this.tabs.addFence(unwrap(transaction)) : undefined;
-    try {
-      appendRows(transaction, append);
-      for (const name of LOG_NAMES) {
-        const [deletedKey, knownKey] = [deleteThrough[name], readAfter[name]];
-        if (deletedKey) getRawStore(transaction, name).delete(IDBKeyRange.upperBound(deletedKey));
-        if (knownKey !== undefined)
-          reads.push([name, getRawStore(transaction, name).getAll(IDBKeyRange.lowerBound(knownKey, true))]);
-      }
-    } catch (error) {
-      // The requests before the failed one would otherwise commit.
-      transaction.done.catch(() => {});
-      transaction.abort();
-      throw error;
+  async runBatch(batch: Batch): Promise<ByLog<Row[]>> {
+    if (this.#deferred?.termSignal?.aborted) {
+      this.#deferred = this.quotaError = undefined;
+      // Unless the caller is reloading, it builds on rows that will never be stored.
+      if (batch.needsOwnership || batch.readAfter.view) throw new OwnershipLostError();
     }
-    // Otherwise the transaction would wait for this tab, and block the others while it is suspended.
-    transaction.commit();
-    // After commit, Chromium can report completion before it has loaded the large rows.
-    const results = Promise.all(reads.map(async ([name, request]) => [name, await wrap(request)] as const));
-    try {
-      return Object.fromEntries((await Promise.all([results, transaction.done]))[0]);
-    } catch (error) {
-      await transaction.done.catch(() => {});
-      throw fence?.error?.name === "ConstraintError" ? new OwnershipLostError() : (transaction.error ?? error);
+    const names = LOG_NAMES.filter((name) => name in batch.readAfter && this.connection.hasStore(name));
+    const logs = names.map((name) => [name, [] as Row[]] as const);
+    const reads = logs.map(([name, rows]): Operation => {
+      const getRange = () => IDBKeyRange.lowerBound(rows.at(-1)?.key ?? batch.readAfter[name], true);
+      return [name, (store) => store.getAll(getRange(), PAGE_ROW_COUNT)];
+    });
+    // Rows never change, and the last transaction reaches the end of every log, so the pages are consistent.
+    for (let results = await this.#writeBatch(batch, reads); ; results = undefined) {
+      const pages = (results ?? (reads.length > 0 ? await this.connection.runTransaction([], reads) : [])) as Row[][];
+      for (const [index, page] of pages.entries()) logs[index]?.[1].push(...page);
+      if (pages.every((page) => page.length < PAGE_ROW_COUNT)) return Object.fromEntries(logs);
     }
   }
 
+  /** Stores the deferred checkpoint and batch, and returns the results of reads. Without a write, it returns undefined. */
+  async #writeBatch(batch: Batch, reads: readonly Operation[]): Promise<unknown[] | undefined> {
+    const writes = listWrites(batch, this.#deferred);
+    if (writes.length === 0) return undefined;
+    const startTime = performance.now();
+    let retryTime = this.#deferred?.retryTime ?? 0;
+    if (startTime >= retryTime || batch.append.pending?.length || !batch.lastKeys) {
+      try {
+        await this.connection.migrateDatabase();
+        const results = await (batch.needsOwnership || this.#deferred
+          ? this.tabs.runOwnerTransaction(writes, reads)
+          : this.connection.runTransaction(writes, reads));
+        this.#deferred = this.quotaError = undefined;
+        return results;
+      } catch (error) {
+        if (!isQuotaError(error)) throw error;
+        this.quotaError ??= createQuotaError(this.name, error);
+        if (!batch.lastKeys) throw this.quotaError;
+        retryTime = performance.now() + RETRY_DELAY_FACTOR * (performance.now() - startTime);
+      }
+    }
+    if (batch.needsOwnership) {
+      this.#deferred ??= new DeferredCheckpoint(this.tabs.termSignal);
+      this.#deferred.addBatch(batch);
+    }
+    if (this.#deferred) this.#deferred.retryTime = retryTime;
+    const { pending = 0, own = 0 } = this.#deferred?.deletableKeys ?? {};
+    await this.#freeSpace("pending", pending);
+    if (own > 0) await this.#freeSpace("own", own);
+    return undefined;
+  }
+
+  /**
+   * Frees space in a transaction that adds nothing, which browsers allow beyond the quota. In Firefox that is
+   * the first transaction after a quota error has aborted one, and it rejects additions, so it runs in any case.
+   */
+  async #freeSpace(name: LogName, lastKey: number): Promise<void> {
+    const runDeletion = () => this.connection.runTransaction([deleteRows(name, lastKey)]);
+    await runDeletion().catch((error) => (isQuotaError(error) ? runDeletion() : Promise.reject(error)));
+  }
+
   async close(): Promise<void> {
-    this.database.close();
+    this.connection.close();
     this.tabs.close();
   }
 }

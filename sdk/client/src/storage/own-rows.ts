@@ -61,12 +61,14 @@ export class OwnRows {
   lastKey = 0;
   /** The last seq of each row up to lastKey. */
   #lastSeqs: number[] = [];
+  #discardedSeq = 0;
 
   /** Adds to batch what the storage lacks of own, whose events have size bytes. */
   addUpdate(batch: Batch, own: OwnEvents & { readonly size: number }): void {
     const { events, discarded, size } = own;
-    if (getLastSeq(own) <= (this.#lastSeqs.at(-1) ?? 0)) return;
-    if (this.#lastSeqs.length > size / OWN_ROW_SIZE + MAX_EXCESS_ROW_COUNT) this.#lastSeqs = [];
+    const hasNewEvents = getLastSeq(own) > (this.#lastSeqs.at(-1) ?? 0);
+    if (!hasNewEvents && discarded.lastSeq <= this.#discardedSeq) return;
+    if (!hasNewEvents || this.#lastSeqs.length > size / OWN_ROW_SIZE + MAX_EXCESS_ROW_COUNT) this.#lastSeqs = [];
     const savedSeq = this.#lastSeqs.at(-1) ?? 0;
     this.#lastSeqs = this.#lastSeqs.filter((seq) => seq > discarded.lastSeq);
     batch.deleteThrough.own = this.lastKey - this.#lastSeqs.length;
@@ -91,6 +93,7 @@ export class OwnRows {
     const isRewritten = (row.events[0]?.seq ?? Infinity) <= (this.#lastSeqs.at(-1) ?? 0);
     if (key !== this.lastKey + 1 || isRewritten) this.#lastSeqs = [];
     this.lastKey = key;
+    this.#discardedSeq = row.discarded.lastSeq;
     this.#lastSeqs.push(getLastSeq(row));
   }
 }

@@ -226,7 +226,8 @@ export class SavedState {
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
     for (const name of isOwner ? (["pending", "versions"] as const) : LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
-    const rows = await this.database.runBatch(batch);
+    const lastKeys = Object.fromEntries(LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
+    const rows = await this.database.runBatch({ ...batch, lastKeys, isOwnLogEmpty: checkpoint?.own.size === 0 });
     return this.#decodeRows(rows).catch((cause) => {
       throw new Error(`a stored row is damaged: ${getMessage(cause)}`, { cause });
     });

@@ -29,6 +29,7 @@ export interface SqliteDriver {
  */
 export function sqliteStorage(openDriver: () => SqliteDriver | Promise<SqliteDriver>): StorageBackend {
   return {
+    isExclusive: true,
     async open(initialRows) {
       const database = new SqliteDatabase(await openDriver());
       try {

@@ -1,8 +1,23 @@
-import { type IDBPDatabase, unwrap } from "idb";
-import type { TabGroup } from "./database.js";
+import { OwnershipLostError, type TabGroup } from "./database.js";
+import {
+  hasName,
+  type IndexedDbConnection,
+  isQuotaError,
+  type Operation,
+  TERM_STORE_NAME,
+} from "./indexeddb-connection.js";
 
-/** The object store with one key for each owner so far. None is deleted, because any owner may still resume. */
-export const TERM_STORE_NAME = "terms";
+function readLastKey(storeName: string): Operation {
+  return [storeName, (store) => store.openKeyCursor(null, "prev")];
+}
+
+function getCursorKey(cursor: unknown): number {
+  return Number((cursor as IDBCursor | null)?.key ?? 0);
+}
+
+function addTerm(termNumber: number): Operation {
+  return [TERM_STORE_NAME, (store) => store.add(true, termNumber)];
+}
 
 /**
  * A Web Lock selects the owner, and the browser releases it when its tab closes or crashes. A suspended
@@ -13,9 +28,16 @@ export class BrowserTabGroup implements TabGroup {
   readonly #name: string;
   readonly #channel: BroadcastChannel;
   #termNumber = 0;
+  /** The last key of the view log at the start of a term whose number has not yet fit into the quota. */
+  #unfencedViewKey: number | undefined;
+  /** The signal of the last term that this tab has owned. */
+  termSignal: AbortSignal | undefined;
 
-  constructor(readonly database: IDBPDatabase) {
-    this.#name = `lineal:${database.name}`;
+  constructor(
+    name: string,
+    readonly connection: IndexedDbConnection,
+  ) {
+    this.#name = `lineal:${name}`;
     this.#channel = new BroadcastChannel(this.#name);
   }
 
@@ -34,27 +56,42 @@ export class BrowserTabGroup implements TabGroup {
         term.abort();
       });
     });
+    if (isLocked) this.termSignal = signal;
     while (isLocked && !signal.aborted) if (await this.#storeNextTerm()) return true;
     return false;
   }
 
   /** Returns false if another tab has stored the same number. */
   async #storeNextTerm(): Promise<boolean> {
-    const last = await this.database.transaction(TERM_STORE_NAME).store.openKeyCursor(null, "prev");
-    this.#termNumber = Number(last?.key ?? 0) + 1;
-    const transaction = this.database.transaction(TERM_STORE_NAME, "readwrite");
-    const request = unwrap(transaction.store).add(true, this.#termNumber);
-    transaction.commit();
-    await transaction.done.catch((error) => request.error?.name === "ConstraintError" || Promise.reject(error));
-    return !request.error;
+    const cursors = await this.connection.runTransaction([], [TERM_STORE_NAME, "view"].map(readLastKey));
+    this.#termNumber = getCursorKey(cursors[0]) + 1;
+    this.#unfencedViewKey = undefined;
+    try {
+      await this.connection.runTransaction([addTerm(this.#termNumber)]);
+    } catch (error) {
+      if (hasName(error, "ConstraintError")) return false;
+      if (!isQuotaError(error)) throw error;
+      // Only an owner can upload the events that fill the quota.
+      this.#unfencedViewKey = getCursorKey(cursors[1]);
+    }
+    return true;
   }
 
-  /** Returns a request that aborts transaction with a ConstraintError if there is a later owner. */
-  addFence(transaction: IDBTransaction): IDBRequest {
-    const terms = transaction.objectStore(TERM_STORE_NAME);
-    const request = terms.add(true, this.#termNumber + 1);
-    terms.delete(this.#termNumber + 1);
-    return request;
+  /** Is like runTransaction, but throws OwnershipLostError if there is a later owner. */
+  async runOwnerTransaction(writes: readonly Operation[], reads: readonly Operation[]): Promise<unknown[]> {
+    const nextNumber = this.#termNumber + 1;
+    const fence: Operation[] = [addTerm(nextNumber), [TERM_STORE_NAME, (store) => store.delete(nextNumber)]];
+    try {
+      if (this.#unfencedViewKey !== undefined) {
+        const [cursor] = await this.connection.runTransaction([addTerm(this.#termNumber)], [readLastKey("view")]);
+        // Until now, the former owner could store a checkpoint.
+        if (getCursorKey(cursor) !== this.#unfencedViewKey) throw new OwnershipLostError();
+        this.#unfencedViewKey = undefined;
+      }
+      return await this.connection.runTransaction([...fence, ...writes], reads);
+    } catch (error) {
+      throw hasName(error, "ConstraintError") ? new OwnershipLostError() : error;
+    }
   }
 
   broadcast(message: unknown): void {

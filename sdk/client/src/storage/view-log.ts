@@ -6,6 +6,8 @@ import type { Batch, LogName, Row, RowValue } from "./database.js";
 
 /** Bounds the time that encoding or decoding one row blocks the page. */
 const VIEW_ROW_KEY_COUNT = 2048;
+/** A row ends once it has this many characters. Browsers limit the size of a row and of a read. */
+const VIEW_ROW_SIZE = 1 << 19;
 /** What loading a row costs besides its bytes. It bounds the number of small rows. */
 const ROW_OVERHEAD_SIZE = 1024;
 /** The view log is rewritten when it exceeds twice the size of its last full copy by this much. */
@@ -44,18 +46,21 @@ export async function encodeViewRows<Header>(
   header: Header,
 ): Promise<string[]> {
   const rows: string[] = [];
-  for (let startIndex = 0; ; await yieldToEventLoop()) {
-    const changes = entries
-      .slice(startIndex, startIndex + VIEW_ROW_KEY_COUNT)
-      .map(([key, value]) => (value === undefined ? ([key] as const) : ([key, value] as const)));
-    startIndex += VIEW_ROW_KEY_COUNT;
-    const isLast = startIndex >= entries.length;
+  for (let index = 0; ; await yieldToEventLoop()) {
+    const changes: string[] = [];
+    for (let size = 0; index < entries.length && changes.length < VIEW_ROW_KEY_COUNT && size < VIEW_ROW_SIZE; index++) {
+      const entry = entries[index] as (typeof entries)[number];
+      const change = JSON.stringify(entry[1] === undefined ? [entry[0]] : entry);
+      changes.push(change);
+      size += change.length;
+    }
+    const isLast = index === entries.length;
     const row: ViewRow<Header> = {
+      changes: [],
       copyIndex: isCopy ? rows.length : undefined,
-      changes,
       header: isLast ? header : undefined,
     };
-    rows.push(JSON.stringify(row));
+    rows.push(JSON.stringify(row).replace("[]", () => `[${changes.join()}]`));
     if (isLast) return rows;
   }
 }
@@ -91,7 +96,7 @@ export class ViewLog<Header> {
         throw new Error(`the ${this.name} log has key ${key}, expected ${this.lastKey + 1}`);
       this.#recordRow({ key, value }, row.copyIndex);
       decoded.push(row);
-      if (row.changes.length >= VIEW_ROW_KEY_COUNT / 8) await yieldToEventLoop();
+      if (row.changes.length >= VIEW_ROW_KEY_COUNT / 8 || value.length >= VIEW_ROW_SIZE) await yieldToEventLoop();
     }
     return decoded;
   }

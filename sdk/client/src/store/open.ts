@@ -11,6 +11,7 @@ import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
 import { adoptIdentity, createRandomId } from "./identity.js";
+import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
 import { Replica } from "./replica.js";
@@ -24,10 +25,12 @@ export async function openStore<Events = Untyped, Values = Untyped>(
   options: StoreOptions<Events, Values>,
 ): Promise<Store<Events, Values>> {
   // The type parameters constrain only the app; the implementation handles any JSON.
-  return (await openUntypedStore(options as unknown as StoreOptions)) as unknown as Store<Events, Values>;
+  const open = () => openRuntime(options as unknown as StoreOptions);
+  const runtime = await (options.storage?.isExclusive ? openInOrder(options.storeId, open) : open());
+  return new LocalStore(runtime, `${createRandomId()}.`) as unknown as Store<Events, Values>;
 }
 
-async function openUntypedStore(options: StoreOptions): Promise<Store> {
+async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
   const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase, skipEvent } = options;
   const reducerVersion = validateVersion("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   const endpoint = new Endpoint(storeId, options.server);
@@ -52,7 +55,7 @@ async function openUntypedStore(options: StoreOptions): Promise<Store> {
     const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, state, isOwner ? term : undefined);
     if (database.tabs && (rows.claimedVersion ?? DEFAULT_REDUCER_VERSION) !== reducerVersion)
       runtime.saver.claimVersion();
-    return new LocalStore(runtime, `${createRandomId()}.`);
+    return runtime;
   } catch (error) {
     term.abort();
     await database?.close();

@@ -9,7 +9,7 @@ export class OwnLog implements OwnEvents {
   size = 0;
   discarded = EMPTY_RANGE;
 
-  constructor(readonly maxSize: number) {}
+  constructor(public maxSize: number) {}
 
   /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
   add(events: readonly OwnEvent[]): void {
@@ -22,6 +22,12 @@ export class OwnLog implements OwnEvents {
       [discardCount, lastGroupId] = [discardCount + 1, groupId ?? ""];
     }
     this.events.splice(0, discardCount);
+  }
+
+  /** Discards the older half of the bytes, and lowers maxSize to match. */
+  halveSize(): void {
+    this.maxSize = this.size / 2;
+    this.add([]);
   }
 
   /** Follows the stored rows. */

@@ -293,7 +293,7 @@ export class DeviceRuntime {
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
-      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error,
+      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.state.database.quotaError,
     };
   }
 

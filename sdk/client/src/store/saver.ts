@@ -12,6 +12,8 @@ const MIN_CATCH_UP_DELAY_MS = 1000;
 const MAX_CATCH_UP_DELAY_MS = 10_000;
 /** Between those delays, this rate keeps the checkpoints of a large view to about 5% of a catch-up. */
 const CATCH_UP_CHECKPOINT_BYTES_PER_MS = 2000;
+/** A browser frees the space of deleted rows some time after their transaction. */
+const QUOTA_RETRY_DELAY_MS = 1000;
 
 export interface SaverHost {
   isOwner(): boolean;
@@ -38,6 +40,7 @@ export class Saver {
   /** Whether a tab with a newer reducer has opened the storage. */
   #isSuperseded = false;
   #checkpointTimer: Timer | undefined;
+  #quotaTimer: Timer | undefined;
   /** The transaction that has not started yet. */
   #next: Promise<void> | undefined;
   #last: Promise<unknown> = Promise.resolve();
@@ -146,17 +149,32 @@ export class Saver {
     }
     for (const { record } of commits) this.unsavedSize -= record.bytes.length;
     if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
-    if (claimedVersion) this.#isClaimDue = false;
-    const hasWritten = Boolean(commits.length > 0 || checkpoint || claimedVersion);
+    const { quotaError } = this.state.database;
+    const hasClaimed = claimedVersion && !quotaError;
+    if (hasClaimed) this.#isClaimDue = false;
+    const hasWritten = Boolean(commits.length > 0 || checkpoint || hasClaimed);
     this.#checkVersion(rows);
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
-      rows = { ...rows, view: [], pending: rows.pending.slice(rows.pending.length - commits.length) };
+      rows = { ...rows, view: [], pending: quotaError ? [] : rows.pending.slice(rows.pending.length - commits.length) };
       // The unsaved changes of a former owner are discarded.
       if (isReload) this.replica.takeCheckpoint();
     }
     this.host.onSaved(rows, hasWritten, isReload && !this.#isSuperseded);
+    if (quotaError) this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), QUOTA_RETRY_DELAY_MS);
+    if (quotaError && commits.length > 0) throw quotaError;
     return true;
+  }
+
+  /** If the uploads have not freed enough space, the copies that are kept for a recovery give way. */
+  async #retryAtQuota(): Promise<void> {
+    const isUploaded = this.replica.pending.length === 0;
+    this.#quotaTimer = undefined;
+    if (!this.host.isOwner()) return;
+    await this.saveCheckpoint();
+    if (!isUploaded || !this.host.isOwner() || !this.state.database.quotaError || this.replica.own.size === 0) return;
+    this.replica.own.halveSize();
+    this.replica.markUnsaved();
   }
 
   #checkVersion({ claimedVersion = 0 }: LoadedRows): void {

@@ -99,6 +99,24 @@ export async function blockPage<Result>(
       const worker = new Worker(URL.createObjectURL(new Blob([script], { type: "text/javascript" })));
       worker.postMessage(phase);
       await new Promise((resolve) => (worker.onmessage = resolve));
+      // In Firefox, a checkpoint in progress would block the other tabs too.
+      const { transaction } = IDBDatabase.prototype;
+      let hasNewTransaction = true;
+      IDBDatabase.prototype.transaction = function (...parameters) {
+        hasNewTransaction = true;
+        return transaction.apply(this, parameters);
+      };
+      while (hasNewTransaction) {
+        hasNewTransaction = false;
+        for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
+          const request = indexedDB.open(name.replace("lineal:", ""));
+          await new Promise((resolve) => (request.onsuccess = resolve));
+          const barrier = transaction.call(request.result, "pending");
+          barrier.objectStore("pending").count();
+          await new Promise((resolve) => (barrier.oncomplete = resolve));
+          request.result.close();
+        }
+      }
       Atomics.store(phase, 0, 1);
       Atomics.notify(phase, 0);
       while (Atomics.load(phase, 0) === 1);

@@ -39,6 +39,16 @@ class Tab {
     return this.receipts.slice(-events.length).map((receipt) => receipt.id);
   }
 
+  /** Commits events with about size incompressible bytes each, which share one key of the view. Returns the IDs. */
+  async commitRandomNotes(eventCount: number, size: number): Promise<string[]> {
+    const createChunk = () => btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(3000))));
+    const text = Array.from({ length: Math.ceil(size / 4000) }, createChunk)
+      .join("")
+      .slice(0, size);
+    const event = { type: "note", dataJson: `{"index":0,"text":"${text}"}` } as const;
+    return (await this.store.commitAll(Array(eventCount).fill(event))).map((receipt) => receipt.id);
+  }
+
   async followPendingStream(): Promise<void> {
     for await (const message of this.store.stream({ isLive: true, includePending: true })) this.messages.push(message);
   }

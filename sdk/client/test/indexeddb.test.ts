@@ -1,0 +1,225 @@
+import { describe, expect, test } from "vitest";
+import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import { readServerLog, shareNode } from "./support/fixture.js";
+import { createNotes } from "./support/jobs.js";
+import { downgradeAndFill, limitQuota } from "./support/quota.js";
+import { createStoreId } from "./support/server.js";
+
+const getNode = shareNode("--allowed-origins=*");
+const QUOTA_MESSAGE = expect.stringContaining("storage quota");
+
+async function openStore(page: TestPage, storeId: string, startOffline = true): Promise<TestPage> {
+  await page.evaluate((parameters) => tab.open(...parameters), [storeId, getNode().url, startOffline] as const);
+  return page;
+}
+
+async function reopenStore(page: TestPage, storeId: string): Promise<void> {
+  await page.reload();
+  await openStore(page, storeId);
+}
+
+function getState(page: TestPage) {
+  return page.evaluate(() => {
+    const { seq, pendingCount, isOwner, lastError } = tab.store.getStatus();
+    const eventCount = tab.store.query((view) => view.get("count") ?? 0);
+    return { seq, pendingCount, isOwner, eventCount, error: lastError?.message ?? "" };
+  });
+}
+
+function syncStore(page: TestPage): Promise<void> {
+  return page.evaluate(() => {
+    tab.store.goOnline();
+    return tab.store.waitUntilSynced();
+  });
+}
+
+/** Commits until not even a small event fits, and returns the IDs. */
+async function fillQuota(page: TestPage): Promise<string[]> {
+  const { ids, errors } = await page.evaluate(async () => {
+    const [ids, errors]: [string[], string[]] = [[], []];
+    for (const size of [500_000, 20_000, 1000, 0]) {
+      try {
+        for (;;) ids.push(...(await tab.commitRandomNotes(1, size)));
+      } catch (error) {
+        errors.push(`${(error as { code: string }).code}: ${error}`);
+      }
+    }
+    return { ids, errors };
+  });
+  expect(errors).toEqual(Array(4).fill(expect.stringMatching(/^storage: .*storage quota/)));
+  expect(ids.length).toBeGreaterThan(0);
+  return ids;
+}
+
+describeBrowsers((fixture) => {
+  const { browserName, loadPage } = fixture;
+
+  /** Returns a blocked owner with 3 confirmed events, whose first action after resumePage is to store them. */
+  async function blockOwner(storeId: string) {
+    const page = await loadPage();
+    await page.evaluate(() => {
+      // No timer fires, so the checkpoint stays unsaved.
+      globalThis.setTimeout = (() => 1) as unknown as typeof setTimeout;
+    });
+    await syncStore(await openStore(page, storeId));
+    await page.evaluate((events) => tab.commitEach(events), createNotes(3));
+    await syncStore(page);
+    return { page, resumePage: await blockPage(page, () => tab.store.goOffline()) };
+  }
+
+  test("a blocked owner that resumes with a checkpoint applies no event twice", async () => {
+    const storeId = createStoreId();
+    const stale = await blockOwner(storeId);
+    const active = await openStore(await loadPage(), storeId, false);
+    await active.evaluate((events) => tab.commitEach(events), createNotes(3, 3));
+    await syncStore(active);
+    await active.evaluate(() => tab.store.close());
+    await stale.resumePage();
+    const expected = { seq: 6, eventCount: 6, pendingCount: 0, error: "" };
+    await expect.poll(() => getState(stale.page)).toMatchObject(expected);
+    await reopenStore(active, storeId);
+    expect(await getState(active)).toMatchObject(expected);
+  });
+
+  test("a tab takes over without space for its term, and the former owner's checkpoint does no harm", async () => {
+    const storeId = createStoreId();
+    const stale = await blockOwner(storeId);
+    const active = await loadPage();
+    await active.evaluate(() => {
+      const { add } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.add = () => {
+        throw new DOMException("", "QuotaExceededError");
+      };
+      addEventListener("free", () => (IDBObjectStore.prototype.add = add));
+    });
+    await getNode().seed(storeId, 2);
+    await syncStore(await openStore(active, storeId, false));
+    await expect.poll(() => getState(active)).toMatchObject({ seq: 5, isOwner: true, error: QUOTA_MESSAGE });
+    await stale.resumePage();
+    await stale.page.evaluate(() => tab.store.close());
+
+    await active.evaluate(() => dispatchEvent(new Event("free")));
+    await active.evaluate(() => tab.commitRandomNotes(1, 0));
+    await syncStore(active);
+    await active.evaluate(() => tab.store.close());
+    await reopenStore(active, storeId);
+    expect(await getState(active)).toMatchObject({ seq: 6, eventCount: 6, pendingCount: 0 });
+  });
+
+  test("a transaction that the browser aborts for inactivity is repeated", async () => {
+    const storeId = createStoreId();
+    const page = await openStore(await loadPage(), storeId);
+    await page.evaluate(() => {
+      // Chromium does this after 60 s to a tab that is stopped before its call of commit.
+      const { commit } = IDBTransaction.prototype;
+      IDBTransaction.prototype.commit = function () {
+        if (this.mode === "readonly") return commit.call(this);
+        IDBTransaction.prototype.commit = commit;
+        Object.defineProperty(this, "error", { value: new DOMException("", "TimeoutError") }).abort();
+      };
+      return tab.commitRandomNotes(1, 0);
+    });
+    await reopenStore(page, storeId);
+    expect(await getState(page)).toMatchObject({ pendingCount: 1 });
+  });
+
+  test("a commitAll stores no event if the write of one row fails", async () => {
+    const storeId = createStoreId();
+    const page = await openStore(await loadPage(), storeId);
+    const committing = page.evaluate(() => {
+      const { add } = IDBObjectStore.prototype;
+      let rowCount = 0;
+      IDBObjectStore.prototype.add = function (row, ...key) {
+        // The first row has this key.
+        return add.call(this, this.name === "pending" && ++rowCount === 4 ? { key: 1 } : row, ...key);
+      };
+      return tab.commitRandomNotes(8, 50_000);
+    });
+    await expect(committing).rejects.toThrow(/local storage of store .* failed/);
+    await reopenStore(page, storeId);
+    expect(await getState(page)).toMatchObject({ pendingCount: 0 });
+  });
+
+  test("a store with 256 MiB of pending events opens again", async () => {
+    const storeId = createStoreId();
+    const page = await openStore(await loadPage(), storeId);
+    for (let round = 0; round < 8; round++) await page.evaluate(() => tab.commitRandomNotes(512, (64 << 10) - 100));
+    await reopenStore(page, storeId);
+    expect(await getState(page)).toMatchObject({ pendingCount: 4096, eventCount: 4096 });
+  });
+
+  test("a store opens while the previous one closes, as under React's StrictMode", async () => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await page.evaluate(
+      async (parameters) => {
+        const closed = tab.open(...parameters).then(() => tab.store.close());
+        await tab.open(...parameters);
+        await Promise.all([closed, tab.commitRandomNotes(1, 0), tab.store.close(), tab.open(...parameters)]);
+      },
+      [storeId, getNode().url] as const,
+    );
+    await expect.poll(() => getState(page)).toMatchObject({ seq: 1, eventCount: 1, isOwner: true, error: "" });
+  });
+
+  describe.skipIf(browserName === "webkit")("at the quota", () => {
+    async function expectUpload(page: TestPage, storeId: string, ids: string[]): Promise<void> {
+      expect(await getState(page)).toMatchObject({ pendingCount: ids.length });
+      await syncStore(page);
+      // The checkpoint now precedes the next commit.
+      await page.evaluate(() => tab.store.goOffline());
+      await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 500_000))).toHaveLength(1);
+      await syncStore(page);
+      expect((await readServerLog(storeId, getNode().url)).slice(0, -1).map((event) => event.id)).toEqual(ids);
+      const expected = { seq: ids.length + 1, eventCount: ids.length + 1, pendingCount: 0 };
+      await expect.poll(() => getState(page)).toMatchObject({ ...expected, error: "" });
+      await page.evaluate(() => tab.store.close());
+      await reopenStore(page, storeId);
+      // The last event's checkpoint may have exceeded the quota again.
+      expect((await getState(page)).seq).toBeGreaterThanOrEqual(ids.length);
+      await syncStore(page);
+      expect(await getState(page)).toMatchObject(expected);
+    }
+
+    test("a commitAll that does not fit stores no event", async () => {
+      const storeId = createStoreId();
+      const page = await openStore(await (await limitQuota(fixture))(), storeId);
+      await expect(page.evaluate(() => tab.commitRandomNotes(16, 1_000_000))).rejects.toThrow(/storage quota/);
+      expect(await getState(page)).toMatchObject({ pendingCount: 0, error: QUOTA_MESSAGE });
+      await reopenStore(page, storeId);
+      expect(await getState(page)).toMatchObject({ pendingCount: 0 });
+    });
+
+    test("the events that are kept for a recovery give way to new commits", async () => {
+      const storeId = createStoreId();
+      const page = await openStore(await (await limitQuota(fixture))(), storeId);
+      for (let round = 0; round < 16; round++) {
+        await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 500_000))).toHaveLength(1);
+        await syncStore(page);
+        await page.evaluate(() => tab.store.goOffline());
+      }
+      await expect.poll(() => getState(page)).toMatchObject({ seq: 16, eventCount: 16, error: "" });
+    });
+
+    test("a store of format version 2 uploads its events without space for its migration", async () => {
+      const storeId = createStoreId();
+      const page = await openStore(await (await limitQuota(fixture))(), storeId);
+      const ids = await page.evaluate(() => tab.commitRandomNotes(6, 500_000));
+      await page.evaluate(() => tab.store.close());
+      await page.evaluate(downgradeAndFill, storeId);
+      await reopenStore(page, storeId);
+      await expectUpload(page, storeId, ids);
+    });
+
+    test.each(["stays open", "is opened again", "has two tabs"])(
+      "a full store that %s uploads its events",
+      async (mode) => {
+        const [storeId, loadLimitedPage] = [createStoreId(), await limitQuota(fixture)];
+        let page = await openStore(await loadLimitedPage(), storeId);
+        const ids = await fillQuota(page);
+        if (mode !== "stays open") await reopenStore(page, storeId);
+        if (mode === "has two tabs") page = await openStore(await loadLimitedPage(), storeId);
+        await expectUpload(page, storeId, ids);
+      },
+    );
+  });
+});
