@@ -60,7 +60,7 @@ scenario files, which lets it use every command of the written scenarios without
 | Finding | Cause |
 |---|---|
 | `invalid` in one SDK and `too_large` in the other, in at least 5 of the first 8 seeds | They checked type and keys, and depth and syntax, in opposite orders. Go's parser also has its own depth limit. |
-| Another reason in a stream's drop message, in 1 of 400 seeds | The scenario drivers kept their drops across a recovery, unlike a new storage. |
+| Another reason in a stream's drop message, in 1 of 400 seeds | The scenario drivers' `recover` listed an event with a deferred confirmation twice, so they later stored one drop twice. The first guess, that they kept their drops across a recovery, hid that seed and left 2 of 1,000. |
 | `isViewOutdated` differed in 3 of 40 seeds | The test did not wait for the background rebuild. |
 
 Reading the code found one more: Go's `Scan` showed the writes of its own loop, while TypeScript's returns an array.

@@ -160,6 +160,9 @@ func (s *scenario) recoverDevice(c command) {
 		}
 	}
 	for _, event := range s.saved.Pending {
+		if slices.ContainsFunc(pending, func(listed syncstate.Pending) bool { return listed.Event.ID == event.Event.ID }) {
+			continue // It is confirmed, and its outcome was deferred.
+		}
 		pending = append(pending, syncstate.Pending{Event: event.Event, Metadata: syncstate.Metadata{GroupID: event.GroupID}})
 	}
 	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], discarded)

@@ -148,12 +148,15 @@ class Scenario {
       .filter(({ seq }) => seq <= ownStartSeq)
       .reduce((range, { seq }) => mergeRanges(range, { firstSeq: seq, lastSeq: seq, eventCount: 1 }), EMPTY_RANGE);
     const retained = { start: this.#server.getCursor(startSeq), end, records: log.slice(startSeq) };
+    const recovered = own.filter(({ seq }) => seq > ownStartSeq);
+    // An event with a deferred outcome can be both confirmed and pending.
+    const unlisted = pending.filter(({ record }) => !recovered.some(({ id }) => id === record.id));
     Object.assign(this.#saved, {
       cursor: this.#server.getCursor(0),
       view: new StoredView(),
       pending: [
-        ...own.filter(({ seq }) => seq > ownStartSeq).map((record) => ({ record: record.withSeq(0), metadata: {} })),
-        ...pending.map(({ record, metadata: { groupId } }) => ({ record, metadata: { groupId } })),
+        ...recovered.map((record) => ({ record: record.withSeq(0), metadata: {} })),
+        ...unlisted.map(({ record, metadata: { groupId } }) => ({ record, metadata: { groupId } })),
       ],
       recovery: { ...this.#machine.describeHistory(retained, discarded), startTime: this.#now },
     });
