@@ -64,7 +64,8 @@ func (a *Account) AddFixedUse(name string, size int) {
 }
 
 // AddUse returns the use with name, and adds it if it is new. It may hold ratio times the
-// free bytes, which is ratio/(1+ratio) of an otherwise idle account, or ratio/(2+ratio) for one owner.
+// free bytes, which is ratio/(1+ratio) of an otherwise idle account. One owner gets
+// ratio/(2+ratio) of that account, and at most half.
 func (a *Account) AddUse(name string, ratio float64) *Use {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -118,7 +119,11 @@ func (u *Use) HasRoom(owner string) bool {
 	return u.stats.Size == 0 || u.shares[owner].getSize() < u.getRoom()
 }
 
-func (u *Use) getRoom() int { return int(u.ratio*float64(u.account.freeSize)) - u.stats.Size }
+// getRoom returns what one owner may hold. Without the bound of the free bytes, an owner
+// could fill a use with a high ratio, and then close it to all others by filling other uses.
+func (u *Use) getRoom() int {
+	return min(int(u.ratio*float64(u.account.freeSize))-u.stats.Size, u.account.freeSize)
+}
 
 // unlock first passes a change of the free bytes on to the waiters and the cache.
 func (a *Account) unlock() {

@@ -52,6 +52,17 @@ func TestBusyOwnersConvergeToEqualShares(t *testing.T) {
 	assert.Greater(t, len(fillShare(account.AddUse("other", 1), "0")), 1500)
 }
 
+func TestOwnerOfSeveralUsesLeavesRoomInEach(t *testing.T) {
+	account := NewAccount(10_000)
+	uses := []*Use{account.AddUse("a", 4), account.AddUse("b", 1), account.AddUse("c", 1), account.AddUse("d", 0.5)}
+	for _, use := range uses {
+		fillShare(use, "busy")
+	}
+	for _, use := range uses {
+		assert.True(t, use.HasRoom("new"), use.stats.Name)
+	}
+}
+
 func TestFirstReservationMayExceedTheAccount(t *testing.T) {
 	account := NewAccount(100)
 	use := account.AddUse("use", 1)

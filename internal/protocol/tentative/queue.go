@@ -29,6 +29,17 @@ type Queue struct {
 	isShared bool
 }
 
+// EstimateSize returns the memory of the queued and staged events, in bytes.
+func (q *Queue) EstimateSize() (size int) {
+	const entryOverhead = 176
+	for _, entries := range [...][]Entry{q.Entries, q.staged.entries} {
+		for _, entry := range entries {
+			size += entryOverhead + len(entry.Bytes)
+		}
+	}
+	return size
+}
+
 // Apply applies update and appends the events that it confirms to confirmed. A
 // reset confirms none and moves Head to its own. After an error, the queue needs a reset.
 func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]eventlog.Record, error) {

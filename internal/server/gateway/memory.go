@@ -10,7 +10,7 @@ import (
 // The memory of an idle connection, an HTTP request and a delivery.Stream, in bytes.
 const (
 	connectionSize = 16 << 10
-	RequestSize    = 64 << 10
+	RequestSize    = 48 << 10
 	streamSize     = 2 << 20
 )
 
@@ -41,12 +41,14 @@ func (g *Gateway) lendMemoryToCache() {
 	g.config.Memory.SetCache(func(freeSize int) { g.log.ResizeCache(min(freeSize/2, idleFreeSize/4)) })
 }
 
-// reserveTail requires f.mutex. Without a tail, lagging readers use the stored log.
+// reserveTail requires f.mutex. The copy of the rebase queue counts too, but only the tail
+// can be discarded: lagging readers then use the stored log.
 func (f *feed) reserveTail() {
-	if f.tailMemory.GrowTo(f.state.GetTailSize()) != nil {
+	queueSize := f.state.GetQueueSize()
+	if f.tailMemory.GrowTo(queueSize+f.state.GetTailSize()) != nil {
 		f.state.DiscardTail()
 	}
-	f.tailMemory.Resize(f.state.GetTailSize())
+	f.tailMemory.Resize(queueSize + f.state.GetTailSize())
 }
 
 // streamPool implements delivery.StreamPool. A store holds at most one stream.

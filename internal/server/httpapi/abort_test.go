@@ -31,6 +31,8 @@ func (f *fixture) dial() *net.TCPConn {
 	f.t.Cleanup(func() { conn.Close() })
 	deadline, _ := f.ctx.Deadline()
 	require.NoError(f.t, conn.SetDeadline(deadline))
+	// A response of 1 MiB must stall if it is not read.
+	require.NoError(f.t, conn.(*net.TCPConn).SetReadBuffer(128<<10))
 	return conn.(*net.TCPConn)
 }
 
@@ -86,13 +88,13 @@ func TestCutResponseIsAnError(t *testing.T) {
 		for causeName, cutResponses := range causes {
 			t.Run(protocol+" "+causeName, func(t *testing.T) {
 				f, openBody := startProtocolFixture(t, protocol)
-				require.NoError(t, f.importEvents(0, generateLargeEvents(12)))
+				require.NoError(t, f.importEvents(0, generateLargeEvents(3)))
 				for _, resource := range []string{"blocks?until_seq=1", "stream?until_seq=1"} {
 					_, err := io.Copy(io.Discard, openBody(resource))
 					require.NoError(t, err, resource)
 				}
 				bodies := map[string]io.Reader{}
-				for _, resource := range []string{"blocks", "stream?until=head", "stream?from=head&until_seq=13"} {
+				for _, resource := range []string{"blocks", "stream?until=head", "stream?from=head&until_seq=4"} {
 					bodies[resource] = openBody(resource)
 				}
 				cutResponses(f)

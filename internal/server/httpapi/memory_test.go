@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	responseSizeMetric = `lineal_memory_reserved_bytes{use="response_bodies"}`
-	connectionsMetric  = "lineal_gateway_connections"
+	responseSizeMetric     = `lineal_memory_reserved_bytes{use="response_bodies"}`
+	responseRefusalsMetric = `lineal_memory_refusals_total{use="response_bodies"}`
+	connectionsMetric      = "lineal_gateway_connections"
 )
 
 func startSmallFixture(t *testing.T) *fixture {
@@ -64,32 +65,32 @@ func formatRead(resource string) string {
 }
 
 // requireOtherStoreWorks transfers a large event in both directions, without retries.
-func (f *fixture) requireOtherStoreWorks() {
+func (f *fixture) requireOtherStoreWorks(otherID string) {
 	push := apiwire.Push{ClientID: "c", Events: generateLargeEvents(1)}
-	pushed := f.send(http.MethodPost, "/v1/stores/other/events", string(push.EncodeBody()))
+	pushed := f.send(http.MethodPost, "/v1/stores/"+otherID+"/events", string(push.EncodeBody()))
 	require.Equal(f.t, http.StatusOK, pushed.status, pushed.body)
 	for _, resource := range []string{"blocks", "events", "stream?until=head"} {
-		read := f.send(http.MethodGet, "/v1/stores/other/"+resource, "")
+		read := f.send(http.MethodGet, "/v1/stores/"+otherID+"/"+resource, "")
 		require.Equal(f.t, http.StatusOK, read.status, resource)
 		require.Greater(f.t, len(read.body), eventlog.MaxDataSize/2, resource)
 	}
 }
 
 func TestStalledReadersKeepToTheirStoresShare(t *testing.T) {
-	for _, resource := range []string{"blocks?", "blocks?local=true&", "stream?", "events?", "events?direction=backward&"} {
-		t.Run(resource, func(t *testing.T) {
-			const eventCount = 36
-			f := startSmallFixture(t)
-			require.NoError(t, f.importEvents(0, generateLargeEvents(eventCount)))
-			closeAll := f.openStalledRequests(eventCount, func(index int) string { return formatRead(fmt.Sprint(resource, "after_seq=", index)) })
-			f.waitForMetric(`lineal_memory_refusals_total{use="response_bodies"}`, func(count int) bool { return count > 0 })
-			require.Less(t, f.sumMetrics(responseSizeMetric), node.MinMemoryBudget/6)
-			require.Equal(t, node.MinMemoryBudget, f.sumMetrics("lineal_memory_reserved_bytes", "lineal_memory_free_bytes"))
-			f.requireOtherStoreWorks()
-			closeAll()
-			f.waitForMetric(connectionsMetric, func(count int) bool { return count == 0 })
-			f.waitForMetric(responseSizeMetric, func(size int) bool { return size == 0 })
-		})
+	const eventCount = 28
+	f := startSmallFixture(t)
+	require.NoError(t, f.importEvents(0, generateLargeEvents(eventCount)))
+	for index, resource := range []string{"blocks?", "blocks?local=true&", "stream?", "events?", "events?direction=backward&"} {
+		refusalCount := f.sumMetrics(responseRefusalsMetric)
+		closeAll := f.openStalledRequests(eventCount, func(index int) string { return formatRead(fmt.Sprint(resource, "after_seq=", index)) })
+		f.waitForMetric(responseRefusalsMetric, func(count int) bool { return count > refusalCount })
+		// The share is a third of the shared memory. The last grant may cross it by two thirds of a page's 3 MiB.
+		require.LessOrEqual(t, f.sumMetrics(responseSizeMetric), node.MinMemoryBudget/32*15/3+2*eventlog.MaxDataSize)
+		require.Equal(t, node.MinMemoryBudget, f.sumMetrics("lineal_memory_reserved_bytes", "lineal_memory_free_bytes"))
+		f.requireOtherStoreWorks(fmt.Sprint("other-", index))
+		closeAll()
+		f.waitForMetric(connectionsMetric, func(count int) bool { return count == 0 })
+		f.waitForMetric(responseSizeMetric, func(size int) bool { return size == 0 })
 	}
 }
 
@@ -98,7 +99,7 @@ func TestUnfinishedPushesKeepToTheirStoresShare(t *testing.T) {
 	request := "POST " + eventsPath + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2000000\r\n\r\n" + strings.Repeat(" ", 1_000_000)
 	f.openStalledRequests(60, func(int) string { return request })
 	f.waitForMetric(`lineal_memory_refusals_total{use="request_bodies"}`, func(count int) bool { return count >= 35 })
-	f.requireOtherStoreWorks()
+	f.requireOtherStoreWorks("other")
 	require.Equal(t, http.StatusOK, f.push("c", 0, "small").status)
 }
 

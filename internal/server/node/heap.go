@@ -15,14 +15,16 @@ const (
 	garbageDivisor        = 8
 	defaultGCPercent      = 100
 	// minBaseSize keeps a tiny heap that grows quickly from being multiplied by a large percentage.
-	minBaseSize = 32 << 20
+	minBaseSize    = 32 << 20
+	minRuntimeSize = 64 << 20
 )
 
 // TuneHeap adapts the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBudget - memoryBudget/runtimeDivisor)
+		// The program's code does not shrink with the budget.
+		debug.SetMemoryLimit(memoryBudget - max(memoryBudget/runtimeDivisor, min(memoryBudget/4, minRuntimeSize)))
 	}
 	if os.Getenv("GOGC") == "" {
 		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor))

@@ -100,6 +100,9 @@ func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
 // LiveCount returns the number of live sessions.
 func (f *Feed) LiveCount() int { return f.liveCount }
 
+// GetQueueSize returns the memory of the copy of the rebase queue, in bytes.
+func (f *Feed) GetQueueSize() int { return f.queue.EstimateSize() }
+
 // GetTailSize returns the memory of the recent events that the feed keeps for lagging readers, in bytes.
 func (f *Feed) GetTailSize() int { return cap(f.tail.data) }
 
