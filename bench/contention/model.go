@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup/lookuptest"
 )
 
 const commitLatency = 3 * time.Millisecond
@@ -48,7 +49,7 @@ type model struct {
 	store     *app.Store
 	devices   []*device
 	sequencer *sequencer.Sequencer
-	outcomes  map[eventlog.EventKey]eventlog.Outcome
+	applied   lookuptest.Log
 	wakeTime  time.Time
 
 	options  options
@@ -78,12 +79,12 @@ func newModel(store *app.Store, config sequencer.Config, options options) *model
 	head := eventlog.StartCursor(store.ID)
 	m := &model{
 		store: store, options: options, queue: tentative.Queue{Term: 1, Head: head},
-		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, events: map[string]*event{}, revisions: map[string][]*event{},
+		events: map[string]*event{}, revisions: map[string][]*event{},
 		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
 		snapshot: &snapshot{},
 	}
 	m.app = store.NewDevice(store.PreloadCount, m.actor)
-	m.sequencer = sequencer.New(config, 1, head, m)
+	m.sequencer = sequencer.New(config, 1, head)
 	m.encoder = must(zstd.NewWriter(&m.compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
 	for index := range store.Group.DeviceCount {
 		m.devices = append(m.devices, newDevice(m, index))
@@ -96,11 +97,6 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-func (m *model) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	outcome, isFound := m.outcomes[key]
-	return outcome, isFound, nil
 }
 
 var origin = time.Unix(1e9, 0)
@@ -150,13 +146,15 @@ func (m *model) flushSequencer() {
 	effects := m.sequencer.Flush(m.getTime())
 	for _, proposed := range effects.Commits {
 		m.schedule(m.now+commitLatency, func() {
-			for _, record := range must(proposed.Block.AppendRecords(nil, 0)) {
-				m.outcomes[record.Key()] = eventlog.Outcome{Seq: record.Seq}
-			}
-			for _, key := range proposed.Tombstones {
-				m.outcomes[key] = eventlog.Outcome{}
-			}
+			must(0, m.applied.ApplyCommit(proposed))
 			m.sequencer.Confirm()
+			m.flushSequencer()
+		})
+	}
+	if effects.Lookup != nil {
+		m.schedule(m.now, func() {
+			m.applied.RunLookup(effects.Lookup)
+			m.sequencer.CompleteLookup(nil)
 			m.flushSequencer()
 		})
 	}

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // Estimated memory use in bytes, for Options.MaxActiveSize.
@@ -21,6 +19,13 @@ type storeKey struct {
 	storeID string
 }
 
+// storeState is what loading a store reads.
+type storeState struct {
+	head  headRecord
+	index memoryIndex
+	spans spanProgress
+}
+
 // activeStore is the memory of a store that was used recently. It may be
 // discarded after a checkpoint of its group.
 type activeStore struct {
@@ -30,8 +35,9 @@ type activeStore struct {
 	// mutex guards the following fields. Changes after loading also require DB.stateMutex.
 	mutex    sync.Mutex
 	isLoaded bool
-	head     headRecord
-	index    memoryIndex
+	storeState
+	// resetCount counts the times that a part of storeState may have left the memory.
+	resetCount int
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
 	buffered []bufferedCommit
 
@@ -100,7 +106,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	}
 	size := activeStoreSize + store.index.estimateSize()
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
-	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options)) && !store.isQueued {
+	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
 		store.isQueued = true
 		a.workQueue = append(a.workQueue, store)
 	}
@@ -216,47 +222,6 @@ func (db *DB) scheduleDirtyStores(space space) error {
 		}
 		return true, err
 	})
-}
-
-// load reads the head and replays the events that the index on disk lacks. It requires s.mutex.
-func (s *activeStore) load(db *DB) error {
-	if s.isLoaded {
-		return nil
-	}
-	reader := stateReader{db.engine, s.space}
-	head, err := reader.readHead(s.id)
-	if err != nil {
-		return err
-	}
-	s.head, s.index = head, memoryIndex{reader: reader, storeID: s.id, isDiskEmpty: head.indexedSeq == 0 && head.TombstoneCount == 0}
-	for seq := head.indexedSeq; seq < head.Seq; {
-		blocks, err := reader.readBlocks(s.id, seq, eventlog.TargetBlockSize)
-		if err != nil {
-			return err
-		}
-		if len(blocks) == 0 {
-			return newMissingEventsError(s.id, seq, head.Seq)
-		}
-		for _, block := range blocks {
-			events, err := appendIndexedEvents(nil, block)
-			if err == nil {
-				err = s.index.resolveSources(events)
-			}
-			if err != nil {
-				return err
-			}
-			for _, event := range events {
-				// Apply has stored the events whose IDs have no counter.
-				if event.hasCounter && event.seq > head.indexedSeq {
-					s.index.addPending(&event)
-				}
-			}
-			seq = block.End.Seq
-		}
-	}
-	s.isLoaded = true
-	db.active.update(s, &db.options)
-	return nil
 }
 
 // isIndexDue requires s.mutex.

@@ -21,6 +21,11 @@ type ApplyRequest struct {
 	// ConfState is the membership at Applied, or nil if it is unchanged.
 	ConfState *raftpb.ConfState
 	Values    []Value
+
+	// If MayDefer, Apply leaves out a request for which it would read the disk, and sets
+	// Missing. The caller passes that to LoadState and repeats the request.
+	MayDefer bool
+	Missing  []MissingState
 }
 
 // Status is the result of one commit or deletion. It is the same on every replica.
@@ -77,7 +82,9 @@ func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 		results[index] = application.applyOperation(&application.operations[index])
 	}
 	for index := range requests {
-		application.finishRequest(&requests[index])
+		if len(requests[index].Missing) == 0 {
+			application.finishRequest(&requests[index])
+		}
 	}
 	if len(application.dueGroups) > 0 {
 		slices.Sort(application.dueGroups)
@@ -123,18 +130,23 @@ func (a *application) reset() {
 }
 
 func (a *application) prepareRequest(request *ApplyRequest) error {
-	space := a.db.getSpace(request.Group)
+	space, operationCount := a.db.getSpace(request.Group), len(a.operations)
+	request.Missing = nil
 	for _, entry := range request.Entries {
 		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			if err := a.prepareCommand(space, EntryID{entry.GetIndex(), entry.GetTerm()}, entry.GetData()); err != nil {
+			if err := a.prepareCommand(request, space, EntryID{entry.GetIndex(), entry.GetTerm()}, entry.GetData()); err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
 	}
+	if len(request.Missing) > 0 {
+		a.operations = slices.Delete(a.operations, operationCount, len(a.operations))
+		return nil
+	}
 	return writeGroupState(a.batch, space, request.ConfState, request.Values)
 }
 
-func (a *application) prepareCommand(space space, entry EntryID, data []byte) error {
+func (a *application) prepareCommand(request *ApplyRequest, space space, entry EntryID, data []byte) error {
 	command, err := DecodeCommand(data)
 	if err != nil {
 		return err
@@ -150,7 +162,9 @@ func (a *application) prepareCommand(space space, entry EntryID, data []byte) er
 		if isStorableName(storeID) {
 			current.store = a.db.lockStore(space, storeID)
 			defer current.store.mutex.Unlock()
-			if err := a.loadOperation(&current); err != nil {
+			if events := a.events[current.eventStart:]; request.MayDefer && current.store.needsRead(events) {
+				request.Missing = append(request.Missing, MissingState{storeID, slices.Clone(events)})
+			} else if err := a.loadOperation(&current); err != nil {
 				return fmt.Errorf("store %q: %w", storeID, err)
 			}
 		}
@@ -249,11 +263,12 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 func (a *application) deleteStore(store *activeStore) {
 	a.db.getBuffer(store.space.group).addStore(store)
 	a.dueGroups = append(a.dueGroups, store.space.group)
-	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark} {
+	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark, tableConflict} {
 		a.batch.deletePrefix(store.space.buildKey(table, store.id))
 	}
 	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty}
 	store.index, store.buffered = memoryIndex{reader: store.index.reader, storeID: store.id}, nil
+	store.resetCount++
 }
 
 func (a *application) finishRequest(request *ApplyRequest) {

@@ -48,7 +48,7 @@ func TestFailedApplyChangesNothing(t *testing.T) {
 	valid := ApplyRequest{Group: testGroup, Entries: []*raftpb.Entry{newEntry(2, testTerm, command)}}
 	requireEventCount := func(eventCount uint64) {
 		for counter, isExpected := range map[uint64]bool{eventCount: true, eventCount + 1: false} {
-			_, isFound, err := db.FindOutcome(testGroup, "store", buildCounterKey(counter))
+			_, isFound, err := findOutcome(db, testGroup, "store", buildCounterKey(counter))
 			require.NoError(t, err)
 			require.Equal(t, isExpected, isFound)
 		}
@@ -200,7 +200,7 @@ func TestReadsDuringWritesAndMaintenance(t *testing.T) {
 	repeat(func(round uint64) error {
 		seq := confirmedSeq.Load()
 		seq -= round % min(seq, 100)
-		if outcome, _, err := db.FindOutcome(testGroup, "store", buildCounterKey(seq)); err != nil || outcome.Seq != seq {
+		if outcome, _, err := findOutcome(db, testGroup, "store", buildCounterKey(seq)); err != nil || outcome.Seq != seq {
 			return fmt.Errorf("outcome of event %d is %d (%w)", seq, outcome.Seq, err)
 		}
 		return nil

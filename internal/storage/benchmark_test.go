@@ -141,7 +141,7 @@ func BenchmarkImport(b *testing.B) {
 		}
 	})
 	findOutcome := func(key eventlog.EventKey, expectedSeq uint64) {
-		if outcome, _, err := node.FindOutcome(0, "depot", key); err != nil || outcome.Seq != expectedSeq {
+		if outcome, _, err := findOutcome(node.DB, 0, "depot", key); err != nil || outcome.Seq != expectedSeq {
 			b.Fatalf("outcome of %v is %d (%v), expected %d", key, outcome.Seq, err, expectedSeq)
 		}
 	}
@@ -202,7 +202,7 @@ func BenchmarkSmallCommits(b *testing.B) {
 					index := int(float64(storeCount) * random.Float64() * random.Float64())
 					event, group := samples[random.IntN(len(samples))].Event, index%groupCount
 					event.ClientID, event.ID = samples[random.IntN(5)].ClientID, "k3J9xQ2mZp1."+strconv.FormatUint(heads[index].Seq, 10)
-					if _, isFound, err := node.FindOutcome(uint64(group), storeIDs[index], event.Key()); isFound || err != nil {
+					if _, isFound, err := findOutcome(node.DB, uint64(group), storeIDs[index], event.Key()); isFound || err != nil {
 						b.Fatalf("new event %v is found: %t, %v", event.Key(), isFound, err)
 					}
 					block := eventlog.NewBlock(heads[index], eventlog.NewRecord(&event).Bytes, 1)

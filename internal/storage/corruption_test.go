@@ -38,7 +38,7 @@ func TestBitFlipInAnyValueIsDetectedAndRepairedBySnapshot(t *testing.T) {
 		_, err = db.LoadGroups()
 		require.NoError(t, err)
 		for seq := uint64(1); seq <= 330; seq += 7 {
-			outcome, _, err := db.FindOutcome(testGroup, "store", buildCounterKey(seq))
+			outcome, _, err := findOutcome(db, testGroup, "store", buildCounterKey(seq))
 			require.True(t, outcome.Seq == seq || errors.Is(err, eventlog.ErrCorrupt), "event %d, key %q", seq, key)
 			blocks, err := db.ReadBlocks(testGroup, "store", seq-1, 1)
 			if !errors.Is(err, eventlog.ErrCorrupt) {
@@ -108,7 +108,7 @@ func FuzzInstallChunk(f *testing.F) {
 			return
 		}
 		require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Install: installer}}, true))
-		_, _, findErr := db.FindOutcome(testGroup, "store", buildCounterKey(1))
+		_, _, findErr := findOutcome(db, testGroup, "store", buildCounterKey(1))
 		_, readErr := db.ReadBlocks(testGroup, "store", 0, 1<<20)
 		for _, err := range []error{findErr, readErr, db.Verify(t.Context(), testGroup)} {
 			require.True(t, err == nil || errors.Is(err, eventlog.ErrCorrupt), "error: %v", err)

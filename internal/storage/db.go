@@ -61,6 +61,9 @@ type Options struct {
 	// entries move from memory to disk. It bounds the replay after a restart. The
 	// default is 32,768.
 	IndexFlushEventCount int
+	// SpanSize is the size of the records whose conflict keys are indexed together. It bounds
+	// the log that a lookup reads. The default is 4 MiB.
+	SpanSize int
 	// ActivePeriod is the time from a store's first use until Maintain compacts its
 	// tail and releases its memory. A store that is still being written gets up to four
 	// periods. The default is 30 s.
@@ -118,6 +121,7 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 		options: Options{
 			BlockSize:            cmp.Or(options.BlockSize, eventlog.TargetBlockSize),
 			IndexFlushEventCount: cmp.Or(options.IndexFlushEventCount, 32768),
+			SpanSize:             cmp.Or(options.SpanSize, 4<<20),
 			ActivePeriod:         cmp.Or(options.ActivePeriod, 30*time.Second),
 			MaxActiveSize:        cmp.Or(options.MaxActiveSize, 64<<20),
 			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 2*time.Second),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	smallOptions = Options{BlockSize: 2000, IndexFlushEventCount: 40, ActivePeriod: time.Second, CheckpointInterval: 500 * time.Millisecond, ChunkSize: 1000}
+	smallOptions = Options{BlockSize: 2000, SpanSize: 5000, IndexFlushEventCount: 40, ActivePeriod: time.Second, CheckpointInterval: 500 * time.Millisecond, ChunkSize: 1000}
 	startTime    = time.Unix(1_800_000_000, 0)
 )
 
@@ -135,4 +136,10 @@ func computeDigest(t testing.TB, db *DB) Digest {
 	digest, err := db.ComputeDigest(testGroup)
 	require.NoError(t, err)
 	return digest
+}
+
+func findOutcome(db *DB, group uint64, storeID string, key eventlog.EventKey) (_ eventlog.Outcome, isFound bool, _ error) {
+	batch := lookup.Batch{Events: []lookup.EventQuery{{Key: key}}}
+	err := db.RunLookup(group, storeID, &batch)
+	return batch.Events[0].Outcome, batch.Events[0].IsFound, err
 }

@@ -5,44 +5,23 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 const (
 	// A page holds the outcomes of up to 256 consecutive counters of one source.
 	pageShift = 8
-	// maxCounterLength keeps every counter, plus one, within 64 bits.
-	maxCounterLength = 19
 	// maxCachedSourceCount bounds the sources that a store keeps only to speed up lookups.
 	maxCachedSourceCount = 4096
 )
-
-// sourceKey identifies the events of one client whose IDs are <prefix>.<counter>.
-type sourceKey struct{ clientID, prefix string }
-
-// parseEventKey is injective: it accepts only decimal counters without leading zeros.
-func parseEventKey(key eventlog.EventKey) (_ sourceKey, counter uint64, hasCounter bool) {
-	separatorIndex := strings.LastIndexByte(key.ID, '.')
-	digits := key.ID[separatorIndex+1:]
-	if separatorIndex < 0 || digits == "" || len(digits) > maxCounterLength || len(digits) > 1 && digits[0] == '0' {
-		return sourceKey{}, 0, false
-	}
-	for _, digit := range []byte(digits) {
-		if digit < '0' || digit > '9' {
-			return sourceKey{}, 0, false
-		}
-		counter = counter*10 + uint64(digit-'0')
-	}
-	return sourceKey{key.ClientID, key.ID[:separatorIndex]}, counter, true
-}
 
 // indexedEvent is an outcome to be added to the index. Its strings may point into a block.
 type indexedEvent struct {
 	key        eventlog.EventKey
 	seq        uint64 // 0 for a tombstone
-	sourceKey  sourceKey
+	sourceKey  lookup.Source
 	counter    uint64
 	hasCounter bool
 	source     *source // set by resolveSources
@@ -50,19 +29,19 @@ type indexedEvent struct {
 
 func newIndexedEvent(key eventlog.EventKey, seq uint64) indexedEvent {
 	event := indexedEvent{key: key, seq: seq}
-	event.sourceKey, event.counter, event.hasCounter = parseEventKey(key)
+	event.sourceKey, event.counter, event.hasCounter = lookup.ParseEventKey(key)
 	return event
 }
 
 func appendIndexedEvents(events []indexedEvent, block eventlog.Block) ([]indexedEvent, error) {
-	err := visitRecords(block, func(key eventlog.EventKey, seq uint64) { events = append(events, newIndexedEvent(key, seq)) })
+	err := visitRecords(block, func(record *eventlog.Record) { events = append(events, newIndexedEvent(record.Key(), record.Seq)) })
 	return events, err
 }
 
 type pendingEntry struct{ counter, seq uint64 }
 
 type source struct {
-	key sourceKey
+	key lookup.Source
 	// storedLimit is the watermark: every counter on disk, tombstones included, is below it.
 	storedLimit uint64
 	// pending holds the outcomes that are not on disk, ordered by counter.
@@ -86,7 +65,7 @@ type memoryIndex struct {
 	storeID string
 	// isDiskEmpty says that the store has no watermark on disk.
 	isDiskEmpty bool
-	sources     map[sourceKey]*source
+	sources     map[lookup.Source]*source
 	// pendingSources lists the sources with pending outcomes, in a deterministic order.
 	pendingSources []*source
 	pendingCount   int
@@ -96,11 +75,11 @@ func (m *memoryIndex) estimateSize() int64 {
 	return int64(len(m.sources))*sourceSize + int64(m.pendingCount)*pendingEntrySize
 }
 
-func (m *memoryIndex) buildSourceKey(table byte, key sourceKey) []byte {
-	return m.reader.space.buildKey(table, m.storeID, key.clientID, key.prefix)
+func (m *memoryIndex) buildSourceKey(table byte, key lookup.Source) []byte {
+	return m.reader.space.buildKey(table, m.storeID, key.ClientID, key.Prefix)
 }
 
-func (m *memoryIndex) buildPageKey(key sourceKey, counter uint64) []byte {
+func (m *memoryIndex) buildPageKey(key lookup.Source, counter uint64) []byte {
 	return binary.BigEndian.AppendUint64(m.buildSourceKey(tablePage, key), counter>>pageShift)
 }
 
@@ -109,11 +88,11 @@ func (m *memoryIndex) buildOutcomeKey(key eventlog.EventKey) []byte {
 }
 
 // loadSource keeps the source in memory if isRequired or if there is room.
-func (m *memoryIndex) loadSource(key sourceKey, isRequired bool) (*source, error) {
+func (m *memoryIndex) loadSource(key lookup.Source, isRequired bool) (*source, error) {
 	if cached := m.sources[key]; cached != nil {
 		return cached, nil
 	}
-	loaded := &source{key: sourceKey{strings.Clone(key.clientID), strings.Clone(key.prefix)}}
+	loaded := &source{key: key.Clone()}
 	if !m.isDiskEmpty {
 		var err error
 		if loaded.storedLimit, _, err = m.readNumber(m.buildSourceKey(tableWatermark, key)); err != nil {
@@ -121,12 +100,16 @@ func (m *memoryIndex) loadSource(key sourceKey, isRequired bool) (*source, error
 		}
 	}
 	if isRequired || len(m.sources) < maxCachedSourceCount {
-		if m.sources == nil {
-			m.sources = map[sourceKey]*source{}
-		}
-		m.sources[loaded.key] = loaded
+		m.addSource(loaded)
 	}
 	return loaded, nil
+}
+
+func (m *memoryIndex) addSource(added *source) {
+	if m.sources == nil {
+		m.sources = map[lookup.Source]*source{}
+	}
+	m.sources[added.key] = added
 }
 
 func (m *memoryIndex) readNumber(key []byte) (number uint64, isFound bool, err error) {
@@ -134,14 +117,19 @@ func (m *memoryIndex) readNumber(key []byte) (number uint64, isFound bool, err e
 	if value == nil {
 		return 0, false, err
 	}
+	number, err = decodeNumber(value)
+	return number, true, err
+}
+
+func decodeNumber(value []byte) (uint64, error) {
 	decoder := decoder{data: value}
-	number = decoder.readUint()
-	return number, true, decoder.finish("index value")
+	number := decoder.readUint()
+	return number, decoder.finish("index value")
 }
 
 // find reads no key for a new event of a known source.
 func (m *memoryIndex) find(key eventlog.EventKey) (seq uint64, isFound bool, err error) {
-	if sourceKey, counter, hasCounter := parseEventKey(key); hasCounter {
+	if sourceKey, counter, hasCounter := lookup.ParseEventKey(key); hasCounter {
 		source, err := m.loadSource(sourceKey, false)
 		if err != nil {
 			return 0, false, err
@@ -189,7 +177,7 @@ func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
 			}
 			if event.seq > 0 {
 				// The strings would keep every decompressed block of a batch in memory.
-				event.key, event.sourceKey = eventlog.EventKey{}, sourceKey{}
+				event.key, event.sourceKey = eventlog.EventKey{}, lookup.Source{}
 			}
 		}
 	}
@@ -225,20 +213,21 @@ func (m *memoryIndex) raiseWatermark(batch *batch, source *source, counter uint6
 
 // writePending adds the pending outcomes to batch, at most once for each batch. They
 // stay in memory until clearPending, so that lookups find them in the meantime.
-func (m *memoryIndex) writePending(batch *batch) error {
+// It reads the pages that prefetched lacks.
+func (m *memoryIndex) writePending(batch *batch, prefetched map[string][]byte) error {
 	for _, source := range m.pendingSources {
 		for rest := source.pending; len(rest) > 0; {
 			pageNumber, key := rest[0].counter>>pageShift, m.buildPageKey(source.key, rest[0].counter)
-			var page []byte
-			var lastSeq uint64
-			if pageNumber<<pageShift < source.storedLimit {
+			page, isPrefetched := prefetched[string(key)]
+			if !isPrefetched && pageNumber<<pageShift < source.storedLimit {
 				var err error
 				if page, err = readValue(m.reader, key); err != nil {
 					return err
 				}
-				if lastSeq, _, err = scanPage(page, -1); err != nil {
-					return err
-				}
+			}
+			lastSeq, _, err := scanPage(page, -1)
+			if err != nil {
+				return err
 			}
 			for ; len(rest) > 0 && rest[0].counter>>pageShift == pageNumber; rest = rest[1:] {
 				page = binary.AppendVarint(append(page, byte(rest[0].counter)), int64(rest[0].seq-lastSeq))
@@ -262,22 +251,6 @@ func (m *memoryIndex) clearPending() {
 	}
 }
 
-// FindOutcome returns the outcome of an event, if an applied commit gave it one.
-// It may also report the commits of an Apply that is in progress.
-func (db *DB) FindOutcome(group uint64, storeID string, key eventlog.EventKey) (outcome eventlog.Outcome, isFound bool, err error) {
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
-	store := db.lockStore(db.getSpace(group), storeID)
-	defer store.mutex.Unlock()
-	if err = store.load(db); err == nil && !store.head.IsDeleted {
-		outcome.Seq, isFound, err = store.index.find(key)
-	}
-	if err != nil {
-		return eventlog.Outcome{}, false, wrapGroupError(group, fmt.Errorf("find event %q of client %q in store %q: %w", key.ID, key.ClientID, storeID, err))
-	}
-	return outcome, isFound, nil
-}
-
 // lockStore activates a store and locks its mutex.
 func (db *DB) lockStore(space space, storeID string) *activeStore {
 	for {
@@ -288,19 +261,4 @@ func (db *DB) lockStore(space space, storeID string) *activeStore {
 		}
 		store.mutex.Unlock()
 	}
-}
-
-// Index is the deduplication index of one store. It implements sequencer.Index.
-type Index struct {
-	db      *DB
-	group   uint64
-	storeID string
-}
-
-// Index returns the index of a store. It stays valid for the lifetime of db.
-func (db *DB) Index(group uint64, storeID string) Index { return Index{db, group, storeID} }
-
-// FindOutcome calls DB.FindOutcome.
-func (i Index) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	return i.db.FindOutcome(i.group, i.storeID, key)
 }

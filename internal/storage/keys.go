@@ -36,6 +36,7 @@ const (
 	tableConfState = 'c'
 	tableDirty     = 'd' // store
 	tableHead      = 'h' // store
+	tableConflict  = 'k' // store; or store, shard, last sequence number
 	tableSegment   = 'l' // store, last sequence number
 	tableOutcome   = 'o' // store, client, event ID
 	tablePage      = 'p' // store, client, ID prefix, page number

@@ -26,7 +26,7 @@ const (
 )
 
 // Maintain does a bounded amount of background work: it takes checkpoints, seals full
-// blocks and, once a store's Options.ActivePeriod has ended, compacts its tail,
+// blocks, indexes conflict keys and, once a store's Options.ActivePeriod has ended, compacts its tail,
 // writes its index and releases its memory. It changes no result of any read except
 // block boundaries.
 //
@@ -78,26 +78,30 @@ func (db *DB) maintainStore(store *activeStore) error {
 	if _, _, err := db.rewriteTail(store, false); err != nil {
 		return err
 	}
-	db.stateMutex.Lock()
-	defer db.stateMutex.Unlock()
+	if _, err := db.indexDueSpan(store); err != nil {
+		return err
+	}
 	store.mutex.Lock()
 	isDue := store.isIndexDue(&db.options)
 	store.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	return db.changeStore(store, func(batch *batch) error { return store.flushIndex(batch, true) })
+	pages := store.prefetchPages()
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return db.changeStore(store, func(batch *batch) error { return store.flushIndex(batch, pages, true) })
 }
 
 // flushIndex requires s.mutex.
-func (s *activeStore) flushIndex(batch *batch, isDirty bool) error {
+func (s *activeStore) flushIndex(batch *batch, pages map[string][]byte, isDirty bool) error {
 	s.head.indexedSeq = s.head.Seq
 	s.writeHead(batch, isDirty)
-	return s.index.writePending(batch)
+	return s.index.writePending(batch, pages)
 }
 
-// expireStore renews a store that is in use, or seals one of its blocks if it can. Otherwise
-// it releases the store, or renews it if it changed during its compaction.
+// expireStore renews a store that is in use, or seals a block or indexes a span if it can.
+// Otherwise it releases the store, or renews it if it changed during its compaction.
 func (db *DB) expireStore(store *activeStore) error {
 	db.stateMutex.Lock()
 	// Releasing and loading a store reads and writes about twenty keys, whatever it received meanwhile.
@@ -113,9 +117,14 @@ func (db *DB) expireStore(store *activeStore) error {
 		return err
 	}
 	compactedSeq, isSealed, err := db.rewriteTail(store, true)
-	if isSealed && err == nil {
+	isIndexed := false
+	if !isSealed && err == nil {
+		isIndexed, err = db.indexDueSpan(store)
+	}
+	if (isSealed || isIndexed) && err == nil {
 		return nil
 	}
+	pages := store.prefetchPages()
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	isClean := true
@@ -125,7 +134,7 @@ func (db *DB) expireStore(store *activeStore) error {
 			return nil
 		}
 		isClean = store.head.Seq == compactedSeq
-		return store.flushIndex(batch, !isClean)
+		return store.flushIndex(batch, pages, !isClean)
 	}))
 	if (isClean || err != nil) && !store.isBuffered {
 		// The mutex waits for lookups, which could otherwise read a half-applied deletion.
@@ -162,11 +171,14 @@ func (db *DB) changeStore(store *activeStore, change func(*batch) error) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if err != nil {
+		store.resetCount++
 		store.isLoaded = false // The next use undoes the change by loading the store again.
 		return err
 	}
 	if store.head.indexedSeq == store.head.Seq {
-		store.index.clearPending()
+		if store.index.clearPending(); store.index.sources == nil {
+			store.resetCount++
+		}
 	}
 	db.active.update(store, &db.options)
 	return nil
@@ -176,6 +188,9 @@ func (db *DB) changeStore(store *activeStore, change func(*batch) error) error {
 // shouldCompact, it merges the newest segments and returns the last sequence number
 // that needs no more work. It compresses without holding a lock.
 func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, isSealed bool, err error) {
+	if err := db.loadForMaintenance(store); err != nil {
+		return 0, false, err
+	}
 	run, err := db.readRun(store)
 	if err != nil || len(run.segments) == 0 {
 		return run.startSeq, false, err

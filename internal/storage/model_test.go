@@ -123,7 +123,7 @@ func (m *model) applyEntries() {
 }
 
 func (m *model) checkOutcome(storeID string, key eventlog.EventKey) {
-	outcome, isFound, err := m.db.Index(testGroup, storeID).FindOutcome(key)
+	outcome, isFound, err := findOutcome(m.db, testGroup, storeID, key)
 	if seq, isExpected := m.stores[storeID].outcomes[key]; err != nil || isFound != isExpected || outcome.Seq != seq {
 		m.t.Fatalf("outcome of %v in %q is %d, %t, %v; expected %d, %t", key, storeID, outcome.Seq, isFound, err, seq, isExpected)
 	}

@@ -116,11 +116,11 @@ func TestGroupLifecycle(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Value{{"b", []byte{}}, {"c", []byte("3")}}, values)
 
-	_, isFound, err := db.FindOutcome(testGroup, "store", buildCounterKey(1))
+	_, isFound, err := findOutcome(db, testGroup, "store", buildCounterKey(1))
 	require.NoError(t, err)
 	require.True(t, isFound)
 	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Tombstone: []byte("removed")}, {Group: testGroup, Remove: true}}, true))
-	_, isFound, err = db.FindOutcome(testGroup, "store", buildCounterKey(1))
+	_, isFound, err = findOutcome(db, testGroup, "store", buildCounterKey(1))
 	require.NoError(t, err)
 	require.False(t, isFound)
 	releaseStores(t, db)

@@ -120,8 +120,8 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 	return !l.isFull, nil
 }
 
-// visitRecords decompresses and verifies block, and passes the identity of each event to visit.
-func visitRecords(block eventlog.Block, visit func(key eventlog.EventKey, seq uint64)) error {
+// visitRecords decompresses and verifies block, and passes each record, with its Seq, to visit.
+func visitRecords(block eventlog.Block, visit func(*eventlog.Record)) error {
 	block, err := block.Decompress()
 	if err != nil {
 		return err
@@ -129,7 +129,8 @@ func visitRecords(block eventlog.Block, visit func(key eventlog.EventKey, seq ui
 	reader, seq := eventlog.NewReader(block.Data), block.Start.Seq
 	for reader.Next() {
 		seq++
-		visit(reader.Record.Key(), seq)
+		reader.Record.Seq = seq
+		visit(&reader.Record)
 	}
 	if reader.Err() != nil || seq != block.End.Seq {
 		return fmt.Errorf("block after seq %d has valid records up to seq %d, expected %d: %w", block.Start.Seq, seq, block.End.Seq, eventlog.ErrCorrupt)

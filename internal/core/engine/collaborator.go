@@ -1,17 +1,12 @@
 package engine
 
 import (
-	"errors"
-
+	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/core/replication"
-	"github.com/wistera/lineal/internal/core/sequencer"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/storage"
 )
 
-// collaborator implements leader.Cluster, leader.Stores and relay.Cluster, whose
-// methods are not part of the Engine's interface.
+// collaborator implements leader.Cluster and relay.Cluster, whose methods are not
+// part of the Engine's interface.
 type collaborator struct{ *Engine }
 
 func (c collaborator) Propose(partition, term uint64, command []byte) bool {
@@ -32,28 +27,8 @@ func (c collaborator) SendToRelay(nodeID uint64, batch *peerwire.LeaderBatch) {
 	c.outbox.getEnvelope(nodeID, func(open *peerwire.Envelope) bool { return open.LeaderBatch == nil }).LeaderBatch = batch
 }
 
-func (c collaborator) ReadHead(partition uint64, storeID string) (storage.Head, error) {
-	return c.config.DB.ReadHead(partition, storeID)
-}
-
-func (c collaborator) OpenIndex(partition uint64, storeID string) sequencer.Index {
-	return checkedIndex{c.config.DB.Index(partition, storeID), c.Host, partition}
-}
-
-// checkedIndex starts the repair of a replica whose index is damaged. Otherwise the
-// leader would refuse the affected device until the scrubber finds the damage.
-type checkedIndex struct {
-	sequencer.Index
-	host      *replication.Host
-	partition uint64
-}
-
-func (i checkedIndex) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	outcome, isFound, err := i.Index.FindOutcome(key)
-	if errors.Is(err, eventlog.ErrCorrupt) {
-		i.host.ReportDamage(i.partition, err)
-	}
-	return outcome, isFound, err
+func (c collaborator) ReadStore(read *leader.StoreRead) {
+	c.output.Reads = append(c.output.Reads, read)
 }
 
 func (c collaborator) FindPartition(storeID string) uint64 {

@@ -3,8 +3,7 @@
 // pass inputs to the Engine or its Relay, call Flush after each batch of inputs and
 // at Deadline, send the resulting messages and run the resulting disk tasks.
 //
-// The package reads no clock, and does I/O only by reading applied state from
-// storage. An Engine is not safe for concurrent use.
+// After New, an Engine reads no clock and does no I/O. It is not safe for concurrent use.
 package engine
 
 import (
@@ -63,6 +62,8 @@ type Output struct {
 	Messages []Message
 	// Tasks go to replication.Disk.Run and then to Engine.Complete.
 	Tasks []*replication.Task
+	// Reads run concurrently, up to leader.MaxStoreReadCount, and then go to Leader.CompleteStoreRead.
+	Reads []*leader.StoreRead
 	// Placement, if not nil, is a new map. It goes to StorePlacement, without urgency.
 	Placement *placement.Map
 	// Results answers Manager.Submit.
@@ -75,7 +76,7 @@ type Engine struct {
 	Host *replication.Host
 	// Manager accepts requests to change the membership. Only the Engine may pass it the Host's output.
 	Manager *placement.Manager
-	// Leader is exported for its statistics.
+	// Leader is exported for its statistics and reads.
 	Leader *leader.Leader
 	// Relay accepts this node's subscriptions and requests.
 	Relay *relay.Relay
@@ -120,7 +121,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	}
 	e.Manager = placement.NewManager(now, e.Host, placement.Config{Map: current, Self: config.Self, RebuildDelay: config.RebuildDelay, Logger: config.Logger})
 	e.Leader = leader.New(leader.Config{
-		Cluster: collaborator{e}, Stores: collaborator{e}, Sequencer: config.Sequencer, Random: random,
+		Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random,
 		Memory: cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())

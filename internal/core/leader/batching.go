@@ -61,7 +61,7 @@ func (l *Leader) releaseBatch(now time.Time, batch *pushBatch) {
 	batch.partition.batch = nil
 	for _, push := range batch.pushes[:batch.pushCount] {
 		// After the end of a subscription, its devices get a reset and push again.
-		if source := push.source; source.attachment.subscriptions[source.id] == source {
+		if source := push.source; source.isActive() {
 			l.executeDeviceInput(now, source, push.input)
 		}
 	}

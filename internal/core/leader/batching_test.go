@@ -23,13 +23,14 @@ type fixture struct {
 	t          *testing.T
 	now        time.Time
 	pushCounts map[uint64]uint64
+	reads      []*StoreRead
 	// commitSizes holds the number of events in each proposed commit.
 	commitSizes []int
 }
 
 func newFixture(t *testing.T, partitionCount uint64) *fixture {
 	f := &fixture{t: t, now: time.Unix(1, 0), pushCounts: map[uint64]uint64{}}
-	f.Leader = New(Config{Cluster: f, Stores: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), Memory: memory.NewAccount(10 << 20)})
+	f.Leader = New(Config{Cluster: f, Sequencer: sequencer.DefaultConfig(), Random: rand.New(rand.NewPCG(1, 2)), Memory: memory.NewAccount(10 << 20)})
 	for id := range partitionCount {
 		f.StartTerm(f.now, id, 1)
 		f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_Attach{Attach: &peerwire.Attach{Partition: id}}})
@@ -50,19 +51,19 @@ func (f *fixture) Propose(_, _ uint64, data []byte) bool {
 	return true
 }
 
-func (*fixture) StartRead(_, _ uint64)                      {}
-func (*fixture) IsCongested(uint64) bool                    { return false }
-func (f *fixture) Resign(_ uint64, err error)               { f.t.Fatal(err) }
-func (*fixture) FindLeader(uint64) *peerwire.Location       { return nil }
-func (*fixture) SendToRelay(uint64, *peerwire.LeaderBatch)  {}
-func (f *fixture) OpenIndex(uint64, string) sequencer.Index { return f }
+func (*fixture) StartRead(_, _ uint64)                     {}
+func (*fixture) IsCongested(uint64) bool                   { return false }
+func (f *fixture) Resign(_ uint64, err error)              { f.t.Fatal(err) }
+func (*fixture) FindLeader(uint64) *peerwire.Location      { return nil }
+func (*fixture) SendToRelay(uint64, *peerwire.LeaderBatch) {}
+func (f *fixture) ReadStore(read *StoreRead)               { f.reads = append(f.reads, read) }
 
-func (*fixture) ReadHead(_ uint64, storeID string) (storage.Head, error) {
-	return storage.Head{Cursor: eventlog.StartCursor(storeID)}, nil
-}
-
-func (*fixture) FindOutcome(eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	return eventlog.Outcome{}, false, nil
+// Flush also completes the reads, which find empty stores.
+func (f *fixture) Flush(now time.Time) {
+	for f.Leader.Flush(now); len(f.reads) > 0; f.Leader.Flush(now) {
+		f.CompleteStoreRead(now, f.reads[0])
+		f.reads = f.reads[1:]
+	}
 }
 
 func (f *fixture) receive(message *peerwire.RelayMessage) {

@@ -6,8 +6,8 @@
 // costs work only in a flush that follows its input or its deadline. All state
 // belongs to one Raft term and is discarded with it.
 //
-// The package reads no clock and does I/O only through Stores. A Leader is not safe
-// for concurrent use.
+// A Leader reads no clock and does no I/O: a store that needs the disk waits for a
+// StoreRead, and the others continue. A Leader is not safe for concurrent use.
 package leader
 
 import (
@@ -18,7 +18,6 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
-	"github.com/wistera/lineal/internal/storage"
 )
 
 // Cluster is what a Leader needs from its node. No method may call the Leader.
@@ -29,6 +28,8 @@ type Cluster interface {
 	// StartRead leads to a call of CompleteRead once every entry that was committed
 	// before this call is applied, unless the term ends first.
 	StartRead(partition, readID uint64)
+	// ReadStore leads to StoreRead.Run, away from the loop, and then to CompleteStoreRead.
+	ReadStore(read *StoreRead)
 	// IsCongested reports whether a partition's replication cannot keep up.
 	IsCongested(partition uint64) bool
 	// Resign ends this node's term, in which err has occurred.
@@ -39,16 +40,9 @@ type Cluster interface {
 	SendToRelay(nodeID uint64, batch *peerwire.LeaderBatch)
 }
 
-// Stores reads the applied state.
-type Stores interface {
-	ReadHead(partition uint64, storeID string) (storage.Head, error)
-	OpenIndex(partition uint64, storeID string) sequencer.Index
-}
-
 // Config holds the settings and collaborators of a Leader.
 type Config struct {
 	Cluster   Cluster
-	Stores    Stores
 	Sequencer sequencer.Config
 	Random    *rand.Rand
 	// Memory is the node's account. A push beyond its store's share is refused.
@@ -75,6 +69,9 @@ type Leader struct {
 	timers      timerHeap
 	// batches is ordered by age. It includes some that were released early.
 	batches []*pushBatch
+
+	queuedReads      []*StoreRead
+	runningReadCount int
 
 	sessions         map[uint64]*session // by node ID
 	dirtySessions    []*session
@@ -114,6 +111,7 @@ func (l *Leader) Flush(now time.Time) {
 		l.flushStore(now, l.dirtyStores[index])
 	}
 	l.dirtyStores = truncate(l.dirtyStores)
+	l.startStoreReads()
 	l.flushPartitions(now)
 	for _, dirty := range l.dirtySessions {
 		l.flushSession(dirty)

@@ -246,8 +246,8 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	case storage.StatusCommitted:
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
 			target.sequencer.Confirm()
-			target.eventRate.add(now, result.Head.Seq-target.headSeq)
-			target.headSeq = result.Head.Seq
+			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
+			target.head = result.Head
 			l.markStoreDirty(target)
 		}
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:

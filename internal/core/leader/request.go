@@ -57,11 +57,13 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return
 	}
-	if l.startSequencer(target) {
-		added.origin.ID = l.newID()
-		target.partition.appends[added.origin.ID] = added
-		target.sequencer.Append(now, added.origin, message.Decode())
-	}
+	target.awaitHead(now, func(now time.Time) {
+		if added.isPending() {
+			added.origin.ID = l.newID()
+			target.partition.appends[added.origin.ID] = added
+			l.startSequencer(target).Append(now, added.origin, message.Decode())
+		}
+	})
 }
 
 // answerAppend holds an answer that rests on what the log lacks until a majority has
@@ -138,9 +140,17 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 			}
 			if read.heldResponse != nil {
 				l.answerRequest(read, read.heldResponse)
-			} else if head, isUsable := l.readHead(owner, read.storeID); isUsable {
-				l.answerRequest(read, &peerwire.Response{HeadSeq: head.Seq, HeadHash: head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
+			} else {
+				l.answerHeadRead(owner, read)
 			}
 		}
+	}
+}
+
+func (l *Leader) answerHeadRead(owner *partition, read *request) {
+	if target := l.getStore(owner, read.storeID); !target.hasHead {
+		target.headWaiters = append(target.headWaiters, func(time.Time) { l.answerHeadRead(owner, read) })
+	} else if read.isPending() {
+		l.answerRequest(read, &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
 	}
 }

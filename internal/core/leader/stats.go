@@ -36,9 +36,16 @@ func (l *Leader) Stats() Stats {
 		stats.StoreCount += len(led.stores)
 	}
 	for _, active := range l.timers {
-		stats.QueueDepth += active.sequencer.QueueDepth()
+		stats.QueueDepth += active.getQueueDepth()
 	}
 	return stats
+}
+
+func (s *store) getQueueDepth() int {
+	if s.sequencer == nil {
+		return 0
+	}
+	return s.sequencer.QueueDepth()
 }
 
 // ListBusiestStores returns at most maxCount stores by descending event rate.
@@ -46,7 +53,7 @@ func (l *Leader) ListBusiestStores(now time.Time, maxCount int) []StoreActivity 
 	now = l.clock.AdvanceTime(now)
 	var busiest []StoreActivity
 	for _, active := range l.timers {
-		activity := StoreActivity{active.id, active.headSeq, active.sequencer.QueueDepth(), active.eventRate.getRate(now)}
+		activity := StoreActivity{active.id, active.head.Seq, active.getQueueDepth(), active.eventRate.getRate(now)}
 		index, _ := slices.BinarySearchFunc(busiest, activity, CompareActivity)
 		if index < maxCount {
 			busiest = slices.Insert(busiest, index, activity)[:min(len(busiest)+1, maxCount)]

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,9 +26,14 @@ type store struct {
 	isDirty       bool
 	deadline      time.Time
 	timerIndex    int
-	headSeq       uint64
 	eventRate     rateMeter
 	pacer         pacer
+
+	// head is confirmed. Until hasHead, the store has no sequencer and its subscribers have no reset.
+	head               eventlog.Cursor
+	hasHead, isReading bool
+	headWaiters        []func(now time.Time)
+	headRetryTime      time.Time
 }
 
 type subscription struct {
@@ -42,6 +46,8 @@ type subscription struct {
 func (s *subscription) getOrigin(connectionID uint64) sequencer.Origin {
 	return sequencer.Origin{NodeID: s.attachment.session.nodeID, ID: connectionID}
 }
+
+func (s *subscription) isActive() bool { return s.attachment.subscriptions[s.id] == s }
 
 func remove[T comparable](values []T, removed T) []T {
 	return slices.DeleteFunc(values, func(value T) bool { return value == removed })
@@ -65,27 +71,13 @@ func (l *Leader) markStoreDirty(target *store) {
 	}
 }
 
-// readHead returns the applied head of a store. If isUsable is false, the store was
-// deleted or its partition has failed, and its subscribers and requests will be told.
-func (l *Leader) readHead(owner *partition, storeID string) (head eventlog.Cursor, isUsable bool) {
-	stored, err := l.config.Stores.ReadHead(owner.id, storeID)
-	if err != nil {
-		l.failPartition(owner, fmt.Errorf("read the head of store %q: %w", storeID, err))
-	} else if stored.IsDeleted {
-		l.closeDeletedStore(owner, storeID)
+// startSequencer returns the Sequencer of target, whose head must be known, for new input.
+func (l *Leader) startSequencer(target *store) *sequencer.Sequencer {
+	if target.sequencer == nil {
+		target.sequencer = sequencer.New(l.config.Sequencer, target.partition.term, target.head)
 	}
-	return stored.Cursor, err == nil && !stored.IsDeleted
-}
-
-// startSequencer reports whether target has a Sequencer.
-func (l *Leader) startSequencer(target *store) bool {
-	if owner := target.partition; target.sequencer == nil {
-		if head, isUsable := l.readHead(owner, target.id); isUsable {
-			target.sequencer = sequencer.New(l.config.Sequencer, owner.term, head, l.config.Stores.OpenIndex(owner.id, target.id))
-			target.headSeq = head.Seq
-		}
-	}
-	return target.sequencer != nil
+	l.markStoreDirty(target)
+	return target.sequencer
 }
 
 func (l *Leader) subscribe(attached *attachment, id uint64, storeID string) {
@@ -138,16 +130,28 @@ func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *
 		}}})
 		return
 	}
-	if l.startSequencer(target) {
-		target.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
-		l.markStoreDirty(target)
+	if target.hasHead {
+		l.sequenceDeviceInput(now, source, input)
+	} else if input.GetMessage().GetPush() != nil { // Without a sequencer, there is no offer to answer.
+		target.awaitHead(now, func(now time.Time) {
+			if source.isActive() {
+				l.sequenceDeviceInput(now, source, input)
+			}
+		})
 	}
+}
+
+func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+	origin := source.getOrigin(input.GetConnectionId())
+	l.startSequencer(source.store).Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
 }
 
 func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
 	if target.sequencer != nil {
 		target.sequencer.Disconnect(origin)
 		l.markStoreDirty(target)
+	} else if len(target.headWaiters) > 0 {
+		target.headWaiters = append(target.headWaiters, func(time.Time) { l.disconnectOrigin(target, origin) })
 	}
 }
 
@@ -164,6 +168,11 @@ func (l *Leader) sendUpdate(target *subscription, update *wire.Update) {
 // flushStore keeps target marked as dirty while it runs, so it is not listed again.
 func (l *Leader) flushStore(now time.Time, target *store) {
 	if target.partition.stores[target.id] != target {
+		return
+	}
+	if !target.hasHead {
+		l.timers.setDeadline(target, l.readHead(now, target))
+		target.isDirty = false
 		return
 	}
 	if target.sequencer != nil {
@@ -188,6 +197,9 @@ func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer
 	for _, commit := range effects.Commits {
 		l.queueCommit(now, target, commit)
 	}
+	if effects.Lookup != nil {
+		l.queueStoreRead(target, effects.Lookup)
+	}
 	if effects.Update != nil {
 		for _, subscriber := range target.subscriptions {
 			if subscriber.hasReset {
@@ -209,7 +221,6 @@ func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer
 
 func (l *Leader) sendResets(target *store) {
 	if target.partition.isClosing() {
-		// The replica may already be gone from this node, and its head with it.
 		return
 	}
 	var reset *wire.Update
@@ -220,11 +231,7 @@ func (l *Leader) sendResets(target *store) {
 		if reset == nil && target.sequencer != nil {
 			reset = target.sequencer.Snapshot()
 		} else if reset == nil {
-			head, isUsable := l.readHead(target.partition, target.id)
-			if !isUsable {
-				return
-			}
-			reset = &wire.Update{ResetTerm: target.partition.term, HeadSeq: head.Seq, HeadHash: head.Hash}
+			reset = &wire.Update{ResetTerm: target.partition.term, HeadSeq: target.head.Seq, HeadHash: target.head.Hash}
 		}
 		subscriber.hasReset = true
 		l.sendUpdate(subscriber, reset)

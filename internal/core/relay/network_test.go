@@ -30,12 +30,13 @@ const (
 // network joins one Relay to the Leaders of the nodes 1 and 2. They share one log
 // and one database in the place of Raft.
 type network struct {
-	t       *testing.T
-	now     time.Time
-	random  *rand.Rand
-	db      *storage.DB
-	relay   *relay.Relay
-	leaders map[uint64]*leader.Leader
+	completions []func() // of disk reads
+	t           *testing.T
+	now         time.Time
+	random      *rand.Rand
+	db          *storage.DB
+	relay       *relay.Relay
+	leaders     map[uint64]*leader.Leader
 
 	leaderID, term, lastIndex         uint64
 	unapplied                         []*raftpb.Entry
@@ -54,7 +55,7 @@ func newNetwork(t *testing.T, seed uint64) *network {
 	n.relay = relay.New(n, n.random.Uint64())
 	for _, nodeID := range []uint64{1, 2} {
 		side := leaderSide{n, nodeID}
-		n.leaders[nodeID] = leader.New(leader.Config{Cluster: side, Stores: side, Sequencer: sequencer.DefaultConfig(), Random: n.random, Memory: memory.NewAccount(8 << 10)})
+		n.leaders[nodeID] = leader.New(leader.Config{Cluster: side, Sequencer: sequencer.DefaultConfig(), Random: n.random, Memory: memory.NewAccount(8 << 10)})
 	}
 	n.elect(1)
 	return n
@@ -92,6 +93,9 @@ func (n *network) run(duration time.Duration) {
 			if isDelayed || n.random.Float64() < n.copyRate {
 				n.inTransit = append(n.inTransit, deliver)
 			}
+		}
+		for ; len(n.completions) > 0; n.completions = n.completions[1:] {
+			n.completions[0]()
 		}
 		n.applyEntries()
 		n.relay.Flush(n.now)
@@ -165,12 +169,9 @@ func (s leaderSide) SendToRelay(_ uint64, batch *peerwire.LeaderBatch) {
 	s.transmit(func() { s.relay.Receive(s.now, s.nodeID, batch) })
 }
 
-func (s leaderSide) ReadHead(partition uint64, storeID string) (storage.Head, error) {
-	return s.db.ReadHead(partition, storeID)
-}
-
-func (s leaderSide) OpenIndex(partition uint64, storeID string) sequencer.Index {
-	return s.db.Index(partition, storeID)
+func (s leaderSide) ReadStore(read *leader.StoreRead) {
+	read.Run(s.db)
+	s.completions = append(s.completions, func() { s.leaders[s.nodeID].CompleteStoreRead(s.now, read) })
 }
 
 // subscriber fails the test if updates have a gap or the head regresses.

@@ -39,6 +39,10 @@ func (d *Disk) Run(task *Task) {
 		for _, operation := range task.snapshots {
 			operation.run(d)
 		}
+	default:
+		for _, item := range task.loads {
+			d.db.LoadState(item.group, item.missing)
+		}
 	}
 }
 
@@ -86,7 +90,9 @@ func (d *Disk) writeLogs(task *Task) error {
 func (d *Disk) applyEntries(task *Task) (err error) {
 	requests := make([]storage.ApplyRequest, len(task.applies))
 	for index, item := range task.applies {
-		requests[index] = storage.ApplyRequest{Group: item.group, Entries: item.entries, Applied: getEntryID(item.getLastEntry()), ConfState: item.confState}
+		requests[index] = storage.ApplyRequest{
+			Group: item.group, Entries: item.entries, Applied: getEntryID(item.getLastEntry()), ConfState: item.confState, MayDefer: !item.wasDeferred,
+		}
 		if item.group == MetadataGroup {
 			if item.values, err = decodeValues(item.entries); err != nil {
 				return err
@@ -106,8 +112,11 @@ func (d *Disk) applyEntries(task *Task) (err error) {
 		task.applies[slices.IndexFunc(task.applies, func(item *applyItem) bool { return item.group == group })].damage = err
 	}
 	for _, item := range task.applies {
+		if item.damage == nil {
+			item.missing, requests = requests[0].Missing, requests[1:]
+		}
 		item.checkpointIndex = d.db.GetCheckpointIndex(item.group)
-		if item.getLastEntry().GetType() == checkpointEntryType && item.damage == nil {
+		if item.getLastEntry().GetType() == checkpointEntryType && item.damage == nil && len(item.missing) == 0 {
 			digest, err := d.db.ComputeDigest(item.group)
 			item.hash, item.damage = digest.Hash, err
 		}

@@ -23,8 +23,10 @@ const (
 	FetchLane
 	// SnapshotLane reads and stages snapshots.
 	SnapshotLane
+	// FirstLoadLane and the later lanes read what the apply lane would have to wait for.
+	FirstLoadLane
 	// LaneCount is the number of lanes.
-	LaneCount
+	LaneCount = FirstLoadLane + 4
 )
 
 // Task is a batch of disk work for many groups. A lane has at most one outstanding
@@ -38,6 +40,7 @@ type Task struct {
 	nodeRecord *nodeRecord
 	writes     []writeItem
 	applies    []*applyItem
+	loads      []*applyItem
 	fetches    []*fetchItem
 	snapshots  []snapshotOperation
 
@@ -73,7 +76,10 @@ type applyItem struct {
 	group     uint64
 	entries   []*raftpb.Entry
 	confState *raftpb.ConfState
+	// An item that needs the disk is deferred once, and waits while isLoading.
+	wasDeferred, isLoading bool
 	// Set by Disk.Run.
+	missing         []storage.MissingState
 	values          []storage.Value
 	hash            uint64
 	checkpointIndex uint64
@@ -81,6 +87,10 @@ type applyItem struct {
 }
 
 func (a *applyItem) getLastEntry() *raftpb.Entry { return a.entries[len(a.entries)-1] }
+
+func (a *applyItem) canGrow() bool {
+	return !a.wasDeferred && a.getLastEntry().GetType() == raftpb.EntryNormal
+}
 
 type fetchItem struct {
 	replica   *replica
@@ -96,6 +106,7 @@ type lanes struct {
 	running          [LaneCount]*Task
 	writes           []writeItem
 	applyingReplicas []*replica
+	loads            []*applyItem
 	fetches          []*fetchItem
 	snapshots        []snapshotOperation
 	// barrierCounts counts the unfinished barrier writes of each group.
@@ -136,7 +147,7 @@ func (h *Host) queueApplies(r *replica, entries []*raftpb.Entry) {
 		h.lanes.applyingReplicas = append(h.lanes.applyingReplicas, r)
 	}
 	for _, entry := range entries {
-		if count := len(r.pendingApplies); count == 0 || r.pendingApplies[count-1].getLastEntry().GetType() != raftpb.EntryNormal {
+		if count := len(r.pendingApplies); count == 0 || !r.pendingApplies[count-1].canGrow() {
 			r.pendingApplies = append(r.pendingApplies, &applyItem{replica: r, group: r.group})
 		}
 		item := r.pendingApplies[len(r.pendingApplies)-1]
@@ -166,6 +177,10 @@ func (h *Host) startTasks() {
 	}
 	if l.running[ApplyLane] == nil && len(l.applyingReplicas) > 0 {
 		h.startApplyTask()
+	}
+	if offset := slices.Index(l.running[FirstLoadLane:], nil); offset >= 0 && len(l.loads) > 0 {
+		h.startTask(&Task{Lane: FirstLoadLane + offset, loads: l.loads})
+		l.loads = nil
 	}
 	if l.running[FetchLane] == nil && len(l.fetches) > 0 {
 		count := min(len(l.fetches), maxFetchCount)
@@ -216,7 +231,7 @@ func (h *Host) isApplying(r *replica) bool {
 func (h *Host) startApplyTask() {
 	task := &Task{Lane: ApplyLane}
 	h.lanes.applyingReplicas = slices.DeleteFunc(h.lanes.applyingReplicas, func(r *replica) bool {
-		if len(r.pendingApplies) > 0 {
+		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
 		}
@@ -249,6 +264,9 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	h.output.Applied = append(h.output.Applied, task.results...)
 	for _, item := range task.applies {
 		h.completeApply(item)
+	}
+	for _, item := range task.loads {
+		item.isLoading, item.missing = false, nil
 	}
 	for _, item := range task.fetches {
 		h.completeFetch(item)
@@ -291,6 +309,10 @@ func (h *Host) completeApply(item *applyItem) {
 	if r.isClosed {
 		return
 	}
+	if len(item.missing) > 0 {
+		h.deferApply(item)
+		return
+	}
 	r.applied = getEntryID(item.getLastEntry())
 	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: item.entries})
 	if len(item.values) > 0 {
@@ -301,6 +323,16 @@ func (h *Host) completeApply(item *applyItem) {
 	if item.getLastEntry().GetType() == checkpointEntryType {
 		h.publishDigest(r, r.applied.Index, item.hash)
 	}
+}
+
+// deferApply lets item's group wait for a load lane, so that the other groups do not wait for its reads.
+func (h *Host) deferApply(item *applyItem) {
+	r := item.replica
+	if len(r.pendingApplies) == 0 {
+		h.lanes.applyingReplicas = append(h.lanes.applyingReplicas, r)
+	}
+	item.wasDeferred, item.isLoading = true, true
+	r.pendingApplies, h.lanes.loads = slices.Insert(r.pendingApplies, 0, item), append(h.lanes.loads, item)
 }
 
 func (h *Host) completeFetch(item *fetchItem) {

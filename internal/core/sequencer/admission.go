@@ -24,7 +24,7 @@ func (s *Sequencer) admitWaitingChains(now time.Time) {
 		s.proposeUnblockedItems(c)
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
-		case s.rejectChain(c):
+		case s.awaitLogCheck(c) || s.rejectChain(c):
 		case c.isEvicted || (now.Before(c.link.admissionTime) && !c.isAppend):
 			s.deferChain(now, c)
 		case s.isSlow(now, c):
@@ -59,12 +59,19 @@ func (s *Sequencer) proposeUnblockedItems(c *chain) {
 // rejectChain gives c a plain rejection if it is not to be queued.
 func (s *Sequencer) rejectChain(c *chain) bool {
 	first, policy := c.items[c.queuedCount], s.config.Policy
-	isFarBehind := s.head.Seq-first.baseSeq > s.config.MaxLagEventCount && c.lastOfferNumber == 0 && c.queuedCount == 0
+	conflictSeq, _ := s.findItemConflict(first)
+	if conflictSeq == 0 || conflictSeq > s.proposedHead.Seq {
+		conflictSeq = s.proposedHead.Seq // The conflict is with the queue.
+	}
+	// An offer would make the device pull up to the head. Only an offer ensures progress, though.
+	isOldConflict := s.proposedHead.Seq-conflictSeq > s.config.OldConflictEventCount && !c.link.wasRejected
+	isFarBehind := (isOldConflict || s.head.Seq-first.baseSeq > s.config.MaxLagEventCount) && c.lastOfferNumber == 0 && c.queuedCount == 0
 	if first.scope.IsEmpty() || (!isFarBehind && policy != PolicyRetry && policy != PolicyBackoff) {
 		return false
 	}
 	s.config.Counters.RejectionCount++
-	restart := &wire.Restart{Code: wire.CodeServerAhead, MinSeq: s.proposedHead.Seq}
+	c.link.wasRejected = true
+	restart := &wire.Restart{Code: wire.CodeServerAhead, MinSeq: conflictSeq}
 	if policy == PolicyBackoff {
 		c.link.missCount++
 		limitMs := uint64(50) << min(c.link.missCount, 6)

@@ -8,10 +8,21 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// deferredAppend waits for the confirmation of earlier proposals.
-type deferredAppend struct {
+// pendingAppend is a decoded request without an answer.
+type pendingAppend struct {
 	from    Origin
 	request AppendRequest
+	records []eventlog.Record
+	// scope is the union of the scopes of a push, and empty for an import.
+	scope eventlog.Scope
+	check logCheck
+}
+
+func (p *pendingAppend) getSize() int {
+	if block := p.request.Import; block != nil {
+		return block.PlainSize
+	}
+	return len(p.request.Records)
 }
 
 // Append handles an atomic push or one block of an import.
@@ -21,13 +32,24 @@ func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
 		s.reply(from, AppendResult{Status: AppendInvalid, Message: err.Error()})
 		return
 	}
-	if s.rejectDuplicateRecords(from, records) {
-		return
+	pending := &pendingAppend{from: from, request: request, records: records, scope: eventlog.Scope{}}
+	for index := 0; index < len(records) && request.Import == nil && !pending.scope.IsWholeStore(); index++ {
+		if pending.scope = append(pending.scope, records[index].ConflictKeys...); records[index].ConflictKeys.IsWholeStore() {
+			pending.scope = nil
+		}
 	}
-	if request.Import != nil {
-		s.appendImport(from, *request.Import, records)
-	} else {
-		s.appendPush(now, from, request, records)
+	if !s.holdAppend(pending) {
+		s.executeAppend(now, pending)
+	}
+}
+
+func (s *Sequencer) executeAppend(now time.Time, pending *pendingAppend) {
+	switch {
+	case s.rejectDuplicateRecords(pending.from, pending.records):
+	case pending.request.Import != nil:
+		s.appendImport(pending.from, *pending.request.Import, pending.records)
+	default:
+		s.appendPush(now, pending)
 	}
 }
 
@@ -83,7 +105,8 @@ func (s *Sequencer) rejectAppend(from Origin, turnToken string) {
 	s.replyAfterConfirmation(from, AppendResult{Status: AppendServerAhead, HeadSeq: s.proposedHead.Seq, Turn: turnToken})
 }
 
-func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest, records []eventlog.Record) {
+func (s *Sequencer) appendPush(now time.Time, pending *pendingAppend) {
+	from, request, records, scope := pending.from, pending.request, pending.records, pending.scope
 	if request.BaseSeq > s.head.Seq {
 		s.reply(from, AppendResult{Status: AppendBaseUnknown})
 		return
@@ -92,17 +115,12 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 		return
 	}
-	link, items, scope := s.links.getLink(now, records[0].ClientID), make([]*item, len(records)), eventlog.Scope{}
-	isStale := false
+	link, items := s.links.getLink(now, records[0].ClientID), make([]*item, len(records))
 	for index, record := range records {
 		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq}
-		isStale = isStale || s.history.hasConflict(record.ConflictKeys, request.BaseSeq, noChain)
-		if !scope.IsWholeStore() {
-			if scope = append(scope, record.ConflictKeys...); record.ConflictKeys.IsWholeStore() {
-				scope = nil
-			}
-		}
 	}
+	conflictSeq, _ := s.findConflict(scope, request.BaseSeq, nil, &pending.check)
+	isStale := conflictSeq > 0
 	held, turnScope := s.redeemTurn(now, request.Turn, link), scope
 	if held != nil && !held.scopes.covers(scope) {
 		// The replay chose other keys and may do so each time, so only the whole store ensures progress.
@@ -127,7 +145,7 @@ func (s *Sequencer) appendPush(now time.Time, from Origin, request AppendRequest
 		s.addItems(c, items)
 	case !s.canPropose() && held == nil:
 		s.unproposedSize += len(request.Records)
-		s.deferred = append(s.deferred, deferredAppend{from, request})
+		s.deferred = append(s.deferred, pending)
 	default:
 		s.proposeAppend(from, items)
 		link.recordProgress()
@@ -151,19 +169,22 @@ func (s *Sequencer) retryDeferredAppends(now time.Time) {
 		retried := s.deferred[0]
 		s.deferred = slices.Delete(s.deferred, 0, 1)
 		s.unproposedSize -= len(retried.request.Records)
-		s.Append(now, retried.from, retried.request)
+		if !s.holdAppend(retried) {
+			s.executeAppend(now, retried)
+		}
 	}
 }
 
 // withdrawAppends forgets the requests from matching origins that wait for an answer.
 func (s *Sequencer) withdrawAppends(isMatch func(Origin) bool) {
-	s.deferred = slices.DeleteFunc(s.deferred, func(waiting deferredAppend) bool {
+	s.deferred = slices.DeleteFunc(s.deferred, func(waiting *pendingAppend) bool {
 		if isMatch(waiting.from) {
 			s.unproposedSize -= len(waiting.request.Records)
 		}
 		return isMatch(waiting.from)
 	})
 	s.withdrawTurns(isMatch)
+	s.withdrawHeldInputs(isMatch)
 }
 
 // appendImport proposes block as a commit of its own, so that it is stored as it is.
@@ -192,6 +213,6 @@ func (s *Sequencer) appendImport(from Origin, block eventlog.Block, records []ev
 	s.effects.Commits = append(s.effects.Commits, commit)
 	s.proposedHead, s.reorderedSeq = block.End, block.End.Seq
 	s.proposedSize += block.PlainSize
-	s.recordWrite(block.End.Seq, noChain, nil)
+	s.recordImport(block.End.Seq)
 	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
 }

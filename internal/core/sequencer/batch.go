@@ -78,7 +78,9 @@ func (s *Sequencer) proposeFirstItem(c *chain) {
 			delete(s.chains, c.origin)
 		}
 	}
-	s.proposeItem(first, c.id)
+	if s.proposeItem(first, c.id); !first.record.IsTombstone() {
+		c.addOwnSeq(s.proposedHead.Seq, first.baseSeq)
+	}
 }
 
 // canProposeNext reports whether the first item of c may be proposed now. An
@@ -112,7 +114,7 @@ func (s *Sequencer) Confirm() {
 
 	wasQueued := slices.ContainsFunc(confirmed.items, func(done *item) bool { return done.ref != 0 })
 	for _, done := range confirmed.items {
-		delete(s.proposed, done.record.Key())
+		s.confirmOutcome(done.record.Key(), done.record.Bytes)
 		s.proposedSize -= len(done.record.Bytes)
 		if done.ref != 0 {
 			s.changes.AddConfirmQueued(done.ref)
@@ -128,7 +130,7 @@ func (s *Sequencer) Confirm() {
 	}
 	if len(confirmed.imported) > 0 {
 		for _, key := range confirmed.imported {
-			delete(s.proposed, key)
+			s.confirmOutcome(key, nil)
 		}
 		s.proposedSize -= confirmed.commit.Block.PlainSize
 		s.needsReset = true

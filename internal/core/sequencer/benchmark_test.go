@@ -12,8 +12,6 @@ import (
 // 250 devices have pushed keyed events, and answer no offer until they have caught up.
 func BenchmarkFlushWithOverdueChains(b *testing.B) {
 	store := newTestStore()
-	store.head.Seq = 1
-	store.startTerm(2)
 	s, now := store.sequencer, store.now
 	push := func(clientID string, chain, baseSeq uint64, events ...string) {
 		message := &wire.Push{Chain: chain, BaseSeq: baseSeq}
@@ -21,11 +19,11 @@ func BenchmarkFlushWithOverdueChains(b *testing.B) {
 			message.Versions = append(message.Versions, &wire.Version{Index: uint64(index), Record: parseEvent(clientID, text)})
 		}
 		s.Receive(now, store.getOrigin(clientID), clientID, 50*time.Millisecond, &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: message}})
-		for range s.Flush(now).Commits {
-			s.Confirm()
+		for hasInput := true; hasInput; {
+			hasInput = store.completeEffects(b, s.Flush(now))
 		}
 	}
-	store.getOrigin("live")
+	push("first", 1, 0, "whole-store")
 	for deviceIndex := range 250 {
 		var events []string
 		for eventIndex := range 8 {
@@ -36,6 +34,6 @@ func BenchmarkFlushWithOverdueChains(b *testing.B) {
 	now = now.Add(10 * time.Second)
 	for chain := uint64(1); b.Loop(); chain++ {
 		now = now.Add(time.Millisecond)
-		push("live", chain, s.head.Seq, fmt.Sprintf("e%d:live", chain))
+		push("live", chain, s.head.Seq, fmt.Sprintf("e.%d:live", chain))
 	}
 }

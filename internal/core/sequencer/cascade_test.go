@@ -66,7 +66,7 @@ func TestCascadeKeepsUpWithLoad(t *testing.T) {
 				s.Receive(now, Origin{ID: uint64(index)}, fmt.Sprint("device", index), 50*time.Millisecond, message)
 			}
 		}
-		for hasCommits := true; hasCommits; {
+		for hasInput := true; hasInput; {
 			effects := s.Flush(now)
 			if effects.Update != nil {
 				broadcast(effects.Update)
@@ -74,10 +74,7 @@ func TestCascadeKeepsUpWithLoad(t *testing.T) {
 			for _, message := range effects.Messages {
 				require.NoError(t, devices[message.To.ID].Receive(now, message.Message))
 			}
-			for range effects.Commits {
-				s.Confirm()
-			}
-			hasCommits = len(effects.Commits) > 0
+			hasInput = store.completeEffects(t, effects)
 		}
 	}
 	require.Equal(t, deviceCount*loadRoundCount, confirmedCount)

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 // supersededDelay keeps two clones of a device from superseding each other for ever.
@@ -30,6 +30,7 @@ type item struct {
 	baseSeq       uint64
 	isSpeculative bool
 	wasWidened    bool
+	check         logCheck
 	// supersededCount counts the earlier attempts at the event that gave way to a later one.
 	supersededCount int
 
@@ -64,6 +65,8 @@ type chain struct {
 	firstIndex                   uint64
 	queuedCount                  int
 	size, queuedSize, stagedSize int
+	// ownSeqs holds the chain's events in the log. Its later events were replayed on them.
+	ownSeqs lookup.SeqSet
 
 	offers          []offer // outstanding, oldest first
 	lastOfferNumber uint64
@@ -207,16 +210,6 @@ func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
 	}
 	s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: s.proposedHead.Seq, Duplicates: duplicates})
 	return true
-}
-
-func (s *Sequencer) findOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	if outcome, isProposed := s.proposed[key]; isProposed {
-		return outcome, true, nil
-	}
-	if planted.IsActive(planted.NoDeduplicationAfterFailover) && s.term > 2 {
-		return eventlog.Outcome{}, false, nil
-	}
-	return s.index.FindOutcome(key)
 }
 
 func (s *Sequencer) addItems(c *chain, items []*item) {

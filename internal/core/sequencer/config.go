@@ -32,11 +32,14 @@ type Config struct {
 	MaxProposedSize int
 	// GenerationKeyCount bounds each of the two generations of remembered conflict keys.
 	GenerationKeyCount int
-	// MaxKeyIndexSize bounds the remembered conflict keys of all stores of a node, in bytes.
+	// MaxKeyIndexSize bounds the remembered conflict keys and counter limits of all stores of a node, in bytes.
 	MaxKeyIndexSize int
 	// MaxLagEventCount is the distance from the head beyond which a conflicting
 	// push gets a plain rejection.
 	MaxLagEventCount uint64
+	// OldConflictEventCount is the distance from the head to a push's latest conflict beyond which
+	// it gets one plain rejection, so that its author pulls only up to that conflict.
+	OldConflictEventCount uint64
 	// MaxOfferCount bounds the outstanding offers of a device, except those that start at an earlier event.
 	MaxOfferCount int
 	// OfferInterval is the least time between two outstanding offers of a device.
@@ -67,7 +70,7 @@ func DefaultConfig() Config {
 		Policy:           PolicyQueue,
 		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
-		MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
+		OldConflictEventCount: 1000, MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond, UrgentInterval: 500 * time.Millisecond,
 		GroupFactor: 1.5, GroupRoundCount: 3, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},

@@ -50,30 +50,29 @@ func (s *Sequencer) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
 	for _, key := range scope {
 		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID)
 	}
-	if len(h.current) >= s.config.GenerationKeyCount {
+	if len(h.current) >= s.config.GenerationKeyCount && s.canDropGeneration() {
 		account.dropGeneration(&h.keyIndex)
 	}
 	account.enforceLimit(s.config.MaxKeyIndexSize)
 }
 
-// hasConflict reports whether scope may depend on an event after baseSeq that is
-// not part of the chain chainID.
-func (h *writeHistory) hasConflict(scope eventlog.Scope, baseSeq, chainID uint64) bool {
-	switch {
-	case scope.IsEmpty() || h.anyScope.findForeignSeq(chainID) <= baseSeq:
-		return false
-	case scope.IsWholeStore() || baseSeq < h.horizonSeq || h.wholeStore.findForeignSeq(chainID) > baseSeq:
-		return true
-	}
+// recordImport leaves the keys of the events up to lastSeq to lookups, so that an import does not pay for them.
+func (s *Sequencer) recordImport(lastSeq uint64) {
+	s.history.anyScope = s.history.anyScope.add(lastSeq, noChain)
+	s.config.Counters.keys.dropKeys(&s.history.keyIndex, lastSeq)
+}
+
+// findLastWrite returns the latest remembered event that the keys of scope depend on and that is
+// not part of the chain chainID, or 0.
+func (h *writeHistory) findLastWrite(scope eventlog.Scope, chainID uint64) uint64 {
 	if planted.IsActive(planted.IgnoreConflictKey) {
 		scope = scope[1:]
 	}
+	seq := h.wholeStore.findForeignSeq(chainID)
 	for _, key := range scope {
-		if h.findWrite(xxh3.HashString(key)).findForeignSeq(chainID) > baseSeq {
-			return true
-		}
+		seq = max(seq, h.findWrite(xxh3.HashString(key)).findForeignSeq(chainID))
 	}
-	return false
+	return seq
 }
 
 // scopeSet is the union of the scopes of some events. The zero value is empty.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 // Origin identifies a device connection or an append request in the cluster.
@@ -11,13 +12,6 @@ type Origin struct {
 	NodeID uint64
 	// ID is unique among that node's connections and requests, across restarts too.
 	ID uint64
-}
-
-// Index reads the deduplication state of the applied log.
-type Index interface {
-	// FindOutcome returns the outcome of key, if it has one. It must reflect every
-	// commit for which Sequencer.Confirm was called.
-	FindOutcome(key eventlog.EventKey) (outcome eventlog.Outcome, isFound bool, err error)
 }
 
 // AppendRequest is an atomic push that cannot replay tentative events: an HTTP
@@ -95,4 +89,6 @@ type Effects struct {
 	Update   *wire.Update
 	Messages []Message
 	Replies  []Reply
+	// Lookup, if not nil, must be answered from the applied state, on any goroutine. CompleteLookup follows.
+	Lookup *lookup.Batch
 }

@@ -17,29 +17,34 @@ func measureHeap() int {
 	return int(stats.HeapAlloc)
 }
 
+func mayConflict(s *Sequencer, key string, baseSeq uint64) bool {
+	seq, _ := s.findConflict(eventlog.Scope{key}, baseSeq, nil, &logCheck{})
+	return seq > 0
+}
+
 func TestKeyIndexesShareOneLimit(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxKeyIndexSize = 4 << 20
 	startSize := measureHeap()
-	small := New(config, 1, eventlog.Cursor{}, nil)
+	small := New(config, 1, eventlog.Cursor{})
 	small.recordWrite(1, noChain, eventlog.Scope{"written"})
 	large := make([]*Sequencer, 20)
 	for index := range large {
-		large[index] = New(config, 1, eventlog.Cursor{}, nil)
+		large[index] = New(config, 1, eventlog.Cursor{})
 		for seq := uint64(1); seq <= 30_000; seq++ {
 			large[index].recordWrite(seq, noChain, eventlog.Scope{fmt.Sprint(seq)})
 		}
 		require.Less(t, measureHeap()-startSize, config.MaxKeyIndexSize)
 	}
 
-	require.False(t, small.history.hasConflict(eventlog.Scope{"other"}, 0, noChain), "a store within its share lost keys")
+	require.False(t, mayConflict(small, "other", 0), "a store within its share lost keys")
 	for _, store := range large {
 		for seq := uint64(1); seq <= 30_000; seq += 97 {
-			require.True(t, store.history.hasConflict(eventlog.Scope{fmt.Sprint(seq)}, seq-1, noChain))
+			require.True(t, mayConflict(store, fmt.Sprint(seq), seq-1))
 		}
 		store.Close()
 	}
 	small.Close()
-	require.Zero(t, config.Counters.keys.keyCount)
+	require.Zero(t, config.Counters.keys.size)
 	require.Empty(t, config.Counters.keys.indexes)
 }

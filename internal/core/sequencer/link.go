@@ -28,6 +28,7 @@ type link struct {
 	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
 	turnUsage     turnUsage
+	wasRejected   bool // since the client's last commit
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
@@ -59,7 +60,7 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 	return l.roundTrip
 }
 
-func (l *link) recordProgress() { l.missCount, l.progressTime = 0, l.activeTime }
+func (l *link) recordProgress() { l.missCount, l.progressTime, l.wasRejected = 0, l.activeTime, false }
 
 // recordMiss keeps a link out of the queue from its second consecutive timeout on: for
 // once, twice and then four times the delay that it caused, which bounds its share of

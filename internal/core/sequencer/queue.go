@@ -22,12 +22,6 @@ func (s *Sequencer) findQueueConflicts(scope eventlog.Scope, own *chain) (isBloc
 	return false, false
 }
 
-// isCurrentInLog reports whether the replay behind pushed saw all its dependencies
-// among the proposed events, and no tentative one.
-func (s *Sequencer) isCurrentInLog(pushed *item) bool {
-	return pushed.scope.IsEmpty() || (!pushed.isSpeculative && !s.history.hasConflict(pushed.scope, pushed.baseSeq, pushed.chain.id))
-}
-
 // enqueueItem publishes the first waiting item of c at the end of the queue.
 func (s *Sequencer) enqueueItem(c *chain) *item {
 	added := c.items[c.queuedCount]

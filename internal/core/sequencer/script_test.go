@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup"
+	"github.com/wistera/lineal/internal/storage/lookup/lookuptest"
 )
 
 // TestScripts runs the files in testdata. An event is written ID[:SCOPE][=DATA]:
@@ -27,24 +30,28 @@ func TestScripts(t *testing.T) {
 }
 
 type testStore struct {
-	sequencer   *Sequencer
-	config      Config
-	now         time.Time
-	head        eventlog.Cursor
-	outcomes    map[eventlog.EventKey]eventlog.Outcome
-	outstanding []eventlog.Commit
-	queue       tentative.Queue
-	names       []string // by Origin.ID
-	offers      map[string]*wire.Offer
-	turns       map[string]string
-	lastTurn    string
-	output      strings.Builder
+	sequencer *Sequencer
+	config    Config
+	now       time.Time
+	head      eventlog.Cursor
+	log       lookuptest.Log
+	// While isDiskStalled, the results of lookup are ready but not reported.
+	lookup        *lookup.Batch
+	lookupCount   int
+	isDiskStalled bool
+	outstanding   []eventlog.Commit
+	queue         tentative.Queue
+	names         []string // by Origin.ID
+	offers        map[string]*wire.Offer
+	turns         map[string]string
+	lastTurn      string
+	output        strings.Builder
 }
 
 func newTestStore() *testStore {
 	s := &testStore{
 		config: DefaultConfig(), now: time.Unix(1000, 0), head: eventlog.StartCursor("store"),
-		outcomes: map[eventlog.EventKey]eventlog.Outcome{}, offers: map[string]*wire.Offer{}, turns: map[string]string{},
+		offers: map[string]*wire.Offer{}, turns: map[string]string{},
 	}
 	s.config.MaxOfferCount, s.config.OfferInterval = 1, 0
 	s.startTerm(1)
@@ -52,13 +59,8 @@ func newTestStore() *testStore {
 }
 
 func (s *testStore) startTerm(term uint64) {
-	s.sequencer, s.outstanding = New(s.config, term, s.head, s), nil
+	s.sequencer, s.outstanding, s.lookup = New(s.config, term, s.head), nil, nil
 	s.queue = tentative.Queue{Term: term, Head: s.head}
-}
-
-func (s *testStore) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	outcome, isFound := s.outcomes[key]
-	return outcome, isFound, nil
 }
 
 func (s *testStore) getOrigin(name string) Origin {
@@ -149,10 +151,19 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
 		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
 		command.MaybeScanArgs(t, "window-size", &s.config.WindowSize)
+		command.MaybeScanArgs(t, "generation", &s.config.GenerationKeyCount)
+		command.MaybeScanArgs(t, "old-conflict", &s.config.OldConflictEventCount)
 		command.MaybeScanArgs(t, "max-lag", &s.config.MaxLagEventCount)
 		s.startTerm(s.sequencer.term)
 	case "fail-over":
 		s.startTerm(s.sequencer.term + 1)
+	case "stall-disk", "resume-disk":
+		s.isDiskStalled = command.Cmd == "stall-disk"
+	case "fail-lookup":
+		s.lookup = nil
+		s.sequencer.CompleteLookup(io.ErrUnexpectedEOF)
+	case "count-lookups":
+		return fmt.Sprint(s.lookupCount)
 	case "show-staged":
 		return s.formatStaged(t)
 	case "is-idle":
@@ -182,24 +193,40 @@ func (s *testStore) flush(t *testing.T, isConfirming bool) {
 		effects := s.sequencer.Flush(s.now)
 		s.printEffects(t, effects)
 		s.outstanding = append(s.outstanding, effects.Commits...)
+		if effects.Lookup != nil {
+			require.Nil(t, s.lookup)
+			s.lookup, s.lookupCount = effects.Lookup, s.lookupCount+1
+			s.log.RunLookup(s.lookup)
+		}
+		if s.lookup != nil && !s.isDiskStalled {
+			s.lookup = nil
+			s.sequencer.CompleteLookup(nil)
+			continue
+		}
 		if !isConfirming || len(s.outstanding) == 0 {
 			return
 		}
 		for _, commit := range s.outstanding {
 			require.Equal(t, s.head, commit.Block.Start)
-			records, err := commit.Block.AppendRecords(nil, 0)
-			require.NoError(t, err)
-			for _, record := range records {
-				s.outcomes[record.Key()] = eventlog.Outcome{Seq: record.Seq}
-			}
-			for _, key := range commit.Tombstones {
-				s.outcomes[key] = eventlog.Outcome{}
-			}
+			require.NoError(t, s.log.ApplyCommit(commit))
 			s.head = commit.Block.End
 			s.sequencer.Confirm()
 		}
 		s.outstanding = nil
 	}
+}
+
+// completeEffects answers the lookup and confirms the commits. It reports whether there were any.
+func (s *testStore) completeEffects(t testing.TB, effects Effects) bool {
+	if effects.Lookup != nil {
+		s.log.RunLookup(effects.Lookup)
+		s.sequencer.CompleteLookup(nil)
+	}
+	for _, commit := range effects.Commits {
+		require.NoError(t, s.log.ApplyCommit(commit))
+		s.sequencer.Confirm()
+	}
+	return effects.Lookup != nil || len(effects.Commits) > 0
 }
 
 func (s *testStore) printEffects(t *testing.T, effects Effects) {

@@ -10,8 +10,8 @@
 // revision of the last change that affects it, and a replay validates the event
 // only if it saw that revision. All state here is soft.
 //
-// The package does no I/O and reads no clock. A Sequencer is not safe for
-// concurrent use.
+// The package does no I/O and reads no clock: input that depends on the stored log
+// waits for Effects.Lookup. A Sequencer is not safe for concurrent use.
 package sequencer
 
 import (
@@ -32,7 +32,6 @@ const idleTimeout = 30 * time.Second
 type Sequencer struct {
 	config Config
 	term   uint64
-	index  Index
 
 	head         eventlog.Cursor // confirmed
 	proposedHead eventlog.Cursor
@@ -62,7 +61,10 @@ type Sequencer struct {
 	active       []*chain // chains that need or await a replay
 	slowGroup    []*chain // the chains of the last group that are still queued
 	turns        turnTable
-	deferred     []deferredAppend
+	deferred     []*pendingAppend // they wait for the confirmation of earlier proposals
+
+	lookups  lookupState
+	heldSize int
 
 	thresholds                        thresholds
 	groupEndTime, sweepTime, deadline time.Time
@@ -77,9 +79,9 @@ type Sequencer struct {
 }
 
 // New returns the Sequencer of a store whose applied log ends at head.
-func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequencer {
+func New(config Config, term uint64, head eventlog.Cursor) *Sequencer {
 	return &Sequencer{
-		config: config, term: term, index: index, head: head, proposedHead: head,
+		config: config, term: term, head: head, proposedHead: head,
 		window:     window{entryLimit: config.WindowEntryCount},
 		history:    newWriteHistory(head.Seq),
 		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
@@ -92,6 +94,12 @@ func New(config Config, term uint64, head eventlog.Cursor, index Index) *Sequenc
 // Receive handles a Push or Replay that passed wire.ValidateMessage. roundTrip is
 // the connection's latest measurement, or 0.
 func (s *Sequencer) Receive(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
+	if !s.holdMessage(from, clientID, roundTrip, message) {
+		s.executeMessage(now, from, clientID, roundTrip, message)
+	}
+}
+
+func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
 	link := s.links.getLink(now, clientID)
 	link.setInitialRoundTrip(roundTrip)
 	if push := message.GetPush(); push != nil {
@@ -130,6 +138,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.deadline = time.Time{}
 	s.sweepIdleState(now)
 	s.retryDeferredAppends(now)
+	s.runHeldInputs(now)
 	s.expireTurns(now)
 	s.evictOverdueChains(now)
 	s.shrinkWindow()
@@ -139,6 +148,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.sendOffers(now)
 	s.scheduleEvictions(now)
 	s.closeBatch()
+	s.startLookup()
 
 	effects := s.effects
 	s.effects = Effects{}
@@ -170,7 +180,7 @@ func (s *Sequencer) Snapshot() *wire.Update {
 
 // IsIdle reports whether, after a Flush, the Sequencer can be discarded.
 func (s *Sequencer) IsIdle() bool {
-	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && s.turns.countTurns() == 0 && len(s.deferred) == 0
+	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && s.turns.countTurns() == 0 && len(s.deferred) == 0 && s.lookups.batch == nil
 }
 
 // Close returns the Sequencer's share of the node's memory. No call may follow it.
@@ -229,8 +239,8 @@ const maxListedEventCount = 100
 // QueueDepth returns the number of events that are pushed but not proposed.
 func (s *Sequencer) QueueDepth() int { return len(s.unproposed) }
 
-// UnconfirmedSize returns the size of the queued and proposed events, in bytes.
-func (s *Sequencer) UnconfirmedSize() int { return s.unproposedSize + s.proposedSize }
+// UnconfirmedSize returns the size of the held, queued and proposed events, in bytes.
+func (s *Sequencer) UnconfirmedSize() int { return s.heldSize + s.unproposedSize + s.proposedSize }
 
 // Stats returns the current state of the queue.
 func (s *Sequencer) Stats() Stats {

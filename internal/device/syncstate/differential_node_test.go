@@ -2,7 +2,6 @@ package syncstate_test
 
 import (
 	"encoding/base64"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup/lookuptest"
 )
 
 // simulatedLink is a device's connection, which delays messages in both directions.
@@ -31,33 +31,26 @@ func (l *simulatedLink) sendEffects(effects syncstate.Effects) {
 	l.upstream, l.hasFailed = append(l.upstream, effects.Messages...), l.hasFailed || effects.Err != nil
 }
 
-type outcomeIndex map[eventlog.EventKey]eventlog.Outcome
-
-func (o outcomeIndex) FindOutcome(key eventlog.EventKey) (eventlog.Outcome, bool, error) {
-	outcome, isFound := o[key]
-	return outcome, isFound, nil
-}
-
 // simulatedNode connects devices to a sequencer. Its log is that of the scenario.
 type simulatedNode struct {
 	generator             *generator
 	sequencer             *sequencer.Sequencer
 	term, connectionCount uint64
 	proposed              []eventlog.Commit
-	outcomes              outcomeIndex
+	applied               lookuptest.Log
 	// links starts with that of the scenario's device.
 	links []*simulatedLink
 }
 
 func newSimulatedNode(g *generator) *simulatedNode {
-	n := &simulatedNode{generator: g, outcomes: outcomeIndex{}, links: []*simulatedLink{{clientID: "me"}, {clientID: "x"}, {clientID: "\U0001f600"}}}
+	n := &simulatedNode{generator: g, links: []*simulatedLink{{clientID: "me"}, {clientID: "x"}, {clientID: "\U0001f600"}}}
 	n.restoreBackup(0)
 	return n
 }
 
 func (n *simulatedNode) restoreBackup(headSeq int) {
 	n.generator.addCommand("truncate seq=%d", headSeq)
-	maps.DeleteFunc(n.outcomes, func(_ eventlog.EventKey, outcome eventlog.Outcome) bool { return outcome.Seq > uint64(headSeq) })
+	n.applied.TruncateEvents(uint64(headSeq))
 	for index, link := range n.links {
 		if n.closeLink(link); index > 0 {
 			link.peer = syncstate.New(syncstate.Config{
@@ -78,7 +71,7 @@ func (n *simulatedNode) startTerm() {
 	config := sequencer.DefaultConfig()
 	config.WindowEntryCount = drawElement(n.generator, 2, config.WindowEntryCount)
 	n.term++
-	n.sequencer, n.proposed = sequencer.New(config, n.term, n.getHead(), n.outcomes), nil
+	n.sequencer, n.proposed = sequencer.New(config, n.term, n.getHead()), nil
 	for _, link := range n.links {
 		n.sendUpdate(link, n.sequencer.Snapshot())
 		n.send(link, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{}}})
@@ -114,6 +107,11 @@ func (n *simulatedNode) flushSequencer() {
 			}
 		}
 	}
+	if effects.Lookup != nil {
+		n.applied.RunLookup(effects.Lookup)
+		n.sequencer.CompleteLookup(nil)
+		n.flushSequencer()
+	}
 }
 
 func (n *simulatedNode) applyCommits() {
@@ -123,11 +121,8 @@ func (n *simulatedNode) applyCommits() {
 		require.NoError(g.t, err)
 		for _, record := range records {
 			g.addCommand("append %s", formatEvent(&record.Event))
-			n.outcomes[record.Key()] = eventlog.Outcome{Seq: uint64(len(g.server.log))}
 		}
-		for _, key := range n.proposed[0].Tombstones {
-			n.outcomes[key] = eventlog.Outcome{}
-		}
+		require.NoError(g.t, n.applied.ApplyCommit(n.proposed[0]))
 		n.sequencer.Confirm()
 	}
 	n.flushSequencer()

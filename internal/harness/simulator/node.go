@@ -180,6 +180,9 @@ func (n *nodeProcess) flush() {
 	for _, task := range output.Tasks {
 		n.scheduleTask(task)
 	}
+	for _, read := range output.Reads {
+		n.scheduleRead(read)
+	}
 	if output.Placement != nil {
 		n.adoptMap(output.Placement)
 	}

@@ -43,6 +43,8 @@ type scenario struct {
 	roundTrips                                       []time.Duration
 	maxPeerDelay, maxDiskDelay, maxLoopDelay         time.Duration
 	maxFeedDelay, maxDeviceDelay, maxCheckpointDelay time.Duration
+	// readFaultShare is the share of the leaders' disk reads that are slow, and the share that fail.
+	readFaultShare float64
 	// maxInFlightCount is the number of messages above which a connection is congested.
 	maxInFlightCount int
 
@@ -67,6 +69,7 @@ func (w *world) drawScenario() scenario {
 		maxPeerDelay:  drawItem(random, ms, 5*ms, 30*ms), maxDiskDelay: drawItem(random, ms/2, 4*ms, 25*ms), maxLoopDelay: drawItem(random, 0, ms, 6*ms),
 		maxFeedDelay: drawItem(random, 0, 5*ms, 40*ms), maxDeviceDelay: drawItem(random, 0, 3*ms, 20*ms), maxCheckpointDelay: drawItem(random, ms, 200*ms),
 		maxInFlightCount: drawItem(random, 2, 8, 1000, 1000),
+		readFaultShare:   drawItem(random, 0, 0, 0.02, 0.1),
 		sequencer:        w.drawSequencerConfig(),
 		replication: replication.Tuning{
 			IdleHeartbeatInterval: drawItem(random, 0, time.Second), CheckpointInterval: drawItem(random, 0, time.Second),
@@ -74,7 +77,7 @@ func (w *world) drawScenario() scenario {
 			CacheSize:     drawItem(random, 0, 1), RetainedLogSize: drawItem(random, 0, 256, 2048), TruncationEntryCount: drawItem(random, 0, 1, 4),
 		},
 		storage: storage.Options{
-			BlockSize: drawItem(random, 300, 2000, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),
+			BlockSize: drawItem(random, 300, 2000, 0), SpanSize: drawItem(random, 1, 600, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),
 			ActivePeriod: drawItem(random, 200*ms, 2000*ms, 0), ChunkSize: drawItem(random, 200, 0), CheckpointInterval: drawItem(random, 100*ms, 0),
 		},
 		memorySize: drawItem(random, 1<<30, 1<<30, 1<<30, 40_000),
@@ -120,6 +123,7 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
 	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
+	config.OldConflictEventCount = drawItem(random, config.OldConflictEventCount, 0, 3)
 	config.MaxProposedSize = drawItem(random, config.MaxProposedSize, config.MaxProposedSize, 1, 300)
 	config.GenerationKeyCount = drawItem(random, config.GenerationKeyCount, 1, 3)
 	config.MaxKeyIndexSize = drawItem(random, config.MaxKeyIndexSize, config.MaxKeyIndexSize, 400)

@@ -55,6 +55,12 @@ func DecodeRecord(data []byte) (Record, error) {
 	return Record{}, fmt.Errorf("%d bytes do not hold exactly one record: %w", len(data), ErrInvalid)
 }
 
+// DecodeKey returns the key of a record without decoding the rest. It is unspecified for a malformed one.
+func DecodeKey(record []byte) EventKey {
+	reader := NewReader(record)
+	return EventKey{ClientID: reader.readString(), ID: reader.readString()}
+}
+
 // DecodeRecords decodes concatenated records.
 func DecodeRecords(data []byte) ([]Record, error) {
 	var records []Record

@@ -175,6 +175,9 @@ func (n *Node) dispatchOutput(output engine.Output) {
 	for _, task := range output.Tasks {
 		n.diskLanes[task.Lane] <- task
 	}
+	for _, read := range output.Reads {
+		n.storeReads <- read
+	}
 	// A busy loop has no time for writes, and many writes are faster in parallel.
 	canWrite := !n.inbox.turns.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
 	for _, message := range output.Messages {
@@ -215,6 +218,22 @@ func (n *Node) runDiskLane(lane int) {
 					n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
 				}
 			})
+		}
+	}
+}
+
+// runStoreReads runs one read at a time. Each outstanding read has such a goroutine, so none waits for another.
+func (n *Node) runStoreReads() {
+	durations := n.metrics.diskTaskDuration.WithLabelValues("read")
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case read := <-n.storeReads:
+			start := time.Now()
+			read.Run(n.db)
+			durations.Observe(time.Since(start).Seconds())
+			n.inbox.addAndRun(func(now time.Time) { n.engine.Leader.CompleteStoreRead(now, read) })
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -51,6 +52,7 @@ type Node struct {
 	engine     *engine.Engine // used on the loop only
 	inbox      *inbox
 	diskLanes  [replication.LaneCount]chan *replication.Task
+	storeReads chan *leader.StoreRead
 	placement  atomic.Pointer[placement.Map]
 	membership membership
 	// lastID numbers connections and calls. It starts at a random value in every process.
@@ -135,6 +137,10 @@ func (n *Node) startGoroutines() {
 	for lane := range n.diskLanes {
 		n.diskLanes[lane] = make(chan *replication.Task, 1)
 		n.goroutines.Go(func() { n.runDiskLane(lane) })
+	}
+	n.storeReads = make(chan *leader.StoreRead, leader.MaxStoreReadCount)
+	for range leader.MaxStoreReadCount {
+		n.goroutines.Go(n.runStoreReads)
 	}
 	n.startLoop()
 	n.goroutines.Go(n.runMaintenance)

@@ -49,6 +49,9 @@ type View interface {
 // Engine is an ordered key-value store.
 type Engine interface {
 	View
+	// GetSorted calls visit, as Scan does, for each of keys that exists. They must be in ascending
+	// order and not transient. It is much faster than Get for keys that are absent.
+	GetSorted(keys [][]byte, visit func(index int, value []byte) error) error
 	// NewView returns the current state.
 	NewView() (View, error)
 	// Write applies batch. If shouldSync, it and every earlier batch are durable on return.

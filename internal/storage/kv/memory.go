@@ -113,6 +113,18 @@ func (m *Memory) Get(key []byte) ([]byte, bool, error) {
 	return slices.Clone(found.value), isFound, nil
 }
 
+// GetSorted implements Engine.
+func (m *Memory) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
+	for index, key := range keys {
+		if value, isFound, _ := m.Get(key); isFound {
+			if err := visit(index, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Scan implements Reader.
 func (m *Memory) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) (err error) {
 	m.mutex.RLock()

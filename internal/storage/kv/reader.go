@@ -40,7 +40,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
 
 // Scan implements Reader.
 func (r pebbleReader) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
-	return r.iterate(start, end, func(iterator *pebble.Iterator) error {
+	return r.iterate(pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
@@ -56,7 +56,7 @@ func (r pebbleReader) Scan(start, end []byte, visit func(key, value []byte) (boo
 
 // GetLast implements Reader.
 func (r pebbleReader) GetLast(start, end []byte) (key, value []byte, err error) {
-	err = r.iterate(start, end, func(iterator *pebble.Iterator) error {
+	err = r.iterate(pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		if !iterator.Last() {
 			return nil
 		}
@@ -67,15 +67,38 @@ func (r pebbleReader) GetLast(start, end []byte) (key, value []byte, err error) 
 	return key, value, err
 }
 
-func (r pebbleReader) iterate(start, end []byte, use func(*pebble.Iterator) error) error {
+// GetSorted implements Engine. Unlike Get, it opens each table once and uses the Bloom filters of the last level.
+func (p *Pebble) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	options := pebble.IterOptions{LowerBound: keys[0], UpperBound: buildSuccessor(keys[len(keys)-1]), UseL6Filters: true}
+	return p.stored.iterate(options, func(iterator *pebble.Iterator) error {
+		for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
+			if !iterator.SeekPrefixGE(keys[index]) {
+				continue
+			}
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return convertError(err)
+			}
+			if err := visit(index, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r pebbleReader) iterate(options pebble.IterOptions, use func(*pebble.Iterator) error) error {
 	if err := r.lifetime.enter(); err != nil {
 		return err
 	}
 	defer r.lifetime.leave()
-	if bytes.Compare(start, end) >= 0 {
+	if bytes.Compare(options.LowerBound, options.UpperBound) >= 0 {
 		return nil
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	iterator, err := r.source.NewIter(&options)
 	if err != nil {
 		return convertError(err)
 	}

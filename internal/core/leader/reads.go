@@ -1,0 +1,102 @@
+package leader
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/lookup"
+)
+
+const (
+	// MaxStoreReadCount bounds the outstanding reads of a node. A store has at most one.
+	MaxStoreReadCount = 32
+	headRetryDelay    = 100 * time.Millisecond
+)
+
+// StoreRead is a disk task that reads the head of a store, or answers a lookup of its Sequencer.
+type StoreRead struct {
+	Partition uint64
+	StoreID   string
+	// Lookup is nil for a read of the head.
+	Lookup *lookup.Batch
+	Err    error
+
+	store *store
+	head  storage.Head
+}
+
+// Run executes r. It touches no state of the Leader, so it may run on any goroutine.
+func (r *StoreRead) Run(db *storage.DB) {
+	if r.Lookup != nil {
+		r.Err = db.RunLookup(r.Partition, r.StoreID, r.Lookup)
+	} else {
+		r.head, r.Err = db.ReadHead(r.Partition, r.StoreID)
+	}
+}
+
+func (l *Leader) queueStoreRead(target *store, batch *lookup.Batch) {
+	target.isReading = true
+	l.queuedReads = append(l.queuedReads, &StoreRead{Partition: target.partition.id, StoreID: target.id, Lookup: batch, store: target})
+}
+
+func (l *Leader) startStoreReads() {
+	for ; len(l.queuedReads) > 0 && l.runningReadCount < MaxStoreReadCount; l.queuedReads = l.queuedReads[1:] {
+		l.runningReadCount++
+		l.config.Cluster.ReadStore(l.queuedReads[0])
+		l.queuedReads[0] = nil
+	}
+}
+
+// CompleteStoreRead reports that read has run, or that its Err is set.
+func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
+	now = l.clock.AdvanceTime(now)
+	l.runningReadCount--
+	target, owner := read.store, read.store.partition
+	// The replica of a closing term may be gone from this node, which makes its stores look empty.
+	if owner.stores[target.id] != target || owner.isClosing() {
+		return
+	}
+	target.isReading = false
+	l.markStoreDirty(target)
+	if errors.Is(read.Err, eventlog.ErrCorrupt) {
+		l.failPartition(owner, read.Err)
+	}
+	switch {
+	case read.Lookup != nil:
+		target.sequencer.CompleteLookup(read.Err)
+	case read.Err != nil:
+		target.headRetryTime = now.Add(headRetryDelay)
+	case read.head.IsDeleted:
+		l.closeDeletedStore(owner, target.id)
+	default:
+		waiting := target.headWaiters
+		target.head, target.hasHead, target.headWaiters = read.head.Cursor, true, nil
+		// The resets come first, because a subscriber without one gets no message for its devices.
+		l.sendResets(target)
+		for _, resume := range waiting {
+			resume(now)
+		}
+	}
+}
+
+// readHead starts to read the head of target if that is due. It returns the time of the next attempt, if any.
+func (l *Leader) readHead(now time.Time, target *store) time.Time {
+	if now.Before(target.headRetryTime) {
+		return target.headRetryTime
+	}
+	if !target.isReading {
+		l.queueStoreRead(target, nil)
+	}
+	return time.Time{}
+}
+
+// awaitHead calls resume once the head of s is known, in the order of the calls, unless s is discarded before.
+func (s *store) awaitHead(now time.Time, resume func(now time.Time)) {
+	if s.hasHead {
+		resume(now)
+	} else {
+		s.headWaiters = append(s.headWaiters, resume)
+	}
+}

@@ -1,0 +1,137 @@
+package sequencer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/lookup"
+)
+
+const (
+	// maxCheckCount bounds the lookups for one event, which then counts as a conflict. A second one
+	// is needed only if the first failed, or if the memory limit moved the horizon beyond it.
+	maxCheckCount = 4
+	// maxOwnRangeCount bounds chain.ownSeqs. An older event of the chain counts as another's.
+	maxOwnRangeCount = 4096
+)
+
+// logCheck is what lookups have found about the conflicts of one event or append.
+type logCheck struct {
+	// conflictSeq is the latest conflict up to checkedSeq, or 0.
+	checkedSeq, conflictSeq uint64
+	// requiredSeq is the event up to which the next lookup must read, or 0.
+	requiredSeq uint64
+	lookupCount int
+}
+
+func (c *logCheck) recordResult(query *lookup.ConflictQuery, err error) {
+	if c.requiredSeq, c.lookupCount = 0, c.lookupCount+1; err == nil {
+		c.checkedSeq, c.conflictSeq = query.UntilSeq, query.ConflictSeq
+	}
+}
+
+// findConflict returns the latest known event after baseSeq that scope depends on, or 0. The events of
+// chain own, which may be nil, do not count. If not isDecided, a lookup is required, and seq is an upper bound.
+func (s *Sequencer) findConflict(scope eventlog.Scope, baseSeq uint64, own *chain, check *logCheck) (seq uint64, isDecided bool) {
+	chainID, ownSeqs := uint64(noChain), lookup.SeqSet(nil)
+	if own != nil {
+		chainID, ownSeqs = own.id, own.ownSeqs
+	}
+	latestSeq := ownSeqs.FindAbsent(s.history.anyScope.findForeignSeq(chainID))
+	switch {
+	case scope.IsEmpty() || latestSeq <= baseSeq:
+		return 0, true
+	case scope.IsWholeStore():
+		return latestSeq, true
+	}
+	seq, afterSeq := s.history.findLastWrite(scope, chainID), max(baseSeq, check.checkedSeq)
+	// A duplicate in ownSeqs was written by an earlier chain, and hides the write before it.
+	requiredSeq := max(seq, s.history.horizonSeq)
+	switch {
+	case seq > afterSeq && !ownSeqs.Contains(seq):
+		return seq, true
+	case check.conflictSeq > baseSeq:
+		return check.conflictSeq, true
+	case requiredSeq <= afterSeq || planted.IsActive(planted.IgnoreForgottenKeys):
+		return 0, true
+	case check.requiredSeq == 0:
+		check.requiredSeq = requiredSeq
+	}
+	return requiredSeq, check.lookupCount >= maxCheckCount
+}
+
+func (s *Sequencer) findItemConflict(pushed *item) (seq uint64, isDecided bool) {
+	switch {
+	case pushed.scope.IsEmpty():
+		return 0, true
+	case pushed.isSpeculative:
+		return math.MaxUint64, true
+	}
+	return s.findConflict(pushed.scope, pushed.baseSeq, pushed.chain, &pushed.check)
+}
+
+// isCurrentInLog reports whether the replay behind pushed is known to have seen all its
+// dependencies among the proposed events, and no tentative one.
+func (s *Sequencer) isCurrentInLog(pushed *item) bool {
+	seq, _ := s.findItemConflict(pushed)
+	return seq == 0
+}
+
+func (s *Sequencer) isAppendChecked(pending *pendingAppend) bool {
+	_, isDecided := s.findConflict(pending.scope, pending.request.BaseSeq, nil, &pending.check)
+	return isDecided
+}
+
+// awaitLogCheck reports whether the first waiting item of c must wait for a lookup, and requests that.
+func (s *Sequencer) awaitLogCheck(c *chain) bool {
+	_, isDecided := s.findItemConflict(c.items[c.queuedCount])
+	if !isDecided && s.lookups.batch == nil {
+		s.lookups.unchecked = append(s.lookups.unchecked, c)
+	}
+	return !isDecided
+}
+
+func (s *Sequencer) addChainQueries(c *chain) {
+	excluded := slices.Clone(c.ownSeqs)
+	for _, waiting := range c.items[c.queuedCount:] {
+		if len(s.lookups.checks) >= targetQueryCount {
+			return
+		}
+		if _, isDecided := s.findItemConflict(waiting); !isDecided {
+			s.addConflictQuery(&waiting.check, waiting.scope, waiting.baseSeq, excluded)
+		}
+	}
+}
+
+// addConflictQuery does nothing until check.requiredSeq is applied. The query reaches the next
+// horizon, so that its result still suffices after the index has dropped a generation.
+func (s *Sequencer) addConflictQuery(check *logCheck, scope eventlog.Scope, baseSeq uint64, excluded lookup.SeqSet) {
+	if check.requiredSeq > s.head.Seq {
+		return
+	}
+	l, untilSeq := &s.lookups, min(s.history.currentSeq, s.head.Seq)
+	l.checks, l.checkedSeq = append(l.checks, check), untilSeq
+	l.batch.Conflicts = append(l.batch.Conflicts, lookup.ConflictQuery{
+		Keys: scope, AfterSeq: max(baseSeq, check.checkedSeq), UntilSeq: max(untilSeq, check.requiredSeq), Excluded: excluded,
+	})
+}
+
+// canDropGeneration reports whether lookups can, or the current one will, replace the older generation of keys.
+func (s *Sequencer) canDropGeneration() bool {
+	if len(s.lookups.checks) > 0 {
+		return s.history.currentSeq <= s.lookups.checkedSeq
+	}
+	return s.history.currentSeq <= s.head.Seq
+}
+
+// addOwnSeq records that the event seq is part of c, and forgets those up to baseSeq.
+func (c *chain) addOwnSeq(seq, baseSeq uint64) {
+	kept := c.ownSeqs.SliceAfter(baseSeq)
+	if len(kept) == 0 {
+		kept = c.ownSeqs[:0]
+	}
+	c.ownSeqs = kept[max(len(kept)+1-maxOwnRangeCount, 0):]
+	c.ownSeqs.Add(seq)
+}

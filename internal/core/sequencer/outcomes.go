@@ -1,0 +1,116 @@
+package sequencer
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/lookup"
+)
+
+// counterLimit is above every counter of a source that has a confirmed outcome. It
+// exists from the start of its lookup, so that it misses no confirmation.
+type counterLimit struct {
+	limit   uint64
+	isKnown bool
+}
+
+// outcomeTable finds the outcomes of the events in the current lookup.
+type outcomeTable struct {
+	queryIndexes map[eventlog.EventKey]int
+	// confirmed holds the outcomes that were confirmed after the lookup began, which it may lack.
+	confirmed map[eventlog.EventKey]*lookup.EventQuery
+}
+
+// needsLookup is false for the next counter of a source that has pushed before.
+func (s *Sequencer) needsLookup(key eventlog.EventKey) bool {
+	source, counter, hasCounter := lookup.ParseEventKey(key)
+	known := s.history.sources[source]
+	return !hasCounter || known == nil || !known.isKnown || counter < known.limit
+}
+
+func (s *Sequencer) addEventQuery(key eventlog.EventKey, needsRecordHash bool) {
+	l := &s.lookups
+	if index, isRepeated := l.queryIndexes[key]; isRepeated {
+		l.batch.Events[index].NeedsRecordHash = true
+		return
+	}
+	l.queryIndexes[key] = len(l.batch.Events)
+	l.batch.Events = append(l.batch.Events, lookup.EventQuery{Key: key, NeedsRecordHash: needsRecordHash})
+	if source, _, hasCounter := lookup.ParseEventKey(key); hasCounter && s.history.sources[source] == nil {
+		account := &s.config.Counters.keys
+		account.addSource(&s.history.keyIndex, source)
+		account.enforceLimit(s.config.MaxKeyIndexSize)
+	}
+}
+
+func (s *Sequencer) recordCounterLimits() {
+	for index := range s.lookups.batch.Events {
+		query := &s.lookups.batch.Events[index]
+		source, _, hasCounter := lookup.ParseEventKey(query.Key)
+		if known := s.history.sources[source]; hasCounter && known != nil {
+			known.limit, known.isKnown = max(known.limit, query.CounterLimit), true
+		}
+	}
+}
+
+// confirmOutcome moves the outcome of key from the proposed to the applied state. record is nil for an import.
+func (s *Sequencer) confirmOutcome(key eventlog.EventKey, record []byte) {
+	source, counter, hasCounter := lookup.ParseEventKey(key)
+	if known := s.history.sources[source]; hasCounter && known != nil {
+		known.limit = max(known.limit, counter+1)
+	}
+	l := &s.lookups
+	if _, isQueried := l.queryIndexes[key]; isQueried && !planted.IsActive(planted.TrustStaleLookup) {
+		if l.confirmed == nil {
+			l.confirmed = map[eventlog.EventKey]*lookup.EventQuery{}
+		}
+		l.confirmed[key] = &lookup.EventQuery{IsFound: true, Outcome: s.proposed[key], RecordHash: xxh3.Hash128(record)}
+	}
+	delete(s.proposed, key)
+}
+
+// findResult returns nil for an event that needed no lookup.
+func (l *lookupState) findResult(key eventlog.EventKey) *lookup.EventQuery {
+	index, isQueried := l.queryIndexes[key]
+	if !isQueried || !l.isComplete {
+		return nil
+	}
+	if confirmed := l.confirmed[key]; confirmed != nil {
+		return confirmed
+	}
+	return &l.batch.Events[index]
+}
+
+// findOutcome is valid only for the events of the push or the append that is being executed.
+func (s *Sequencer) findOutcome(key eventlog.EventKey) (_ eventlog.Outcome, isFound bool, _ error) {
+	if outcome, isProposed := s.proposed[key]; isProposed {
+		return outcome, true, nil
+	}
+	result := s.lookups.findResult(key)
+	if result == nil || planted.IsActive(planted.NoDeduplicationAfterFailover) && s.term > 2 {
+		return eventlog.Outcome{}, false, nil
+	}
+	return result.Outcome, result.IsFound, s.lookups.err
+}
+
+// isExactDuplicate reports whether the log has the bytes of record. It is valid where findOutcome is.
+func (s *Sequencer) isExactDuplicate(record *eventlog.Record) bool {
+	key := record.Key()
+	outcome, isProposed := s.proposed[key]
+	if !isProposed {
+		result := s.lookups.findResult(key)
+		return result != nil && !result.Outcome.IsDropped() && result.RecordHash == xxh3.Hash128(record.Bytes)
+	}
+	for _, proposal := range s.batches {
+		if block := &proposal.commit.Block; outcome.Seq > block.Start.Seq && outcome.Seq <= block.End.Seq && len(proposal.items) > 0 {
+			// Tombstones have no seq, so they move the event to a later index.
+			for _, proposed := range proposal.items[outcome.Seq-block.Start.Seq-1:] {
+				if proposed.record.Key() == key {
+					return string(proposed.record.Bytes) == string(record.Bytes)
+				}
+			}
+		}
+	}
+	return false
+}
