@@ -42,6 +42,7 @@ async function loadResources(config: BoardConfig): Promise<Map<string, Resource>
   return new Map([
     ["/", await loadFile("index.html", "text/html")],
     ["/main.js", await loadFile("main.js", "text/javascript")],
+    ["/service-worker.js", await loadFile("service-worker.js", "text/javascript")],
     ["/style.css", await loadFile("style.css", "text/css")],
     ["/icon.svg", await loadFile("icon.svg", "image/svg+xml")],
     ["/config.json", { contentType: "application/json", body: JSON.stringify(config) }],

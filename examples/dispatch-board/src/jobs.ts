@@ -32,8 +32,8 @@ export interface Job {
   createdAt: number;
   status: JobStatus | "open" | "cancelled";
   owner: string | null;
-  /** The IDs of the job's events that have not been undone, oldest first. Only the last can be undone. */
-  undoStack: string[];
+  /** The job's events that have not been undone, oldest first. Only the last can be undone. */
+  undoStack: AppliedAction[];
 }
 
 export interface Values {
@@ -43,6 +43,8 @@ export interface Values {
 export type BoardStore = Store<Events, Values>;
 export type BoardEvent = LogEvent<Events>;
 export type Action = { [Type in keyof Events]: { type: Type; data: Events[Type] } }[keyof Events];
+/** An action with the ID of its event. */
+export type AppliedAction = Action & { id: string };
 
 /** Returns action as an event that conflicts only with events of the same job. */
 export function createEvent(action: Action): NewEvent<Events> {
@@ -79,7 +81,7 @@ export function findConflict(job: Job | undefined, { type, data }: Action): stri
   if (type === "job_created") return job && "the job already exists";
   if (!job) return "the job does not exist";
   if (job.status === "cancelled") return "the job was cancelled";
-  if (data.undoes !== undefined && data.undoes !== job.undoStack.at(-1)) return "the job has changed since";
+  if (data.undoes !== undefined && data.undoes !== job.undoStack.at(-1)?.id) return "the job has changed since";
   if (type === "job_claimed" || type === "job_cancelled") {
     return job.owner === null ? undefined : `already claimed by ${job.owner}`;
   }
@@ -99,6 +101,7 @@ export function reduce(transaction: Transaction<Values>, event: BoardEvent): voi
   const job = getJob(transaction, jobId);
   // An event appended over HTTP has not passed the rebase function.
   if (findConflict(job, event)) return;
+  const applied = { id: event.id, type: event.type, data: event.data } as AppliedAction;
   if (event.type === "job_created") {
     const { title, createdAt } = event.data;
     transaction.set(`job/${jobId}`, {
@@ -107,10 +110,10 @@ export function reduce(transaction: Transaction<Values>, event: BoardEvent): voi
       createdAt,
       status: "open",
       owner: null,
-      undoStack: [event.id],
+      undoStack: [applied],
     });
   } else if (job) {
-    const undoStack = undoes ? job.undoStack.slice(0, -1) : [...job.undoStack, event.id].slice(-MAX_UNDO_DEPTH);
+    const undoStack = undoes ? job.undoStack.slice(0, -1) : [...job.undoStack, applied].slice(-MAX_UNDO_DEPTH);
     transaction.set(`job/${jobId}`, { ...job, ...getChangedFields(event), undoStack });
   }
 }
@@ -129,7 +132,7 @@ function getChangedFields({ type, data }: Exclude<Action, { type: "job_created" 
 }
 
 /** Returns the action that compensates event. A cancellation is final. */
-export function createUndo({ id, type, data }: BoardEvent): Action | undefined {
+export function createUndo({ id, type, data }: AppliedAction): Action | undefined {
   const change = { jobId: data.jobId, by: data.by, undoes: id };
   switch (type) {
     case "job_created":
@@ -143,10 +146,4 @@ export function createUndo({ id, type, data }: BoardEvent): Action | undefined {
     case "job_cancelled":
       return undefined;
   }
-}
-
-export function describeAction({ type, data }: Action, title = "an unknown job"): string {
-  if (type === "status_changed") return `${data.by} set “${title}” to ${STATUS_LABELS[data.to]}`;
-  const verbs = { job_created: "added", job_cancelled: "cancelled", job_claimed: "claimed", job_released: "released" };
-  return `${data.by} ${verbs[type]} “${title}”`;
 }

@@ -32,6 +32,10 @@ async function openDevices(): Promise<Device[]> {
   return Promise.all(technicians.map((technician) => openDevice(config, technician)));
 }
 
+navigator.serviceWorker
+  ?.register("service-worker.js")
+  .catch((error) => console.warn("The board will need a network to start:", error));
+
 const root = createRoot(document.getElementById("root") as HTMLElement);
 try {
   root.render(<App devices={await openDevices()} />);

@@ -2,8 +2,9 @@
 import type { Message } from "@lineal/client";
 import { type BoardEvent, type Events, isWellFormed } from "./jobs.js";
 
-/** Bounds the entries that are not pending. */
-export const MAX_SETTLED_ENTRY_COUNT = 50;
+export const MAX_CONFIRMED_ENTRY_COUNT = 50;
+/** A separate limit, so that the events that cause a rollback do not displace its entries. */
+const MAX_RETRACTED_ENTRY_COUNT = 1000;
 
 export interface TimelineEntry {
   readonly event: BoardEvent;
@@ -31,11 +32,11 @@ export function applyMessage(
       return trimEntries(index < 0 ? [...entries, confirmed] : entries.with(index, confirmed));
     }
     case "rollback": {
-      const isRetracted = (entry: TimelineEntry) => message.eventIds.some((id) => hasId(entry, id));
+      const isListed = (entry: TimelineEntry) => message.eventIds.some((id) => hasId(entry, id));
       // An event may be rolled back many times. Only its latest rollback stays.
       return entries
-        .filter((entry) => entry.state === "pending" || !isRetracted(entry))
-        .map((entry) => (isRetracted(entry) ? { ...entry, state: "rolled_back" } : entry));
+        .filter((entry) => entry.state === "pending" || !isListed(entry))
+        .map((entry) => (isListed(entry) ? { ...entry, state: "rolled_back" } : entry));
     }
     case "dropped":
     case "refused":
@@ -47,8 +48,12 @@ export function applyMessage(
   }
 }
 
+export const isRetracted = ({ state }: TimelineEntry) => state === "rolled_back" || state === "dropped";
+
 function trimEntries(entries: readonly TimelineEntry[]): readonly TimelineEntry[] {
-  const settled = entries.filter((entry) => entry.state !== "pending");
-  const expired = new Set(settled.slice(0, -MAX_SETTLED_ENTRY_COUNT));
+  const expired = new Set([
+    ...entries.filter((entry) => entry.state === "confirmed").slice(0, -MAX_CONFIRMED_ENTRY_COUNT),
+    ...entries.filter(isRetracted).slice(0, -MAX_RETRACTED_ENTRY_COUNT),
+  ]);
   return entries.filter((entry) => !expired.has(entry));
 }

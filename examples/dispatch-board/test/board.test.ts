@@ -49,7 +49,14 @@ async function startBoard(nodeCount: number) {
     await page.goto(`${url}/${query}`);
     return page;
   }
-  return { url, nodes, openPage };
+  /** Appends jobCount jobs of another user. */
+  async function createJobs(jobCount: number): Promise<void> {
+    const { storeId }: BoardConfig = await (await fetch(`${url}/config.json`)).json();
+    const formatJob = (index: number) =>
+      JSON.stringify({ jobId: `extra-${index}`, by: "Dispatch", title: `Job ${index}`, createdAt: 10 + index });
+    await nodes[0]?.seed(storeId, jobCount, formatJob, "job_created");
+  }
+  return { url, nodes, server, openPage, createJobs };
 }
 
 /** Drives one device's panel as a user does. */
@@ -172,9 +179,12 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
     await alice.clickJobButton(LIFT, "Arrive");
     await alice.expectLatestRows(`6 Alice set “${LIFT}” to On site`);
     await alice.clickUndo();
-    await alice.expectLatestRows(`7 Alice set “${LIFT}” to Claimed Undo`);
+    await alice.expectLatestRows(`7 Alice set “${LIFT}” to Claimed (reverts an earlier change)`);
     await alice.clickJobButton(LIFT, "Release");
-    await bob.expectLatestRows(`8 Alice released “${LIFT}”`, `7 Alice set “${LIFT}” to Claimed Undo`);
+    await bob.expectLatestRows(
+      `8 Alice released “${LIFT}”`,
+      `7 Alice set “${LIFT}” to Claimed (reverts an earlier change)`,
+    );
     expect(await bob.root.getByRole("button", { name: "Undo" }).count()).toBe(0);
 
     await alice.waitUntilLive(8);
@@ -213,5 +223,130 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
     await expect.poll(() => bob.readBadges(title)).toEqual([`Claimed · ${name}`]);
     expect(await page.locator("b, i").count()).toBe(0);
     expect(await author.root.getByLabel("New job").inputValue()).toBe("");
+  });
+
+  test.each([390, 1280])("the notice of a lost claim is on the screen of a long board, %d px wide", async (width) => {
+    const { openPage, createJobs } = await startBoard(1);
+    await createJobs(12);
+    const page = await openPage();
+    await page.setViewportSize({ width, height: 700 });
+    const [alice, bob] = [new Panel(page, "Alice"), new Panel(page, "Bob")];
+    await bob.waitUntilLive(16);
+    await bob.toggleOffline();
+    await bob.clickJobButton(BOILER, "Claim");
+    await alice.clickJobButton(BOILER, "Claim");
+    await alice.waitUntilLive(17);
+    await bob.toggleOffline();
+    const box = await bob.root.getByRole("alert").evaluate((notice) => notice.getBoundingClientRect().toJSON());
+    expect(Math.min(box.top, box.left, 700 - box.bottom, width - box.right)).toBeGreaterThanOrEqual(0);
+  });
+
+  test("the board reloads while its server hangs or is gone, and syncs afterwards", async () => {
+    const { server, openPage } = await startBoard(1);
+    const page = await openPage();
+    const alice = new Panel(page, "Alice");
+    await alice.waitUntilLive(4);
+    await expect
+      .poll(() => page.evaluate(async () => (await navigator.serviceWorker.getRegistration())?.active?.state))
+      .toBe("activated");
+    await alice.toggleOffline();
+    await alice.clickJobButton(BOILER, "Claim");
+    await expect.poll(() => alice.readBadges(BOILER)).toEqual(["Claimed · Alice", "Pending"]);
+
+    server.kill("SIGSTOP");
+    try {
+      await page.reload();
+      await expect.poll(() => alice.readBadges(BOILER)).toEqual(["Claimed · Alice", "Pending"]);
+    } finally {
+      server.kill("SIGKILL");
+    }
+    await page.context().setOffline(true);
+    await page.goto(`${page.url()}?device=Alice`);
+    await expect.poll(() => alice.readBadges(BOILER)).toEqual(["Claimed · Alice", "Pending"]);
+    await page.context().setOffline(false);
+    await alice.toggleOffline();
+    await alice.waitUntilLive(5);
+  });
+
+  test("a long title is refused whole, and text typed during a save stays", async () => {
+    const { openPage } = await startBoard(1);
+    const page = await openPage("?device=Alice");
+    const alice = new Panel(page, "Alice");
+    const input = alice.root.getByLabel("New job");
+    await alice.waitUntilLive(4);
+    await input.focus();
+    await page.keyboard.insertText("🔧".repeat(81));
+    await input.press("Enter");
+    expect(await alice.root.getByRole("alert").textContent()).toBe("The title has 81 characters; the maximum is 80.");
+    expect(await input.inputValue()).toBe("🔧".repeat(81));
+
+    // An open transaction delays the save.
+    const blocker = await page.evaluateHandle(async () => {
+      const request = indexedDB.open((await indexedDB.databases())[0]?.name as string);
+      await new Promise((resolve) => request.addEventListener("success", resolve));
+      const names = Array.from(request.result.objectStoreNames);
+      const objectStore = request.result.transaction(names, "readwrite").objectStore(names[0] as string);
+      const state = { isBlocking: true };
+      const extendTransaction = () =>
+        state.isBlocking && objectStore.count().addEventListener("success", extendTransaction);
+      extendTransaction();
+      return state;
+    });
+    await input.press("Backspace");
+    await input.press("Enter");
+    await page.keyboard.type("Next job");
+    await blocker.evaluate((state) => Object.assign(state, { isBlocking: false }));
+    await alice.expectLatestRows(`5 Alice added “${"🔧".repeat(80)}”`);
+    expect(await input.inputValue()).toBe("Next job");
+  });
+
+  test("right-to-left titles do not reorder the text around them", async () => {
+    const { openPage } = await startBoard(1);
+    const alice = new Panel(await openPage("?device=Alice"), "Alice");
+    for (const title of ["תיקון דוד 12!", "\u202egate"]) {
+      await alice.root.getByLabel("New job").fill(title);
+      await alice.root.getByRole("button", { name: "Add job" }).click();
+      await alice.clickJobButton(title, "Claim");
+      await alice.clickJobButton(title, "Arrive");
+      const description = alice.root.locator(".description", { hasText: `${title}” to On site` });
+      const offsets = await description.evaluate((element) => {
+        const [walker, range] = [document.createTreeWalker(element, NodeFilter.SHOW_TEXT), new Range()];
+        const offsets: number[] = [];
+        while (walker.nextNode()) {
+          for (let index = 0; index < (walker.currentNode as Text).length; index++) {
+            range.setStart(walker.currentNode, index);
+            range.setEnd(walker.currentNode, index + 1);
+            offsets.push(range.getBoundingClientRect().left);
+          }
+        }
+        return offsets;
+      });
+      const titleOffsets = offsets.splice("Alice set “".length, title.length);
+      expect(titleOffsets.at(-1)).toBeLessThan(titleOffsets[1] as number);
+      expect(offsets).toEqual(offsets.toSorted((left, right) => left - right));
+    }
+  });
+
+  test("Undo and the row of a lost claim outlast 120 other events", async () => {
+    const { openPage, createJobs } = await startBoard(1);
+    const page = await openPage();
+    const [alice, bob] = [new Panel(page, "Alice"), new Panel(page, "Bob")];
+    await bob.waitUntilLive(4);
+    await bob.toggleOffline();
+    await bob.clickJobButton(BOILER, "Claim");
+    await alice.clickJobButton(BOILER, "Claim");
+    await alice.waitUntilLive(5);
+    await createJobs(120);
+    await bob.toggleOffline();
+    await bob.expectLatestRows("125 Dispatch added “Job 119”");
+    await expect.poll(bob.readTimeline).toContain(`Bob claimed “${BOILER}” Dropped: already claimed by Alice`);
+    await alice.expectLatestRows("125 Dispatch added “Job 119”");
+    expect(await alice.root.getByRole("button", { name: "Undo" }).count()).toBe(1);
+
+    await page.reload();
+    await alice.waitUntilLive(125);
+    await alice.clickUndo();
+    await bob.expectLatestRows(`126 Alice released “${BOILER}” (reverts an earlier change)`);
+    expect(await bob.root.getByText("Undo").count()).toBe(0);
   });
 });

@@ -12,7 +12,7 @@ import {
   reduce,
   type Values,
 } from "../src/jobs.js";
-import { applyMessage, MAX_SETTLED_ENTRY_COUNT, type TimelineEntry } from "../src/timeline.js";
+import { applyMessage, MAX_CONFIRMED_ENTRY_COUNT, type TimelineEntry } from "../src/timeline.js";
 
 const change = { jobId: "1", by: "Alice" };
 
@@ -60,12 +60,12 @@ test("the timeline keeps one rollback for each event, and tells clients with equ
 });
 
 test("the timeline discards its oldest entries, but never a pending one", () => {
-  const events = Array.from({ length: 3 * MAX_SETTLED_ENTRY_COUNT }, (_, index) => createClaim("phone", `${index}`));
+  const events = Array.from({ length: 3 * MAX_CONFIRMED_ENTRY_COUNT }, (_, index) => createClaim("phone", `${index}`));
   let entries: readonly TimelineEntry[] = [];
   for (const event of events) entries = applyMessage(entries, { kind: "pending", event, cursor: "" }, "phone");
   for (const event of events.slice(0, -1)) {
     entries = applyMessage(entries, { kind: "confirmed", event, cursor: "" }, "phone");
   }
-  expect(entries.map((entry) => entry.event)).toEqual(events.slice(-MAX_SETTLED_ENTRY_COUNT - 1));
+  expect(entries.map((entry) => entry.event)).toEqual(events.slice(-MAX_CONFIRMED_ENTRY_COUNT - 1));
   expect(entries.filter((entry) => entry.state === "pending")).toEqual([{ event: events.at(-1), state: "pending" }]);
 });

@@ -1,8 +1,10 @@
 import { useSyncStatus, useView } from "@lineal/client/react";
 import { useState, useSyncExternalStore } from "react";
-import type { Device, Notice } from "../device.js";
-import { type Action, createEvent, describeAction, getJob } from "../jobs.js";
-import { JobColumns, JobForm } from "./job-columns.js";
+import type { Device } from "../device.js";
+import { type Action, createEvent, getJob } from "../jobs.js";
+import { ActionText } from "./action-text.js";
+import { JobColumns } from "./job-columns.js";
+import { JobForm } from "./job-form.js";
 import { TimelineList } from "./timeline-list.js";
 
 const STATE_LABELS = {
@@ -19,15 +21,15 @@ const STATE_LABELS = {
 export function DevicePanel({ device }: { device: Device }) {
   const { store, technician } = device;
   const notices = useSyncExternalStore(device.notices.subscribe, device.notices.get);
-  const [commitError, setCommitError] = useState("");
+  const [failure, setFailure] = useState<{ action: Action; reason: string }>();
 
   async function commitAction(action: Action): Promise<boolean> {
     try {
       await store.commit(createEvent(action));
-      setCommitError("");
+      setFailure(undefined);
       return true;
     } catch (error) {
-      setCommitError(String(error));
+      setFailure({ action, reason: String(error) });
       return false;
     }
   }
@@ -37,15 +39,28 @@ export function DevicePanel({ device }: { device: Device }) {
       <DeviceHeader device={device} />
       <JobForm technician={technician} commitAction={commitAction} />
       <JobColumns device={device} commitAction={commitAction} />
-      {commitError && (
-        <p className="notice" role="alert">
-          The change was not saved. {commitError}
-        </p>
-      )}
-      {notices.map((notice) => (
-        <DropNotice key={notice.event.id} device={device} notice={notice} />
-      ))}
       <TimelineList device={device} commitAction={commitAction} />
+      <div className="notices">
+        <div>
+          {notices.map(({ event, reason }) => (
+            <ActionNotice
+              key={event.id}
+              device={device}
+              action={event}
+              heading="Not applied"
+              reason={reason}
+              onDismiss={() => device.dismissNotice(event.id)}
+            >
+              {" before this device had the latest events."}
+            </ActionNotice>
+          ))}
+          {failure && (
+            <ActionNotice device={device} heading="Not saved" {...failure} onDismiss={() => setFailure(undefined)}>
+              , but this device could not store the change.
+            </ActionNotice>
+          )}
+        </div>
+      </div>
     </section>
   );
 }
@@ -57,7 +72,9 @@ function DeviceHeader({ device }: { device: Device }) {
     <>
       <header>
         <div>
-          <h2>{device.technician}</h2>
+          <h2>
+            <bdi>{device.technician}</bdi>
+          </h2>
           <p className="sync-status" role="status" title={lastError?.message}>
             <strong data-state={state}>{STATE_LABELS[state]}</strong>
             {url && <span className="node-address">{new URL(url).host}</span>}
@@ -86,14 +103,28 @@ function DeviceHeader({ device }: { device: Device }) {
   );
 }
 
-function DropNotice({ device, notice: { event, reason } }: { device: Device; notice: Notice }) {
-  const title = useView(device.store, (view) => getJob(view, event.data.jobId)?.title);
+interface ActionNoticeProps {
+  device: Device;
+  action: Action;
+  heading: string;
+  reason: string;
+  onDismiss(): void;
+  /** Completes the sentence that describes action. */
+  children: string;
+}
+
+function ActionNotice({ device, action, heading, reason, onDismiss, children }: ActionNoticeProps) {
+  const title = useView(device.store, (view) => getJob(view, action.data.jobId)?.title);
   return (
     <div className="notice" role="alert">
       <p>
-        <strong>Not applied: {reason}.</strong> {describeAction(event, title)} before this device had the latest events.
+        <strong>
+          {heading}: <bdi>{reason}</bdi>.
+        </strong>{" "}
+        <ActionText action={action} title={title} />
+        {children}
       </p>
-      <button type="button" onClick={() => device.dismissNotice(event.id)}>
+      <button type="button" onClick={onDismiss}>
         Dismiss
       </button>
     </div>

@@ -1,39 +1,12 @@
 import { usePendingEvents, useView } from "@lineal/client/react";
-import { useActionState } from "react";
-import { type Action, type Job, listJobs, MAX_TITLE_LENGTH, STATUS_LABELS } from "../jobs.js";
-import { ActionButton, type CommitAction, type DeviceProps } from "./action-button.js";
+import { type Action, type Job, listJobs, STATUS_LABELS } from "../jobs.js";
+import { ActionButton, type DeviceProps } from "./action-button.js";
 
 const COLUMNS: Record<string, Job["status"][]> = {
   Open: ["open"],
   "In progress": ["claimed", "on_site"],
   Done: ["done"],
 };
-
-export function JobForm({ technician, commitAction }: { technician: string; commitAction: CommitAction }) {
-  // React resets the form to unsavedTitle after each submission.
-  const [unsavedTitle, submitForm, isSaving] = useActionState(async (_previous: string, form: FormData) => {
-    const title = String(form.get("title")).trim();
-    if (!title) return "";
-    const data = { jobId: crypto.randomUUID(), by: technician, title, createdAt: Date.now() };
-    return (await commitAction({ type: "job_created", data })) ? "" : title;
-  }, "");
-  return (
-    <form action={submitForm}>
-      <input
-        name="title"
-        aria-label="New job"
-        placeholder="New job"
-        autoComplete="off"
-        maxLength={MAX_TITLE_LENGTH}
-        defaultValue={unsavedTitle}
-        required
-      />
-      <button type="submit" disabled={isSaving}>
-        Add job
-      </button>
-    </form>
-  );
-}
 
 export function JobColumns({ device: { store, technician }, commitAction }: DeviceProps) {
   const jobs = useView(store, listJobs);
@@ -49,11 +22,11 @@ export function JobColumns({ device: { store, technician }, commitAction }: Devi
             </h3>
             {columnJobs.map((job) => (
               <article key={job.id} className={pendingJobIds.has(job.id) ? "job pending" : "job"}>
-                <h4>{job.title}</h4>
+                <h4 dir="auto">{job.title}</h4>
                 <p>
                   {job.status !== "open" && job.status !== "cancelled" && (
                     <span className={`badge ${job.status}`}>
-                      {STATUS_LABELS[job.status]} · {job.owner}
+                      {STATUS_LABELS[job.status]} · <bdi>{job.owner}</bdi>
                     </span>
                   )}
                   {pendingJobIds.has(job.id) && <span className="badge pending">Pending</span>}

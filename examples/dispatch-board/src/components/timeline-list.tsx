@@ -1,42 +1,62 @@
 import { HEAD } from "@lineal/client";
 import { useView } from "@lineal/client/react";
 import { useEffect, useState } from "react";
-import { type BoardStore, createUndo, describeAction, findConflict, getJob, isWellFormed } from "../jobs.js";
-import { applyMessage, MAX_SETTLED_ENTRY_COUNT, type TimelineEntry } from "../timeline.js";
+import {
+  type AppliedAction,
+  type BoardStore,
+  createUndo,
+  findConflict,
+  getJob,
+  isWellFormed,
+  listJobs,
+} from "../jobs.js";
+import { applyMessage, isRetracted, MAX_CONFIRMED_ENTRY_COUNT, type TimelineEntry } from "../timeline.js";
 import { ActionButton, type DeviceProps } from "./action-button.js";
+import { ActionText } from "./action-text.js";
 
 const STATE_LABELS = { pending: "Pending", rolled_back: "Rolled back", dropped: "Dropped" };
 
 export function TimelineList(props: DeviceProps) {
-  const { entries, streamError } = useTimeline(props.device.store);
+  const { store, technician } = props.device;
+  const { entries, streamError } = useTimeline(store);
+  // The view has each job's latest change, so Undo remains after that change has left the entries.
+  const listedIds = new Set(entries.filter((entry) => !isRetracted(entry)).map(({ event }) => event.id));
+  const earlierActions = useView(store, listJobs)
+    .flatMap((job) => (job.status === "cancelled" ? [] : job.undoStack.slice(-1)))
+    .filter(({ id, data }) => data.by === technician && !listedIds.has(id));
   return (
     <section className="timeline" aria-label="Timeline">
       <h3>Timeline</h3>
       {streamError && <p className="notice">The timeline has stopped. {streamError}</p>}
       <ol>
         {entries.toReversed().map((entry) => {
-          const { event, state } = entry;
-          const isRetracted = state === "rolled_back" || state === "dropped";
-          return <TimelineRow key={JSON.stringify([event.clientId, event.id, isRetracted])} entry={entry} {...props} />;
+          const key = JSON.stringify([entry.event.clientId, entry.event.id, isRetracted(entry)]);
+          return <TimelineRow key={key} seq={entry.event.seq} {...entry} {...props} />;
         })}
+        {earlierActions.toReversed().map((action) => (
+          <TimelineRow key={action.data.jobId} event={action} state="confirmed" {...props} />
+        ))}
       </ol>
     </section>
   );
 }
 
-function TimelineRow({
-  entry: { event, state, reason },
-  device,
-  commitAction,
-}: DeviceProps & { entry: TimelineEntry }) {
+interface TimelineRowProps extends DeviceProps, Omit<TimelineEntry, "event"> {
+  event: AppliedAction;
+  seq?: number;
+}
+
+function TimelineRow({ event, seq, state, reason, device, commitAction }: TimelineRowProps) {
   const job = useView(device.store, (view) => getJob(view, event.data.jobId));
   const isApplied = state === "pending" || state === "confirmed";
   const undo = isApplied && event.data.by === device.technician ? createUndo(event) : undefined;
   return (
     <li className={state}>
-      <span className="seq">{state === "confirmed" && event.seq}</span>
-      <span className="description">{describeAction(event, job?.title)}</span>
-      {event.data.undoes && <span className="badge">Undo</span>}
+      <span className="seq">{state === "confirmed" && (seq ?? "…")}</span>
+      <span className="description">
+        <ActionText action={event} title={job?.title} />
+        {event.data.undoes && <em> (reverts an earlier change)</em>}
+      </span>
       {state !== "confirmed" && (
         <span className={`badge ${state}`}>
           {STATE_LABELS[state]}
@@ -60,7 +80,7 @@ function useTimeline(store: BoardStore) {
     const controller = new AbortController();
     const { signal } = controller;
     // Both calls run in one task, so HEAD is exactly the end of the retained events.
-    const events = store.getRetainedEvents().filter(isWellFormed).slice(-MAX_SETTLED_ENTRY_COUNT);
+    const events = store.getRetainedEvents().filter(isWellFormed).slice(-MAX_CONFIRMED_ENTRY_COUNT);
     const messages = store.stream({ after: HEAD, isLive: true, includePending: true, signal });
     setEntries(events.map((event) => ({ event, state: "confirmed" })));
     async function followStream() {
