@@ -22,6 +22,13 @@ const (
 	procedureTimeout   = 2 * time.Second
 )
 
+// callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
+// because the other nodes may still serve every store.
+type callError string
+
+func (e callError) Error() string { return string(e) }
+func (callError) Unwrap() error   { return backend.ErrUnavailable }
+
 // callTable matches the replies from peers to the calls of this node.
 type callTable struct {
 	mutex   sync.Mutex
@@ -91,14 +98,14 @@ func (n *Node) callPeer(ctx context.Context, nodeID uint64, timeout time.Duratio
 		n.calls.update(nodeID, func(target *callee) {
 			if delete(target.replies, call.GetId()); ctx.Err() == nil {
 				target.failureTime = time.Now()
-				err = fmt.Errorf("node %d did not answer within %v: %w", nodeID, timeout, backend.ErrUnavailable)
+				err = callError(fmt.Sprintf("node %d did not answer within %v", nodeID, timeout))
 			}
 		})
 		return nil, err
 	case reply.GetIsStoreDeleted():
 		return nil, fmt.Errorf("node %d: %w", nodeID, backend.ErrStoreDeleted)
 	case reply.GetError() != "":
-		return nil, fmt.Errorf("node %d: %s: %w", nodeID, reply.GetError(), backend.ErrUnavailable)
+		return nil, callError(fmt.Sprintf("node %d: %s", nodeID, reply.GetError()))
 	}
 	return reply, nil
 }

@@ -76,7 +76,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 		writeProbeResult(response, request, n.CheckReadiness)
 	})
 	s.http = &http.Server{
-		Handler: httpapi.GuardOrigin(origins, mux), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		Handler: httpapi.GuardOrigin(origins, httpapi.ExpandStoreParameter(mux)), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -30,7 +31,7 @@ const (
 	storeID = "crew/#?%&" + markup
 )
 
-var screenshotPath = flag.String("screenshot", "", "PNG file for the page with a stopped node")
+var screenshotDirectory = flag.String("screenshots", "", "directory for PNG files of the page with stopped nodes")
 
 type browser struct {
 	t   *testing.T
@@ -58,6 +59,15 @@ func (b browser) waitForText(id, expected string) {
 	for start := time.Now(); !strings.Contains(actual, expected); time.Sleep(20 * time.Millisecond) {
 		require.Less(b.t, time.Since(start), testcluster.Timeout, "#%s has the text %q, expected %q", id, actual, expected)
 		actual = b.evaluate(fmt.Sprintf("((element) => element?.checkVisibility() ? element.innerText : '')(document.getElementById(%q))", id))
+	}
+}
+
+func (b browser) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
+		b.evaluate("scrollTo(0, 0)")
+		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		require.NoError(b.t, err)
+		require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))
 	}
 }
 
@@ -136,11 +146,7 @@ func TestPageShowsAClusterAndKeepsMarkupAsText(t *testing.T) {
 	page.waitForText("problems", "Node 3 does not answer")
 	page.waitForText("figures", "Partitions at risk\n64")
 	page.waitForText("queue", "contender")
-	if *screenshotPath != "" {
-		image, err := chromedp.Run(page.ctx, chromedp.FullScreenshot(100))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(*screenshotPath, image, 0o600))
-	}
+	page.saveScreenshot("markup")
 	assert.Equal(t, "undefined 0", page.evaluate("`${window.wasInjected} ${document.querySelectorAll('main img, main script').length}`"))
 	stopContender()
 	pushEvent("second", `{"big":12345678901234567890123}`)

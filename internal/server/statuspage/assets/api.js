@@ -7,6 +7,11 @@ export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const saveToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
+/** The ID travels in the query, because a browser would remove the path segments "." and "..". */
+export function formatStorePath(template, storeId, parameters = {}) {
+  return `${template}?${new URLSearchParams({ store_id: storeId, ...parameters })}`;
+}
+
 /** Returns the JSON at path, which is relative to /v1/. A refusal throws an Error with the HTTP status. */
 export async function fetchJson(path, signal, reviver) {
   const response = await fetch(`../v1/${path}`, {

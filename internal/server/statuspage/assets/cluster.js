@@ -8,11 +8,19 @@ import {
   formatSize,
   getElement,
   renderTable,
+  renderText,
   updateChildren,
 } from "./dom.js";
 
 const MAX_CELL_COUNT = 1024;
 const MAX_LISTED_PARTITION_COUNT = 24;
+
+/** Returns a link to the same view on the node at url. */
+export function createNodeLink(url, text) {
+  return /^https?:/i.test(url)
+    ? createElement("a", { href: `${url.replace(/\/$/, "")}/ui/${location.hash}` }, text)
+    : new Text(text);
+}
 
 function createStateBadge(node) {
   if (node.error) return createBadge("unreachable", "bad");
@@ -24,7 +32,7 @@ function createStateBadge(node) {
 const NODE_COLUMNS = [
   { title: "Node", getCell: (node) => node.node_id },
   { title: "State", getCell: createStateBadge },
-  { title: "Address", getCell: (node) => node.url ?? node.peer_address },
+  { title: "Address", getCell: (node) => (node.url ? createNodeLink(node.url, node.url) : node.peer_address) },
   { title: "Failure domain", getCell: (node) => node.failure_domain },
   {
     title: "Leads",
@@ -50,7 +58,15 @@ const STORE_COLUMNS = [
 ];
 
 export function renderHealth(text, tone) {
-  Object.assign(getElement("health"), { textContent: text, className: `badge ${tone}` });
+  renderText("health", text);
+  getElement("health").className = `badge ${tone}`;
+}
+
+/** Withdraws the statements about the present, until the next renderCluster. */
+export function renderUnknownState() {
+  for (const value of document.querySelectorAll("#figures dd")) value.textContent = "–";
+  for (const badge of document.querySelectorAll("#nodes .badge")) badge.replaceWith(createBadge("unknown"));
+  renderText("partition-summary", "The present state of the partitions is unknown.");
 }
 
 export function renderCluster(cluster) {
@@ -58,7 +74,7 @@ export function renderCluster(cluster) {
   else if (cluster.partitions_at_risk.length > 0 || cluster.problems.length > 0)
     renderHealth("Needs attention", "warning");
   else renderHealth("Healthy", "good");
-  getElement("cluster-id").textContent = `cluster ${cluster.cluster_id}`;
+  renderText("cluster-id", `cluster ${cluster.cluster_id}`);
   getElement("problems").hidden = cluster.problems.length === 0;
   updateChildren(
     getElement("problems"),
@@ -66,8 +82,14 @@ export function renderCluster(cluster) {
   );
   renderFigures(cluster);
   renderPartitions(cluster);
-  renderTable("nodes", NODE_COLUMNS, cluster.nodes, "");
-  renderTable("busiest", STORE_COLUMNS, cluster.busiest_stores, "No store has had a push in the last seconds.");
+  renderTable("nodes", NODE_COLUMNS, cluster.nodes, "", (node) => node.node_id);
+  renderTable(
+    "busiest",
+    STORE_COLUMNS,
+    cluster.busiest_stores,
+    "No store has had a push in the last seconds.",
+    (store) => store.store_id,
+  );
 }
 
 function renderFigures({ nodes, partitions_at_risk: atRisk, unavailable_partitions: unavailable }) {
@@ -98,8 +120,10 @@ function renderPartitions({ partition_count: count, partitions_at_risk: atRisk, 
     });
   updateChildren(getElement("partition-map"), tones.map(createCell));
   const summary = formatPartitions("Without a leader", unavailable) + formatPartitions("Missing a replica", atRisk);
-  getElement("partition-summary").textContent =
-    summary || `All ${formatNumber(count)} partitions have a leader and all their replicas.`;
+  renderText(
+    "partition-summary",
+    summary || `All ${formatNumber(count)} partitions have a leader and all their replicas.`,
+  );
 }
 
 function formatPartitions(title, partitions) {

@@ -10,25 +10,64 @@ export function createElement(tag, properties, ...children) {
 
 export const createBadge = (text, tone = "") => createElement("span", { className: `badge ${tone}` }, text);
 
-/** Keeps the present children if they equal the new ones, so that a selection or the focus survives a refresh. */
+/**
+ * Makes the children of parent equal to children. It reuses the present nodes, matched by data-key
+ * or else by index, so that the focus, a selection and a click in progress survive a refresh.
+ */
 export function updateChildren(parent, children) {
-  const present = [...parent.childNodes];
-  if (present.length !== children.length || children.some((child, index) => !child.isEqualNode(present[index]))) {
-    parent.replaceChildren(...children);
+  const getKey = (node, index) => JSON.stringify([node.nodeName, node.dataset?.key ?? index]);
+  const present = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  const updated = new Set(children.map((child, index) => updateNode(present.get(getKey(child, index)), child)));
+  for (const node of [...parent.childNodes].filter((node) => !updated.has(node))) {
+    if (node.contains(document.activeElement)) moveFocus(parent);
+    node.remove();
+  }
+  for (const [index, node] of [...updated].entries()) {
+    while (parent.childNodes[index] !== node) {
+      // A node that moves loses the focus, so the others move around it.
+      if (node.contains(document.activeElement)) parent.childNodes[index].remove();
+      else parent.insertBefore(node, parent.childNodes[index] ?? null);
+    }
   }
 }
 
-/** A column is {title, getCell, isNumeric}. */
-export function renderTable(id, columns, rows, emptyText) {
-  const createRow = (tag, getContent) =>
-    createElement(
-      "tr",
-      {},
-      ...columns.map((column) =>
-        createElement(tag, { className: column.isNumeric ? "number" : "" }, getContent(column)),
-      ),
-    );
-  const body = rows.map((row) => createRow("td", (column) => column.getCell(row) ?? "–"));
+function updateNode(present, expected) {
+  if (!present || present.isEqualNode(expected)) return present ?? expected;
+  if (present.nodeType === Node.TEXT_NODE) return expected;
+  for (const name of present.getAttributeNames()) {
+    if (name !== "tabindex" && !expected.hasAttribute(name)) present.removeAttribute(name);
+  }
+  for (const { name, value } of expected.attributes) present.setAttribute(name, value);
+  updateChildren(present, [...expected.childNodes]);
+  return present;
+}
+
+export function moveFocus(element) {
+  element.tabIndex = -1;
+  element.focus({ preventScroll: true });
+}
+
+export const renderText = (id, text) => updateChildren(getElement(id), [new Text(text)]);
+
+/** Hides the element if text is empty. */
+export function renderNotice(id, text) {
+  renderText(id, text);
+  getElement(id).hidden = !text;
+}
+
+/** A column is {title, getCell, isNumeric}. getKey identifies a row whose index may change. */
+export function renderTable(id, columns, rows, emptyText, getKey = (_row, index) => index) {
+  function createRow(tag, key, getContent) {
+    const cells = columns.map((column) => {
+      const cell = createElement(tag, { className: column.isNumeric ? "number" : "" }, getContent(column));
+      cell.dataset.title = column.title;
+      return cell;
+    });
+    const row = createElement("tr", {}, ...cells);
+    row.dataset.key = key;
+    return row;
+  }
+  const body = rows.map((row, index) => createRow("td", getKey(row, index), (column) => column.getCell(row) ?? "–"));
   if (rows.length === 0) {
     body.push(createElement("tr", {}, createElement("td", { colSpan: columns.length, className: "muted" }, emptyText)));
   }
@@ -36,7 +75,7 @@ export function renderTable(id, columns, rows, emptyText) {
     createElement(
       "thead",
       {},
-      createRow("th", (column) => column.title),
+      createRow("th", "", (column) => column.title),
     ),
     createElement("tbody", {}, ...body),
   ]);

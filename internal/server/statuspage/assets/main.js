@@ -2,17 +2,18 @@
 
 import { clearToken, fetchJson, hasToken, poll, saveToken } from "./api.js";
 import { renderCluster, renderHealth } from "./cluster.js";
-import { getElement } from "./dom.js";
-import { setPaused, watchStore } from "./store.js";
+import { getElement, renderNotice } from "./dom.js";
+import { recordFailure, recordUpdate, renderFreshness, resetFreshness } from "./freshness.js";
+import { revealStore, setPaused, watchStore } from "./store.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+const AGE_INTERVAL_MS = 500;
 
 let session = new AbortController();
+let storeWatch = new AbortController();
 
-function showFailure(message) {
-  Object.assign(getElement("failure"), { textContent: message, hidden: !message });
-  document.body.toggleAttribute("data-stale", Boolean(message));
-}
+const showFailure = (message) => renderNotice("failure", message);
+const getSelectedStoreId = () => new URLSearchParams(location.hash.slice(1)).get("store");
 
 function setSignedIn(isSignedIn) {
   getElement("dashboard").hidden = !isSignedIn;
@@ -23,6 +24,7 @@ function setSignedIn(isSignedIn) {
 function signOut(message) {
   session.abort();
   clearToken();
+  resetFreshness();
   showFailure(message);
   renderHealth("Signed out", "");
   setSignedIn(false);
@@ -33,7 +35,7 @@ function reportError(error) {
   if (error.status === 401 || error.status === 403) {
     signOut(hasToken() ? `The token was refused: ${error.message}` : "");
   } else {
-    renderHealth("No connection", "bad");
+    recordFailure();
     showFailure(`This node does not answer (${error.message}). Retrying.`);
   }
 }
@@ -43,12 +45,23 @@ function startSession() {
   session = new AbortController();
   const { signal } = session;
   async function refresh() {
-    renderCluster(await fetchJson("admin/cluster", signal));
+    const cluster = await fetchJson("admin/cluster", signal);
+    const wasHidden = getElement("dashboard").hidden;
+    renderCluster(cluster);
+    recordUpdate(cluster);
     showFailure("");
     setSignedIn(true);
+    if (wasHidden && getSelectedStoreId()) revealStore();
   }
   poll(signal, REFRESH_INTERVAL_MS, refresh, reportError);
-  watchStore(new URLSearchParams(location.hash.slice(1)).get("store"), signal);
+  watchSelectedStore();
+}
+
+function watchSelectedStore() {
+  storeWatch.abort();
+  storeWatch = new AbortController();
+  watchStore(getSelectedStoreId(), AbortSignal.any([session.signal, storeWatch.signal]));
+  if (getSelectedStoreId()) revealStore();
 }
 
 function handleSubmit(formId, inputId, useValue) {
@@ -72,5 +85,8 @@ handleSubmit("store-form", "store-input", (store) => {
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("pause").addEventListener("click", () => setPaused());
-addEventListener("hashchange", startSession);
+// The link of the selected store causes no hashchange.
+getElement("busiest").addEventListener("click", ({ target }) => target.hash === location.hash && revealStore());
+addEventListener("hashchange", watchSelectedStore);
+setInterval(renderFreshness, AGE_INTERVAL_MS);
 startSession();

@@ -1,12 +1,42 @@
-// Shows the rebase queue and the newest events of one store.
+// Shows the replicas, the rebase queue and the newest events of one store.
 
-import { fetchJson, poll } from "./api.js";
-import { createBadge, createElement, formatNumber, formatSize, getElement, renderTable } from "./dom.js";
+import { fetchJson, formatStorePath, poll } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  formatNumber,
+  formatSize,
+  getElement,
+  moveFocus,
+  renderNotice,
+  renderTable,
+  renderText,
+  updateChildren,
+} from "./dom.js";
 
 const REFRESH_INTERVAL_MS = 500;
 const MAX_EVENT_COUNT = 50;
 const MAX_PAYLOAD_LENGTH = 300;
 const QUEUE_TONES = { replaying: "warning", ready: "good", proposed: "good" };
+
+function createReplicaState(replica) {
+  if (replica.error) return createElement("span", { title: replica.error }, createBadge("unavailable", "bad"));
+  return replica.is_leader ? createBadge("leader", "good") : createBadge("follower");
+}
+
+const REPLICA_COLUMNS = [
+  { title: "Node", getCell: (replica) => replica.node_id },
+  { title: "State", getCell: createReplicaState },
+  ...[
+    ["Head", "head_seq", formatNumber],
+    ["On disk", "disk_bytes", formatSize],
+    ["Uncompressed", "size_bytes", formatSize],
+  ].map(([title, name, formatValue]) => ({
+    title,
+    isNumeric: true,
+    getCell: (replica) => (replica.error || replica[name] === undefined ? null : formatValue(replica[name])),
+  })),
+];
 
 const QUEUE_COLUMNS = [
   { title: "Client", getCell: (event) => event.client_id },
@@ -46,10 +76,12 @@ function renderStatus(status) {
   const facts = [
     `Partition ${status.partition} on nodes ${status.replicas.join(", ")}`,
     leader ? `led by node ${status.leader}` : "no leader",
-    `head ${formatNumber(status.head_seq)}`,
   ];
-  if (leader) facts.push(formatSize(leader.size_bytes));
-  getElement("store-summary").textContent = facts.join(" · ");
+  if (status.copies.some((copy) => !copy.error)) facts.push(`head ${formatNumber(status.head_seq)}`);
+  const isDeleted = status.copies.some((copy) => copy.is_deleted);
+  renderText("store-summary", isDeleted ? "This store was deleted." : facts.join(" · "));
+  getElement("store").hidden = isDeleted;
+  renderTable("replicas", REPLICA_COLUMNS, status.copies, "");
   const queue = leader?.queue;
   getElement("queue-summary").textContent = queue
     ? `${formatNumber(queue.queued_event_count)} in the window, ${formatNumber(queue.waiting_event_count)} behind it`
@@ -62,41 +94,50 @@ function renderStatus(status) {
   );
 }
 
+export function revealStore() {
+  getElement("store-section").scrollIntoView();
+  moveFocus(getElement("store-title"));
+}
+
 /** Follows storeId, or nothing if it is null, until signal aborts. */
 export function watchStore(storeId, signal) {
-  getElement("store-title").textContent = storeId ? `Store ${storeId}` : "Store";
-  getElement("store-summary").textContent = storeId
-    ? "Loading…"
-    : "Choose a store to see its rebase queue and its events.";
+  updateChildren(getElement("store-title"), [new Text("Store "), createElement("bdi", {}, storeId ?? "")]);
+  renderText("store-summary", storeId ? "Loading…" : "Choose a store to see its replicas, rebase queue and events.");
+  getElement("store-section").classList.toggle("selected", Boolean(storeId));
   getElement("store").hidden = true;
+  renderNotice("store-failure", "");
+  renderNotice("events-failure", "");
+  renderTable("events", EVENT_COLUMNS, [], "No events have been read yet.");
   setPaused(false);
   if (!storeId) return;
 
-  const escapedId = encodeURIComponent(storeId);
-  let events = [];
-  // Each page holds only the newest events, so a busy store costs no more than a quiet one.
-  async function refresh() {
-    if (isPaused) return;
-    const lastSeq = events[0]?.seq ?? 0;
-    const [status, page] = await Promise.all([
-      fetchJson(`admin/stores/${escapedId}`, signal),
-      fetchJson(
-        `stores/${escapedId}/events?direction=backward&limit=${MAX_EVENT_COUNT}&until_seq=${lastSeq}`,
-        signal,
-        preserveNumber,
-      ),
-    ]);
-    if (isPaused || signal.aborted) return;
-    const isContiguous = page.head_seq >= lastSeq && !page.has_more;
-    events = [...page.events.map(abbreviateEvent), ...(isContiguous ? events : [])].slice(0, MAX_EVENT_COUNT);
-    renderStatus(status);
-    renderTable("events", EVENT_COLUMNS, events, "The store has no events.");
-    getElement("store").hidden = false;
+  // The two loops are independent, because the replicas also answer for a store without a leader.
+  function pollResource(failureId, subject, fetchResource, renderResource) {
+    async function refresh() {
+      if (isPaused) return;
+      const resource = await fetchResource();
+      if (isPaused || signal.aborted) return;
+      renderResource(resource);
+      renderNotice(failureId, "");
+    }
+    poll(signal, REFRESH_INTERVAL_MS, refresh, (error) =>
+      renderNotice(failureId, `Cannot refresh ${subject} (${error.message}). Retrying.`),
+    );
   }
-  poll(signal, REFRESH_INTERVAL_MS, refresh, (error) => {
-    events = [];
-    getElement("store").hidden = true;
-    getElement("store-summary").textContent =
-      error.status === 410 ? "This store was deleted." : `Cannot read the store: ${error.message}`;
-  });
+
+  let events = [];
+  const getLastSeq = () => events[0]?.seq ?? 0;
+  // Each page holds only the newest events, so a busy store costs no more than a quiet one.
+  function fetchEvents() {
+    const parameters = { direction: "backward", limit: MAX_EVENT_COUNT, until_seq: getLastSeq() };
+    return fetchJson(formatStorePath("stores/-/events", storeId, parameters), signal, preserveNumber);
+  }
+  function renderEvents(page) {
+    const isContiguous = page.head_seq >= getLastSeq() && !page.has_more;
+    events = [...page.events.map(abbreviateEvent), ...(isContiguous ? events : [])].slice(0, MAX_EVENT_COUNT);
+    renderTable("events", EVENT_COLUMNS, events, "The store has no events.", (event) => event.seq);
+  }
+  const fetchStatus = () => fetchJson(formatStorePath("admin/stores/-", storeId), signal);
+  pollResource("store-failure", "the store's state", fetchStatus, renderStatus);
+  pollResource("events-failure", "the events", fetchEvents, renderEvents);
 }

@@ -1,0 +1,29 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+)
+
+const storeParameter = "store_id"
+
+var placeholderPath = regexp.MustCompile(`^(/v1/(?:admin/)?stores/)-(/.*)?$`)
+
+// ExpandStoreParameter replaces the store ID "-" in a path with the query parameter store_id, if
+// there is one. Browsers remove the path segments "." and "..", even if they are percent-encoded.
+func ExpandStoreParameter(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if parts := placeholderPath.FindStringSubmatch(request.URL.EscapedPath()); parts != nil {
+			if query, err := url.ParseQuery(request.URL.RawQuery); err == nil && len(query[storeParameter]) == 1 && query.Get(storeParameter) != "" {
+				request = request.Clone(request.Context())
+				request.URL.RawPath = parts[1] + strings.ReplaceAll(url.PathEscape(query.Get(storeParameter)), ".", "%2E") + parts[2]
+				request.URL.Path, _ = url.PathUnescape(request.URL.RawPath) // Each part is a valid encoding.
+				query.Del(storeParameter)
+				request.URL.RawQuery = query.Encode()
+			}
+		}
+		next.ServeHTTP(response, request)
+	})
+}
