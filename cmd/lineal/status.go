@@ -97,7 +97,7 @@ func printStoreStatus(output io.Writer, status *node.StoreStatus) {
 		leader = "node " + strconv.FormatUint(status.Leader, 10)
 	}
 	fmt.Fprintf(output, "Store %q: partition %d, head %d, leader %s\n\n", status.StoreID, status.Partition, status.HeadSeq, leader)
-	fmt.Fprintln(output, "NODE\tTERM\tHEAD\tSIZE\tSTATE")
+	fmt.Fprintln(output, "NODE\tTERM\tHEAD\tON DISK\tUNCOMPRESSED\tSTATE")
 	for _, replica := range status.Copies {
 		state := "follower"
 		switch {
@@ -109,6 +109,10 @@ func printStoreStatus(output io.Writer, status *node.StoreStatus) {
 		case replica.Queue != nil:
 			state = fmt.Sprintf("leader; %d events in the rebase queue, %d waiting", replica.Queue.QueuedEventCount, replica.Queue.WaitingEventCount)
 		}
-		fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%s\n", replica.NodeID, replica.Term, replica.HeadSeq, humanize.IBytes(replica.SizeBytes), state)
+		diskSize := "-"
+		if replica.DiskBytes > 0 {
+			diskSize = humanize.IBytes(replica.DiskBytes)
+		}
+		fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%s\t%s\n", replica.NodeID, replica.Term, replica.HeadSeq, diskSize, humanize.IBytes(replica.SizeBytes), state)
 	}
 }

@@ -46,7 +46,8 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 	}
 	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return n.DescribeNode(request.Context()) })
 	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return n.DescribeCluster(request.Context()), nil })
-	route(http.MethodGet, "stores/{store}", n.serveStoreStatus)
+	// A wildcard for one segment would not match the store ID "/".
+	route(http.MethodGet, "stores/{store...}", n.serveStoreStatus)
 	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
 		result, err := n.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
 		return result.Status, err

@@ -68,6 +68,8 @@ type StoreReplica struct {
 	Cursor   string `json:"cursor,omitempty"`
 	// SizeBytes is the size of the events before compression.
 	SizeBytes uint64 `json:"size_bytes"`
+	// DiskBytes estimates the store's share of the tables, without the events that are only in the write-ahead log.
+	DiskBytes uint64 `json:"disk_bytes,omitempty"`
 	IsDeleted bool   `json:"is_deleted"`
 	// Queue is set on the leader.
 	Queue *sequencer.Stats `json:"queue,omitempty"`
@@ -167,6 +169,9 @@ func (n *Node) DescribeReplica(ctx context.Context, storeID string) (StoreReplic
 		return StoreReplica{}, n.convertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
+	if head.Seq > 0 {
+		replica.DiskBytes, _ = n.db.EstimateStoreSize(partition, storeID, n.pebble.EstimateRangeSize) // 0 stands for unknown.
+	}
 	return *replica, nil
 }
 

@@ -151,6 +151,18 @@ func (p *Pebble) DiskUsage() (uint64, error) {
 	return p.db.Metrics().DiskSpaceUsage() + logSize, err
 }
 
+// EstimateRangeSize returns about how many bytes of the tables hold the keys from start to end.
+func (p *Pebble) EstimateRangeSize(start, end []byte) (uint64, error) {
+	if err := p.Err(); err != nil {
+		return 0, err
+	}
+	if err := p.stored.lifetime.enter(); err != nil {
+		return 0, err
+	}
+	defer p.stored.lifetime.leave()
+	return p.db.EstimateDiskUsage(start, end)
+}
+
 // Close waits for running operations, syncs and releases the directory. A failed
 // engine returns its failure and keeps its files open until the process exits.
 func (p *Pebble) Close() error {

@@ -61,6 +61,7 @@ export function renderTable(id, columns, rows, emptyText, getKey = (_row, index)
     const cells = columns.map((column) => {
       const cell = createElement(tag, { className: column.isNumeric ? "number" : "" }, getContent(column));
       cell.dataset.title = column.title;
+      cell.toggleAttribute("data-missing", cell.textContent === "–");
       return cell;
     });
     const row = createElement("tr", {}, ...cells);

@@ -107,9 +107,9 @@ export function watchStore(storeId, signal) {
   getElement("store").hidden = true;
   renderNotice("store-failure", "");
   renderNotice("events-failure", "");
-  renderTable("events", EVENT_COLUMNS, [], "No events have been read yet.");
   setPaused(false);
   if (!storeId) return;
+  renderTable("events", EVENT_COLUMNS, [], "No events have been read yet.");
 
   // The two loops are independent, because the replicas also answer for a store without a leader.
   function pollResource(failureId, subject, fetchResource, renderResource) {

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/dustin/go-humanize"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+func TestCommandsAddressUnusualStoreIDs(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.writeFile("input.jsonl", formatLines(1, 2))
+	for _, storeID := range []string{"/", "//", ".", "..", "-", "a/", "a/../b", "%2F", " a+b?c#d ", "מחסן"} {
+		f.mustRun("", "import", "--", storeID, "input.jsonl")
+		assert.Equal(t, formatLines(1, 2), f.mustRun("", "export", "--", storeID), storeID)
+		assert.Contains(t, f.mustRun("", "push", "--type=last", "--data=1", "--", storeID), `"seq":3`, storeID)
+		assert.Contains(t, f.mustRun("", "tail", "--no-follow", "--", storeID), `"type":"last"`, storeID)
+		assert.Contains(t, f.mustRun("", "status", "--", storeID), fmt.Sprintf("Store %q: partition 0, head 3", storeID))
+		f.requireFailure("has 3 events", "", "admin", "delete-store", "--", storeID)
+		f.mustRun("", "admin", "delete-store", "--yes", "--", storeID)
+		assert.Contains(t, f.mustRun("", "status", "--", storeID), "deleted", storeID)
+	}
+}
+
+func TestStatusShowsTheSizeOnDisk(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.writeFile("input.jsonl", formatLines(1, 20_000))
+	f.mustRun("", "import", "crew", "input.jsonl")
+	// A restart moves the events from the write-ahead log into tables.
+	f.Stop(0)
+	f.Restart(0)
+	f.WaitUntilReady()
+	var status node.StoreStatus
+	waitUntil(t, func(t *assert.CollectT) {
+		require.NoError(t, json.Unmarshal([]byte(f.mustRun("", "status", "crew", "--json")), &status))
+		replica := status.Copies[0]
+		assert.Positive(t, replica.DiskBytes)
+		assert.Less(t, replica.DiskBytes, replica.SizeBytes/4)
+		assert.Regexp(t, "ON DISK +UNCOMPRESSED.*\n.* "+humanize.IBytes(replica.DiskBytes)+" +"+humanize.IBytes(replica.SizeBytes), f.mustRun("", "status", "crew"))
+	})
+}
