@@ -10,7 +10,7 @@ LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
 GO_TEST_FLAGS ?=
 
 .PHONY: build build-nats build-typescript build-livestore sqlite-addon bench-interfaces demo generate clean
-.PHONY: test test-go test-typescript test-install simulate lint lint-go lint-shell lint-typescript
+.PHONY: test test-go test-typescript test-install simulate lint lint-go lint-platforms lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -52,13 +52,18 @@ simulate: build
 test-install:
 	scripts/check-install.sh
 
-lint: lint-go lint-typescript lint-shell
+lint: lint-go lint-platforms lint-typescript lint-shell
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
 	$(TOOLS)/golangci-lint run --allow-parallel-runners --build-tags planted
 	go mod tidy -diff
 	cd bench/nats && $(TOOLS)/golangci-lint run --allow-parallel-runners && go mod tidy -diff
+
+# The platforms of docs/install.md that the tests do not cover.
+lint-platforms:
+	GOOS=windows GOARCH=amd64 CGO_ENABLED=0 go build ./cmd/lineal ./client
+	GOOS=darwin GOARCH=arm64 CGO_ENABLED=0 go build ./cmd/... ./client
 
 lint-shell:
 	shellcheck .ci/run scripts/*.sh

@@ -15,8 +15,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/filelock"
 )
 
 const (
@@ -49,6 +50,9 @@ type devNode struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
+	if err := checkNodePlatform(); err != nil {
+		return err
+	}
 	if c.Nodes < 1 || c.Nodes > maxDevNodeCount {
 		return fmt.Errorf("--nodes is %d, expected 1 to %d", c.Nodes, maxDevNodeCount)
 	}
@@ -58,11 +62,12 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err := os.MkdirAll(c.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	unlock, err := lockDirectory(c.DataDirectory)
+	// A second dev command would replace the first one's cluster.json.
+	lock, err := filelock.TryAcquire(c.DataDirectory)
 	if err != nil {
-		return err
+		return fmt.Errorf("--data-dir %s is in use by another lineal dev: %w", c.DataDirectory, err)
 	}
-	defer unlock()
+	defer lock.Release()
 	nodes, err := c.planNodes()
 	if err != nil {
 		return err
@@ -161,19 +166,6 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 	return nodes, nil
 }
 
-// lockDirectory keeps a second dev command from replacing the first one's cluster.json.
-func lockDirectory(path string) (unlock func(), err error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		directory.Close()
-		return nil, fmt.Errorf("--data-dir %s is in use by another lineal dev: %w", path, err)
-	}
-	return func() { directory.Close() }, nil
-}
-
 func (n *devNode) start() error {
 	logFile, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -260,9 +252,7 @@ func stopDevNodes(nodes []*devNode) {
 			continue
 		}
 		stops.Go(func() {
-			// These signals fail only if the process has already exited.
-			_ = started.process.Signal(syscall.SIGTERM)
-			_ = started.process.Signal(syscall.SIGCONT)
+			requestExit(started.process)
 			defer time.AfterFunc(devStopTimeout, func() { _ = started.process.Kill() }).Stop()
 			<-started.exited
 		})

@@ -50,17 +50,13 @@ func bufferPipe(pipe io.Reader) (*io.SectionReader, error) {
 	if err != nil || len(start) < maxBufferedInputSize {
 		return io.NewSectionReader(bytes.NewReader(start), 0, int64(len(start))), err
 	}
-	// Without a name, the file disappears with the process.
-	temporary, err := os.CreateTemp("", "lineal-input-")
-	if err == nil {
-		err = os.Remove(temporary.Name())
-	}
+	temporary, err := createTransientFile("lineal-input-")
 	var size int64
 	if err == nil {
 		size, err = io.Copy(temporary, io.MultiReader(bytes.NewReader(start), pipe))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("copy the input to a temporary file in TMPDIR: %w", err)
+		return nil, fmt.Errorf("copy the input to a temporary file in %s: %w", os.TempDir(), err)
 	}
 	return io.NewSectionReader(temporary, 0, size), nil
 }

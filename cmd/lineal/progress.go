@@ -17,16 +17,21 @@ func showProgress(label string, totalCount uint64, getCount func() uint64) (stop
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		return func() {}
 	}
-	const clearLine = "\r\x1b[K"
+	// Spaces erase the line, because a Windows console may not interpret escape sequences.
+	lineLength := 0
+	replaceLine := func(text string) {
+		fmt.Fprintf(os.Stderr, "\r%*s\r%s", lineLength, "", text)
+		lineLength = len(text)
+	}
 	stopped := make(chan struct{})
 	var printer sync.WaitGroup
 	printer.Go(func() {
 		for startTime := time.Now(); ; {
 			select {
 			case <-time.After(progressInterval):
-				fmt.Fprint(os.Stderr, clearLine, formatProgress(label, getCount(), totalCount, time.Since(startTime)))
+				replaceLine(formatProgress(label, getCount(), totalCount, time.Since(startTime)))
 			case <-stopped:
-				fmt.Fprint(os.Stderr, clearLine)
+				replaceLine("")
 				return
 			}
 		}

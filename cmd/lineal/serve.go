@@ -15,7 +15,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/base/memorylimit"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/server/auth"
@@ -71,6 +70,9 @@ type securityFlags struct {
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
+	if err := checkNodePlatform(); err != nil {
+		return err
+	}
 	err := c.runNode(ctx)
 	if !errors.Is(err, node.ErrRestartNeeded) || ctx.Err() != nil {
 		return err
@@ -91,8 +93,7 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	if err := c.openListeners(&config); err != nil {
 		return err
 	}
-	// Pebble has no option for the modes of its files.
-	syscall.Umask(filemode.GroupAndOthers)
+	restrictNewFiles()
 	if err := node.RestrictDataDirectory(config.DataDirectory); err != nil {
 		config.Logger.Warn("cannot restrict the data files to their owner", "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Replace gives path its new content atomically and durably. The temporary
@@ -24,8 +25,12 @@ func Replace(path string, content []byte) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// SyncDirectory makes the entries of the directory at path durable.
+// SyncDirectory makes the entries of the directory at path durable. On Windows, where a
+// directory cannot be synced, a power loss may still undo the latest changes of its entries.
 func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

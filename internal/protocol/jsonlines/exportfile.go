@@ -10,9 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wistera/lineal/internal/base/atomicfile"
+	"github.com/wistera/lineal/internal/base/filelock"
 	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -44,6 +43,7 @@ type checkpoint struct {
 // durable; bytes beyond the checkpoint are discarded and written again.
 type ExportFile struct {
 	file *os.File
+	lock *filelock.Lock
 	// saved belongs to the goroutine that saves checkpoints, once Start has been called.
 	saved     checkpoint
 	isResumed bool
@@ -63,17 +63,22 @@ func OpenExportFile(path, selection string, overwrites bool) (*ExportFile, error
 	if err != nil {
 		return nil, err
 	}
-	export := &ExportFile{file: file, saved: checkpoint{Version: checkpointVersion, Selection: selection}, stop: make(chan struct{})}
+	lock, err := filelock.TryAcquire(path)
+	if errors.Is(err, filelock.ErrLocked) {
+		err = fmt.Errorf("open %q: another export has locked the file", path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	export := &ExportFile{file: file, lock: lock, saved: checkpoint{Version: checkpointVersion, Selection: selection}, stop: make(chan struct{})}
 	if err := export.loadCheckpoint(overwrites); err != nil {
+		defer lock.Release()
 		return nil, errors.Join(fmt.Errorf("open %q: %w", path, err), file.Close())
 	}
 	return export, nil
 }
 
 func (f *ExportFile) loadCheckpoint(overwrites bool) error {
-	if err := unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another export has locked the file: %w", err)
-	}
 	info, err := f.file.Stat()
 	switch {
 	case err != nil:
@@ -155,6 +160,7 @@ func (f *ExportFile) WriteLines(text []byte, cursor eventlog.Cursor) error {
 
 // Close makes the written lines durable and releases the file.
 func (f *ExportFile) Close() error {
+	defer f.lock.Release()
 	close(f.stop)
 	f.saver.Wait()
 	return errors.Join(f.saveError, f.file.Close())

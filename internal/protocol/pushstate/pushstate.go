@@ -20,9 +20,10 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/gofrs/flock"
 
 	"github.com/wistera/lineal/internal/base/atomicfile"
+	"github.com/wistera/lineal/internal/base/filelock"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -54,8 +55,9 @@ type State struct {
 	digests []Digest
 	// IDs has one element for each digest.
 	IDs []ID
-	// file is locked while the push runs, so that no other takes its IDs.
-	file *os.File
+	// The file at path is locked while the push runs, so that no other takes its IDs.
+	path string
+	lock *filelock.Lock
 }
 
 // New draws an ID for each of digests.
@@ -72,8 +74,8 @@ func (s *State) Begin(directory, storeID string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	directoryLock, err := openLocked(filepath.Join(directory, "LOCK"), os.O_CREATE, 0)
-	if err != nil {
+	directoryLock := flock.New(filepath.Join(directory, "LOCK"), flock.SetFlag(os.O_RDWR|os.O_CREATE))
+	if err := directoryLock.Lock(); err != nil {
 		return err
 	}
 	defer directoryLock.Close()
@@ -88,11 +90,11 @@ func (s *State) Begin(directory, storeID string) error {
 	for index, id := range s.IDs {
 		content = append(append(content, s.digests[index][:]...), id[:]...)
 	}
-	path := filepath.Join(directory, fmt.Sprintf("%s%020d-%.8s%s", prefix, time.Now().UnixNano(), rand.Text(), fileSuffix))
-	if err := atomicfile.Replace(path, content); err != nil {
+	s.path = filepath.Join(directory, fmt.Sprintf("%s%020d-%.8s%s", prefix, time.Now().UnixNano(), rand.Text(), fileSuffix))
+	if err := atomicfile.Replace(s.path, content); err != nil {
 		return err
 	}
-	if s.file, err = openLocked(path, 0, 0); err != nil {
+	if s.lock, err = filelock.TryAcquire(s.path); err != nil {
 		return err
 	}
 	// A crash before this point leaves an ID in two files, but never in none.
@@ -126,16 +128,16 @@ func readInterrupted(directory, prefix string) (files []*interruptedFile, err er
 			continue
 		}
 		file := &interruptedFile{path: filepath.Join(directory, entry.Name())}
-		lock, err := openLocked(file.path, 0, unix.LOCK_NB)
+		lock, err := filelock.TryAcquire(file.path)
 		if err == nil {
-			if lock.Close(); isExpired {
+			if lock.Release(); isExpired {
 				err = os.Remove(file.path)
 			} else if file.content, err = os.ReadFile(file.path); err == nil {
 				files = append(files, file)
 			}
 		}
 		// The file of a running push is locked, or was deleted just now.
-		if err != nil && !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, filelock.ErrLocked) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		if len(file.content)%entrySize != 0 {
@@ -171,24 +173,12 @@ func (s *State) takeIDs(files []*interruptedFile) {
 
 // End deletes the stored IDs if isComplete, and otherwise leaves them to a later push.
 func (s *State) End(isComplete bool) error {
-	if s.file == nil {
+	if s.lock == nil {
 		return nil
 	}
-	defer s.file.Close()
+	defer s.lock.Release()
 	if !isComplete {
 		return nil
 	}
-	return cmp.Or(os.Remove(s.file.Name()), atomicfile.SyncDirectory(filepath.Dir(s.file.Name())))
-}
-
-// openLocked opens for writing, which NFS requires for an exclusive lock.
-func openLocked(path string, openFlags, lockFlags int) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|openFlags, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|lockFlags); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
-	}
-	return file, nil
+	return cmp.Or(os.Remove(s.path), atomicfile.SyncDirectory(filepath.Dir(s.path)))
 }

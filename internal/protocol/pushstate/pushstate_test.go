@@ -20,7 +20,7 @@ func TestEachStoredIDIsTakenOnce(t *testing.T) {
 	first := beginPush(t, directory, "crew", Digest{1}, Digest{1}, Digest{2})
 	require.NoError(t, first.End(false))
 	// A crash within Begin leaves the same IDs in two files.
-	require.NoError(t, os.Link(first.file.Name(), first.file.Name()+fileSuffix))
+	require.NoError(t, os.Link(first.path, first.path+fileSuffix))
 
 	otherStore := beginPush(t, directory, "depot", Digest{1})
 	require.NotContains(t, first.IDs, otherStore.IDs[0])
@@ -44,10 +44,10 @@ func TestOnlyInterruptedPushesExpire(t *testing.T) {
 	running, interrupted := beginPush(t, directory, "crew", Digest{1}), beginPush(t, directory, "crew", Digest{2})
 	require.NoError(t, interrupted.End(false))
 	for _, state := range []*State{running, interrupted} {
-		require.NoError(t, os.Chtimes(state.file.Name(), time.Time{}, time.Now().Add(-retention-time.Hour)))
+		require.NoError(t, os.Chtimes(state.path, time.Time{}, time.Now().Add(-retention-time.Hour)))
 	}
 	require.NoError(t, beginPush(t, directory, "depot", Digest{3}).End(true))
-	require.NoFileExists(t, interrupted.file.Name())
-	require.FileExists(t, running.file.Name())
+	require.NoFileExists(t, interrupted.path)
+	require.FileExists(t, running.path)
 	require.NoError(t, running.End(true))
 }

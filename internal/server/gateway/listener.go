@@ -1,28 +1,19 @@
 package gateway
 
 import (
-	"math"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 )
 
-// maxUnsentSize bounds what the kernel holds beyond the data in flight. A slow connection
-// then shows up in this process, and does not take megabytes of a cgroup's memory.
-const maxUnsentSize = 128 << 10
-
 // getMaxSocketCount returns how many file descriptors clients may hold. The rest
 // stay available for storage and peers.
 func getMaxSocketCount() int {
-	limit := unix.Rlimit{Cur: 1024}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // on failure, assume the traditional limit
-	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	descriptorCount := getMaxDescriptorCount()
 	return descriptorCount - min(descriptorCount/2, 2048)
 }
 
@@ -59,7 +50,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return accepted, err
 		}
 		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() {
-			setSocketOption(tcpConn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+			limitUnsentSize(tcpConn)
 			return &countedConn{TCPConn: tcpConn, listener: l}, nil
 		}
 		l.openCount.Add(-1)

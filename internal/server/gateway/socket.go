@@ -6,10 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/rawsocket"
@@ -59,18 +56,9 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	s.Conn, s.owner = conn, owner
 	s.direct.Open(conn)
 	// Heartbeats make TCP's keep-alives redundant.
-	setSocketOption(conn, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
+	disableKeepAlive(conn)
 	if s.isFinished {
 		conn.Close()
-	}
-}
-
-// setSocketOption is for options that do not affect correctness.
-func setSocketOption(conn net.Conn, level, option, value int) {
-	if source, hasDescriptor := rawsocket.Unwrap(conn).(syscall.Conn); hasDescriptor {
-		if raw, err := source.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), level, option, value) })
-		}
 	}
 }
 

@@ -8,6 +8,7 @@ package rawsocket
 import (
 	"crypto/tls"
 	"net"
+	"runtime"
 	"syscall"
 )
 
@@ -34,7 +35,8 @@ func (w *Writer) Open(conn net.Conn) {
 }
 
 func findRawConn(conn net.Conn) syscall.RawConn {
-	if socket, hasDescriptor := conn.(syscall.Conn); hasDescriptor {
+	// Sockets on Windows use overlapped I/O, so a direct call would block.
+	if socket, hasDescriptor := conn.(syscall.Conn); hasDescriptor && runtime.GOOS != "windows" {
 		if raw, err := socket.SyscallConn(); err == nil {
 			return raw
 		}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -175,11 +174,4 @@ func (l *Lane) runTicks() {
 		l.isTicking = isTicking
 		l.mutex.Unlock()
 	}
-}
-
-// getCPUTime returns the processor time that this process has used.
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -1,0 +1,9 @@
+package rawsocket
+
+import "syscall"
+
+// findRawConn keeps every socket from these functions.
+
+func sendVector(uintptr, *[3][]byte) int { return 0 }
+
+func receive(uintptr, []byte) (int, syscall.Errno) { return 0, syscall.EWINDOWS }
