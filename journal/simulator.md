@@ -92,6 +92,11 @@ These failures were the simulator's mistakes.
   overwrite was synced, which the fault model allows. The final version refuses only the other three. Each of the five would
   have hit a group with damaged synced data on another node.
 
+  A later, separate check confirmed this verdict. The seed fails on the commit before b17973f and passes on b17973f and 4a471a4.
+  A probe at 0.811 s, when node 2 lost its disk, verified both states of node 3: with all writes it was intact, and with only the
+  synced ones the head failed its checksum. Node 3's log ended at 16 and node 1's at 11, so electing node 1 would have lost events.
+  The product's share was that it said only "catching up". It now [reports the loss](lost-majority.md).
+
 ## Planted bugs
 The simulator catches all ten. The first seed that does so was below 25 for nine of them, and 181 for the vote
 with an old disk. Five were also run against real processes, on `smoke.json` with one kill, and each failed the run:
