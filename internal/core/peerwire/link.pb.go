@@ -1117,6 +1117,7 @@ type Append struct {
 	Import        *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
 	WaitForTurn   bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
 	Turn          string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1183,13 @@ func (x *Append) GetWaitForTurn() bool {
 func (x *Append) GetTurn() string {
 	if x != nil {
 		return x.Turn
+	}
+	return ""
+}
+
+func (x *Append) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -1275,6 +1283,7 @@ type Duplicate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	IsRefused     bool                   `protobuf:"varint,12,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1330,13 @@ func (x *Duplicate) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *Duplicate) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
 }
 
 var File_lineal_peer_v1_link_proto protoreflect.FileDescriptor
@@ -1402,13 +1418,14 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12!\n" +
 	"\fapplied_term\x18\n" +
 	" \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\x9f\x01\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\xb9\x01\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
 	"\x06import\x18\x03 \x01(\v2\x10.lineal.v1.BlockR\x06import\x12\"\n" +
 	"\rwait_for_turn\x18\x04 \x01(\bR\vwaitForTurn\x12\x12\n" +
-	"\x04turn\x18\x05 \x01(\tR\x04turn\"\xc7\x01\n" +
+	"\x04turn\x18\x05 \x01(\tR\x04turn\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\xc7\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +
@@ -1417,10 +1434,12 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x05 \x03(\v2\x19.lineal.peer.v1.DuplicateR\n" +
 	"duplicates\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"3\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\"R\n" +
 	"\tDuplicate\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seqB2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\f \x01(\bR\tisRefusedB2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
 
 var (
 	file_lineal_peer_v1_link_proto_rawDescOnce sync.Once

@@ -262,6 +262,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Pong
 	//	*ClientMessage_RefreshToken
 	//	*ClientMessage_Progress
+	//	*ClientMessage_Report
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,6 +359,15 @@ func (x *ClientMessage) GetProgress() *Progress {
 	return nil
 }
 
+func (x *ClientMessage) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -386,6 +396,10 @@ type ClientMessage_Progress struct {
 	Progress *Progress `protobuf:"bytes,6,opt,name=progress,proto3,oneof"`
 }
 
+type ClientMessage_Report struct {
+	Report *Report `protobuf:"bytes,12,opt,name=report,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Push) isClientMessage_Body() {}
@@ -397,6 +411,8 @@ func (*ClientMessage_Pong) isClientMessage_Body() {}
 func (*ClientMessage_RefreshToken) isClientMessage_Body() {}
 
 func (*ClientMessage_Progress) isClientMessage_Body() {}
+
+func (*ClientMessage_Report) isClientMessage_Body() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,6 +427,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Heartbeat
 	//	*ServerMessage_Error
 	//	*ServerMessage_TokenAccepted
+	//	*ServerMessage_Marks
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -534,6 +551,15 @@ func (x *ServerMessage) GetTokenAccepted() *TokenAccepted {
 	return nil
 }
 
+func (x *ServerMessage) GetMarks() *Marks {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Marks); ok {
+			return x.Marks
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -574,6 +600,10 @@ type ServerMessage_TokenAccepted struct {
 	TokenAccepted *TokenAccepted `protobuf:"bytes,9,opt,name=token_accepted,json=tokenAccepted,proto3,oneof"`
 }
 
+type ServerMessage_Marks struct {
+	Marks *Marks `protobuf:"bytes,14,opt,name=marks,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Frame) isServerMessage_Body() {}
@@ -592,6 +622,8 @@ func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_TokenAccepted) isServerMessage_Body() {}
 
+func (*ServerMessage_Marks) isServerMessage_Body() {}
+
 // The first message of a connection.
 type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -603,7 +635,8 @@ type Hello struct {
 	Token      string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Lets the node send the error "redirect", also after Welcome. A device clears it
 	// after a redirect led to another one or to an unreachable redirect_url.
-	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	AcceptsRedirect bool    `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	Report          *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -680,6 +713,13 @@ func (x *Hello) GetAcceptsRedirect() bool {
 	return false
 }
 
+func (x *Hello) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 // Accepts a Hello: the cursor belongs to this store's history.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -688,8 +728,10 @@ type Welcome struct {
 	HeartbeatIntervalMs uint32 `protobuf:"varint,2,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// The remaining lifetime of the token; 0 if it does not expire.
 	TokenLifetimeMs uint64 `protobuf:"varint,3,opt,name=token_lifetime_ms,json=tokenLifetimeMs,proto3" json:"token_lifetime_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether the node knows Report. One that does not would close the connection.
+	AcceptsReports bool `protobuf:"varint,12,opt,name=accepts_reports,json=acceptsReports,proto3" json:"accepts_reports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -743,6 +785,122 @@ func (x *Welcome) GetTokenLifetimeMs() uint64 {
 	return 0
 }
 
+func (x *Welcome) GetAcceptsReports() bool {
+	if x != nil {
+		return x.AcceptsReports
+	}
+	return false
+}
+
+// Describes the device to operators. Each Report replaces the previous one.
+type Report struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ReducerVersion uint64                 `protobuf:"varint,1,opt,name=reducer_version,json=reducerVersion,proto3" json:"reducer_version,omitempty"`
+	// The node keeps the first 256 bytes.
+	LastError string `protobuf:"bytes,2,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// The confirmed event that the reducer fails on, or 0. If it is set in Hello, the
+	// node sends no events, and sends Marks once that event is marked.
+	FailedSeq     uint64 `protobuf:"varint,3,opt,name=failed_seq,json=failedSeq,proto3" json:"failed_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Report) GetReducerVersion() uint64 {
+	if x != nil {
+		return x.ReducerVersion
+	}
+	return 0
+}
+
+func (x *Report) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *Report) GetFailedSeq() uint64 {
+	if x != nil {
+		return x.FailedSeq
+	}
+	return 0
+}
+
+// Lists all events of the store that a device passes if its reducer fails on them.
+type Marks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seqs          []uint64               `protobuf:"varint,1,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marks) Reset() {
+	*x = Marks{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marks) ProtoMessage() {}
+
+func (x *Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marks.ProtoReflect.Descriptor instead.
+func (*Marks) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Marks) GetSeqs() []uint64 {
+	if x != nil {
+		return x.Seqs
+	}
+	return nil
+}
+
 type RefreshToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -752,7 +910,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +922,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +935,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -796,7 +954,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +966,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +979,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -846,7 +1004,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1016,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1029,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -911,7 +1069,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1081,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1094,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -956,7 +1114,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1126,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1139,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1005,7 +1163,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1175,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1188,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() string {
@@ -1078,7 +1236,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1248,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1261,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1167,7 +1325,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1337,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1350,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -1233,7 +1391,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1403,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1416,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -1309,7 +1467,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1479,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1492,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1382,7 +1540,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1552,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1565,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -1434,13 +1592,16 @@ type Version struct {
 	Record []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// The scope of the event as the app committed it, if the record's differs.
 	OriginalScope *Scope `protobuf:"bytes,3,opt,name=original_scope,json=originalScope,proto3" json:"original_scope,omitempty"`
+	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
+	// of index is then set too.
+	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1613,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1626,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -1489,6 +1650,13 @@ func (x *Version) GetOriginalScope() *Scope {
 	return nil
 }
 
+func (x *Version) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Adds pending events to a chain. Each was replayed on the log up to base_seq
 // and on the latest versions of the chain's earlier events.
 type Push struct {
@@ -1506,7 +1674,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1686,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1699,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -1578,7 +1746,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1758,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1771,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -1666,7 +1834,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1846,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1859,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -1754,7 +1922,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1934,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1947,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -1834,7 +2002,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2014,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2027,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -1878,16 +2046,18 @@ func (x *Duplicate) GetSeq() uint64 {
 
 // Reports committed tombstones. They precede event seq + 1.
 type Dropped struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EventIds      []string               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EventIds []string               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// If not empty, a node has refused the events, for this reason.
+	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2069,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2082,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -1929,6 +2099,13 @@ func (x *Dropped) GetSeq() uint64 {
 	return 0
 }
 
+func (x *Dropped) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_lineal_v1_sync_proto protoreflect.FileDescriptor
 
 const file_lineal_v1_sync_proto_rawDesc = "" +
@@ -1937,15 +2114,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xaf\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xdc\x02\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
 	"\x06replay\x18\x03 \x01(\v2\x11.lineal.v1.ReplayH\x00R\x06replay\x12%\n" +
 	"\x04pong\x18\x04 \x01(\v2\x0f.lineal.v1.PongH\x00R\x04pong\x12>\n" +
 	"\rrefresh_token\x18\x05 \x01(\v2\x17.lineal.v1.RefreshTokenH\x00R\frefreshToken\x121\n" +
-	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogressB\x06\n" +
-	"\x04body\"\xc8\x03\n" +
+	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogress\x12+\n" +
+	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06reportB\x06\n" +
+	"\x04body\"\xf2\x03\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -1955,8 +2133,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\adropped\x18\x06 \x01(\v2\x12.lineal.v1.DroppedH\x00R\adropped\x124\n" +
 	"\theartbeat\x18\a \x01(\v2\x14.lineal.v1.HeartbeatH\x00R\theartbeat\x12(\n" +
 	"\x05error\x18\b \x01(\v2\x10.lineal.v1.ErrorH\x00R\x05error\x12A\n" +
-	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAcceptedB\x06\n" +
-	"\x04body\"\xc0\x01\n" +
+	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12(\n" +
+	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marksB\x06\n" +
+	"\x04body\"\xeb\x01\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -1965,11 +2144,21 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12)\n" +
-	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\"\x84\x01\n" +
+	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12)\n" +
+	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\"\xad\x01\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11token_lifetime_ms\x18\x03 \x01(\x04R\x0ftokenLifetimeMs\"$\n" +
+	"\x11token_lifetime_ms\x18\x03 \x01(\x04R\x0ftokenLifetimeMs\x12'\n" +
+	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\"o\n" +
+	"\x06Report\x12'\n" +
+	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\x02 \x01(\tR\tlastError\x12\x1d\n" +
+	"\n" +
+	"failed_seq\x18\x03 \x01(\x04R\tfailedSeq\"\x1b\n" +
+	"\x05Marks\x12\x12\n" +
+	"\x04seqs\x18\x01 \x03(\x04R\x04seqs\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\";\n" +
 	"\rTokenAccepted\x12*\n" +
@@ -2019,11 +2208,12 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"p\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x8a\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
-	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\"\x8e\x01\n" +
+	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\x8e\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
@@ -2055,10 +2245,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"duplicates\"8\n" +
 	"\tDuplicate\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\tR\aeventId\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"8\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"R\n" +
 	"\aDropped\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\tR\beventIds\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq*v\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal*v\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_ZSTD\x10\x01\x12\x1e\n" +
@@ -2090,7 +2281,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),          // 0: lineal.v1.Encoding
 	(ChangeKind)(0),        // 1: lineal.v1.ChangeKind
@@ -2100,56 +2291,61 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*ServerMessage)(nil),  // 5: lineal.v1.ServerMessage
 	(*Hello)(nil),          // 6: lineal.v1.Hello
 	(*Welcome)(nil),        // 7: lineal.v1.Welcome
-	(*RefreshToken)(nil),   // 8: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),  // 9: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),      // 10: lineal.v1.Heartbeat
-	(*Pong)(nil),           // 11: lineal.v1.Pong
-	(*Progress)(nil),       // 12: lineal.v1.Progress
-	(*Error)(nil),          // 13: lineal.v1.Error
-	(*Block)(nil),          // 14: lineal.v1.Block
-	(*Frame)(nil),          // 15: lineal.v1.Frame
-	(*Update)(nil),         // 16: lineal.v1.Update
-	(*Change)(nil),         // 17: lineal.v1.Change
-	(*Scope)(nil),          // 18: lineal.v1.Scope
-	(*Version)(nil),        // 19: lineal.v1.Version
-	(*Push)(nil),           // 20: lineal.v1.Push
-	(*Offer)(nil),          // 21: lineal.v1.Offer
-	(*Replay)(nil),         // 22: lineal.v1.Replay
-	(*Restart)(nil),        // 23: lineal.v1.Restart
-	(*Duplicate)(nil),      // 24: lineal.v1.Duplicate
-	(*Dropped)(nil),        // 25: lineal.v1.Dropped
+	(*Report)(nil),         // 8: lineal.v1.Report
+	(*Marks)(nil),          // 9: lineal.v1.Marks
+	(*RefreshToken)(nil),   // 10: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),  // 11: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),      // 12: lineal.v1.Heartbeat
+	(*Pong)(nil),           // 13: lineal.v1.Pong
+	(*Progress)(nil),       // 14: lineal.v1.Progress
+	(*Error)(nil),          // 15: lineal.v1.Error
+	(*Block)(nil),          // 16: lineal.v1.Block
+	(*Frame)(nil),          // 17: lineal.v1.Frame
+	(*Update)(nil),         // 18: lineal.v1.Update
+	(*Change)(nil),         // 19: lineal.v1.Change
+	(*Scope)(nil),          // 20: lineal.v1.Scope
+	(*Version)(nil),        // 21: lineal.v1.Version
+	(*Push)(nil),           // 22: lineal.v1.Push
+	(*Offer)(nil),          // 23: lineal.v1.Offer
+	(*Replay)(nil),         // 24: lineal.v1.Replay
+	(*Restart)(nil),        // 25: lineal.v1.Restart
+	(*Duplicate)(nil),      // 26: lineal.v1.Duplicate
+	(*Dropped)(nil),        // 27: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	6,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	20, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	22, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	11, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	8,  // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	12, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
-	7,  // 8: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	15, // 9: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	14, // 10: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	21, // 11: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	23, // 12: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	25, // 13: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	10, // 14: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	13, // 15: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	9,  // 16: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	0,  // 17: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 18: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	17, // 19: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 20: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	18, // 21: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	19, // 22: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	19, // 23: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	24, // 24: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	24, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	13, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	10, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	14, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	8,  // 8: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	7,  // 9: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	17, // 10: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	16, // 11: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	23, // 12: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	25, // 13: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	27, // 14: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	12, // 15: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	15, // 16: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	11, // 17: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	9,  // 18: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	8,  // 19: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	0,  // 20: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 21: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	19, // 22: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 23: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	20, // 24: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	21, // 25: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	21, // 26: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	26, // 27: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2164,6 +2360,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Pong)(nil),
 		(*ClientMessage_RefreshToken)(nil),
 		(*ClientMessage_Progress)(nil),
+		(*ClientMessage_Report)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -2175,6 +2372,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Heartbeat)(nil),
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_TokenAccepted)(nil),
+		(*ServerMessage_Marks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2182,7 +2380,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,6 +77,7 @@ export interface ClientMessage {
     | { $case: "pong"; value: Pong }
     | { $case: "refreshToken"; value: RefreshToken }
     | { $case: "progress"; value: Progress }
+    | { $case: "report"; value: Report }
     | undefined;
 }
 
@@ -91,6 +92,7 @@ export interface ServerMessage {
     | { $case: "heartbeat"; value: Heartbeat }
     | { $case: "error"; value: Error }
     | { $case: "tokenAccepted"; value: TokenAccepted }
+    | { $case: "marks"; value: Marks }
     | undefined;
 }
 
@@ -107,6 +109,7 @@ export interface Hello {
    * after a redirect led to another one or to an unreachable redirect_url.
    */
   acceptsRedirect: boolean;
+  report: Report | undefined;
 }
 
 /** Accepts a Hello: the cursor belongs to this store's history. */
@@ -116,6 +119,25 @@ export interface Welcome {
   heartbeatIntervalMs: number;
   /** The remaining lifetime of the token; 0 if it does not expire. */
   tokenLifetimeMs: bigint;
+  /** Whether the node knows Report. One that does not would close the connection. */
+  acceptsReports: boolean;
+}
+
+/** Describes the device to operators. Each Report replaces the previous one. */
+export interface Report {
+  reducerVersion: bigint;
+  /** The node keeps the first 256 bytes. */
+  lastError: string;
+  /**
+   * The confirmed event that the reducer fails on, or 0. If it is set in Hello, the
+   * node sends no events, and sends Marks once that event is marked.
+   */
+  failedSeq: bigint;
+}
+
+/** Lists all events of the store that a device passes if its reducer fails on them. */
+export interface Marks {
+  seqs: bigint[];
 }
 
 export interface RefreshToken {
@@ -212,7 +234,14 @@ export interface Version {
   /** The event to commit, or a tombstone (empty data) for a drop. */
   record: Uint8Array;
   /** The scope of the event as the app committed it, if the record's differs. */
-  originalScope: Scope | undefined;
+  originalScope:
+    | Scope
+    | undefined;
+  /**
+   * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
+   * of index is then set too.
+   */
+  refusal: string;
 }
 
 /**
@@ -281,6 +310,8 @@ export interface Duplicate {
 export interface Dropped {
   eventIds: string[];
   seq: bigint;
+  /** If not empty, a node has refused the events, for this reason. */
+  refusal: string;
 }
 
 function createBaseClientEnvelope(): ClientEnvelope {
@@ -400,6 +431,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "progress":
         Progress.encode(message.body.value, writer.uint32(50).fork()).join();
         break;
+      case "report":
+        Report.encode(message.body.value, writer.uint32(98).fork()).join();
+        break;
     }
     return writer;
   },
@@ -465,6 +499,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.body = { $case: "progress", value: Progress.decode(reader, reader.uint32()) };
             continue;
           }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.body = { $case: "report", value: Report.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -511,6 +553,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
         break;
       case "tokenAccepted":
         TokenAccepted.encode(message.body.value, writer.uint32(74).fork()).join();
+        break;
+      case "marks":
+        Marks.encode(message.body.value, writer.uint32(114).fork()).join();
         break;
     }
     return writer;
@@ -601,6 +646,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.body = { $case: "tokenAccepted", value: TokenAccepted.decode(reader, reader.uint32()) };
             continue;
           }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.body = { $case: "marks", value: Marks.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -615,7 +668,15 @@ export const ServerMessage: MessageFns<ServerMessage> = {
 };
 
 function createBaseHello(): Hello {
-  return { storeId: "", clientId: "", cursorSeq: 0n, cursorHash: 0n, token: "", acceptsRedirect: false };
+  return {
+    storeId: "",
+    clientId: "",
+    cursorSeq: 0n,
+    cursorHash: 0n,
+    token: "",
+    acceptsRedirect: false,
+    report: undefined,
+  };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -643,6 +704,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.acceptsRedirect !== false) {
       writer.uint32(48).bool(message.acceptsRedirect);
+    }
+    if (message.report !== undefined) {
+      Report.encode(message.report, writer.uint32(98).fork()).join();
     }
     return writer;
   },
@@ -708,6 +772,14 @@ export const Hello: MessageFns<Hello> = {
             message.acceptsRedirect = reader.bool();
             continue;
           }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.report = Report.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -722,7 +794,7 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseWelcome(): Welcome {
-  return { headSeq: 0n, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n };
+  return { headSeq: 0n, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false };
 }
 
 export const Welcome: MessageFns<Welcome> = {
@@ -741,6 +813,9 @@ export const Welcome: MessageFns<Welcome> = {
         throw new globalThis.Error("value provided for field message.tokenLifetimeMs of type uint64 too large");
       }
       writer.uint32(24).uint64(message.tokenLifetimeMs);
+    }
+    if (message.acceptsReports !== false) {
+      writer.uint32(96).bool(message.acceptsReports);
     }
     return writer;
   },
@@ -781,6 +856,151 @@ export const Welcome: MessageFns<Welcome> = {
 
             message.tokenLifetimeMs = reader.uint64() as bigint;
             continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.acceptsReports = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseReport(): Report {
+  return { reducerVersion: 0n, lastError: "", failedSeq: 0n };
+}
+
+export const Report: MessageFns<Report> = {
+  encode(message: Report, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.reducerVersion !== 0n) {
+      if (BigInt.asUintN(64, message.reducerVersion) !== message.reducerVersion) {
+        throw new globalThis.Error("value provided for field message.reducerVersion of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.reducerVersion);
+    }
+    if (message.lastError !== "") {
+      writer.uint32(18).string(message.lastError);
+    }
+    if (message.failedSeq !== 0n) {
+      if (BigInt.asUintN(64, message.failedSeq) !== message.failedSeq) {
+        throw new globalThis.Error("value provided for field message.failedSeq of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.failedSeq);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Report {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseReport();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.reducerVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.lastError = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.failedSeq = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseMarks(): Marks {
+  return { seqs: [] };
+}
+
+export const Marks: MessageFns<Marks> = {
+  encode(message: Marks, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.seqs.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.seqs) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field seqs of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Marks {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseMarks();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.seqs.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.seqs.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -1600,7 +1820,7 @@ export const Scope: MessageFns<Scope> = {
 };
 
 function createBaseVersion(): Version {
-  return { index: 0n, record: new Uint8Array(0), originalScope: undefined };
+  return { index: 0n, record: new Uint8Array(0), originalScope: undefined, refusal: "" };
 }
 
 export const Version: MessageFns<Version> = {
@@ -1616,6 +1836,9 @@ export const Version: MessageFns<Version> = {
     }
     if (message.originalScope !== undefined) {
       Scope.encode(message.originalScope, writer.uint32(26).fork()).join();
+    }
+    if (message.refusal !== "") {
+      writer.uint32(98).string(message.refusal);
     }
     return writer;
   },
@@ -1655,6 +1878,14 @@ export const Version: MessageFns<Version> = {
             }
 
             message.originalScope = Scope.decode(reader, reader.uint32());
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.refusal = reader.string();
             continue;
           }
         }
@@ -2158,7 +2389,7 @@ export const Duplicate: MessageFns<Duplicate> = {
 };
 
 function createBaseDropped(): Dropped {
-  return { eventIds: [], seq: 0n };
+  return { eventIds: [], seq: 0n, refusal: "" };
 }
 
 export const Dropped: MessageFns<Dropped> = {
@@ -2171,6 +2402,9 @@ export const Dropped: MessageFns<Dropped> = {
         throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
       }
       writer.uint32(16).uint64(message.seq);
+    }
+    if (message.refusal !== "") {
+      writer.uint32(98).string(message.refusal);
     }
     return writer;
   },
@@ -2202,6 +2436,14 @@ export const Dropped: MessageFns<Dropped> = {
             }
 
             message.seq = reader.uint64() as bigint;
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.refusal = reader.string();
             continue;
           }
         }
