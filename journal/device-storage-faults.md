@@ -58,6 +58,10 @@ sums its checkpoints in memory, and deletes pending rows in a transaction that a
   replaces its cause, unless its default action is prevented.
 
 Reads have pages of 128 rows, and a view row ends after 512 Ki characters, because Firefox limits the size of a result.
+Without pages, 256 MiB of events of 4 or 50 KB did not open, while events of 64 KiB or 1 MB did.
+
+Under a quota of 8 MiB, filling, uploading and committing again usually took 3 to 11 s. Once Chromium took 27 s, and
+once more than 20 s. The cause was not traced.
 
 ## One owner of a SQLite file
 

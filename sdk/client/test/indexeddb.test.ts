@@ -1,6 +1,6 @@
 import { describe, expect, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
-import { readServerLog, shareNode } from "./support/fixture.js";
+import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { downgradeAndFill, limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
@@ -61,10 +61,15 @@ describeBrowsers((fixture) => {
       // No timer fires, so the checkpoint stays unsaved.
       globalThis.setTimeout = (() => 1) as unknown as typeof setTimeout;
     });
-    await syncStore(await openStore(page, storeId));
+    const proxy = await startProxy(getNode().url);
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, proxy.url] as const);
+    await syncStore(page);
     await page.evaluate((events) => tab.commitEach(events), createNotes(3));
     await syncStore(page);
-    return { page, resumePage: await blockPage(page, () => tab.store.goOffline()) };
+    const resumePage = await blockPage(page, () => tab.store.goOffline());
+    // A later sync would repair the view.
+    proxy.close();
+    return { page, resumePage };
   }
 
   test("a blocked owner that resumes with a checkpoint applies no event twice", async () => {
@@ -75,7 +80,7 @@ describeBrowsers((fixture) => {
     await syncStore(active);
     await active.evaluate(() => tab.store.close());
     await stale.resumePage();
-    const expected = { seq: 6, eventCount: 6, pendingCount: 0, error: "" };
+    const expected = { seq: 6, eventCount: 6, pendingCount: 0, error: expect.not.stringContaining("storage") };
     await expect.poll(() => getState(stale.page)).toMatchObject(expected);
     await reopenStore(active, storeId);
     expect(await getState(active)).toMatchObject(expected);
@@ -143,9 +148,9 @@ describeBrowsers((fixture) => {
   test("a store with 256 MiB of pending events opens again", async () => {
     const storeId = createStoreId();
     const page = await openStore(await loadPage(), storeId);
-    for (let round = 0; round < 8; round++) await page.evaluate(() => tab.commitRandomNotes(512, (64 << 10) - 100));
+    for (let round = 0; round < 8; round++) await page.evaluate(() => tab.commitRandomNotes(670, 50_000));
     await reopenStore(page, storeId);
-    expect(await getState(page)).toMatchObject({ pendingCount: 4096, eventCount: 4096 });
+    expect(await getState(page)).toMatchObject({ pendingCount: 5360, eventCount: 5360 });
   });
 
   test("a store opens while the previous one closes, as under React's StrictMode", async () => {
