@@ -63,6 +63,7 @@ lint-go: $(TOOLS)/golangci-lint
 # The platforms of docs/install.md that the tests do not cover.
 lint-platforms:
 	GOOS=windows GOARCH=amd64 CGO_ENABLED=0 go build ./cmd/lineal ./client
+	GOOS=linux GOARCH=arm64 CGO_ENABLED=0 go build ./cmd/... ./client
 	GOOS=darwin GOARCH=arm64 CGO_ENABLED=0 go build ./cmd/... ./client
 
 lint-shell:

@@ -4,7 +4,11 @@
 
 **Notices.** A receipt is lost in a reload, and a stream reports a drop only if its consumer saw the event as pending. `onOutcome` covers every commit but runs only in the owning tab, so the board passes its notices through `localStorage`.
 
-**Undo.** Checking only the inverse event's precondition would offer Undo on both claims after claim, release, claim. Each job keeps a stack of event IDs instead, and a compensating event names the top.
+**Undo.** Checking only the inverse event's precondition would offer Undo on both claims after claim, release, claim. Each job keeps a stack of its events instead, and a compensating event names the top. The stack first held only IDs, so Undo needed the timeline's row and vanished with it after 50 events. A longer timeline would only have moved that limit.
+
+**Notices on a long board.** A notice above the jobs would shift the buttons under the user's finger. Notices stick to the bottom of the screen instead.
+
+**Reloading offline.** The service worker asks the network first and waits 2 s. Cache first would start faster, but every run of the demo names a new store in `config.json`.
 
 **Installing for the demo.** `npm ci` was still building `better-sqlite3` after two minutes on a busy machine, and that build needs a C++ compiler and Python. The demo installs two workspaces without install scripts, in 21 s on the same machine.
 
