@@ -24,6 +24,17 @@ async function openSyncedDevice(storeId: string, retainedSize: number) {
   return store;
 }
 
+test.each(["/", ".", ".."])("a reader addresses the store %s", async (storeId) => {
+  const response = await fetch(`${getNode().url}/v1/stores/-/events?store_id=${storeId}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ client_id: "writer", base_seq: 0, events: [{ id: "a", type: "note", data: storeId }] }),
+  });
+  expect(response.status, await response.text()).toBe(200);
+  const page = await createReader(storeId, { urls: [getNode().url] }).readPage({});
+  expect(page.messages).toMatchObject([{ event: { data: storeId } }]);
+});
+
 describe.each<[string, (storeId: string) => Promise<Reader<Events>>]>([
   ["a reader", async (storeId) => createReader(storeId, { urls: [getNode().url] })],
   ["a store that retains everything", (storeId) => openSyncedDevice(storeId, 1 << 30)],

@@ -94,10 +94,13 @@ export class HttpClient {
     requiredHeader?: string,
   ): Promise<HttpResponse> {
     const { storeId, urls, server } = this.endpoint;
-    if (storeId === "." || storeId === "..")
-      throw new LinealError("invalid", `fetch cannot address the store "${storeId}"`);
+    // fetch would remove these path segments.
+    const isDotSegment = storeId === "." || storeId === "..";
+    const storeParameters = isDotSegment ? [["store_id", storeId] as const] : [];
     const baseUrl = urls[this.#urlIndex % urls.length];
-    const query = parameters.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&");
+    const query = [...storeParameters, ...parameters]
+      .map(([name, value]) => `${name}=${encodeURIComponent(value)}`)
+      .join("&");
     const token = await this.endpoint.getToken(signal);
     const controller = deriveController(signal);
     const awaitNetwork = <Result>(promise: Promise<Result>) =>
@@ -112,10 +115,13 @@ export class HttpClient {
         throw wrapError("network", `read ${resource} of store "${storeId}" from ${baseUrl}`, error);
       });
     const response = await awaitNetwork(
-      (server.fetch ?? fetch)(`${baseUrl}/v1/stores/${encodeURIComponent(storeId)}/${resource}?${query}`, {
-        headers: token ? { Authorization: `Bearer ${token}` } : {},
-        signal: controller.signal,
-      }),
+      (server.fetch ?? fetch)(
+        `${baseUrl}/v1/stores/${isDotSegment ? "-" : encodeURIComponent(storeId)}/${resource}?${query}`,
+        {
+          headers: token ? { Authorization: `Bearer ${token}` } : {},
+          signal: controller.signal,
+        },
+      ),
     );
     async function* readBody(): AsyncGenerator<Uint8Array, void> {
       try {
