@@ -83,7 +83,16 @@ linters:
           files: ["**/internal/core/**", "**/internal/device/**", "!$test"]
           deny:
             - { pkg: net, desc: the simulator runs this code without sockets }
-            - { pkg: github.com/cockroachdb/pebble, desc: only internal/storage uses the storage engine }
+        # These are all packages that the core may import, so the rule holds transitively.
+        no-storage-engine:
+          files:
+            - "**/internal/{base,protocol,device,storage,core}/**"
+            - "!**/internal/storage/{pebblekv,wal}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/cockroachdb/pebble, desc: the core must not depend on a storage engine }
+            - { pkg: github.com/wistera/lineal/internal/storage/pebblekv, desc: the core must not depend on a storage engine }
+            - { pkg: github.com/wistera/lineal/internal/storage/wal, desc: the core must not depend on a storage engine }
     forbidigo:
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$

@@ -16,7 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // Run the benchmarks with -benchtime=1x. Each reports its own metrics.
@@ -47,7 +47,7 @@ type benchmarkNode struct {
 	*DB
 	b           *testing.B
 	directory   string
-	pebble      *kv.Pebble
+	pebble      *pebblekv.Pebble
 	lastIndexes map[uint64]uint64
 }
 
@@ -60,7 +60,7 @@ func newBenchmarkNode(b *testing.B) *benchmarkNode {
 
 func (n *benchmarkNode) open() {
 	var err error
-	n.pebble, err = kv.OpenPebble(n.directory, kv.PebbleOptions{})
+	n.pebble, err = pebblekv.Open(n.directory, pebblekv.Options{})
 	require.NoError(n.b, err)
 	n.DB = openDB(n.b, n.pebble, Options{})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
 	"github.com/wistera/lineal/internal/storage/lookup"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 const (
@@ -33,8 +34,8 @@ func openDB(t testing.TB, engine kv.Engine, options Options) *DB {
 	return db
 }
 
-func openPebble(t testing.TB, fs vfs.FS) *kv.Pebble {
-	engine, err := kv.OpenPebble("data", kv.PebbleOptions{FS: fs, MemTableSize: 256 << 10, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+func openPebble(t testing.TB, fs vfs.FS) *pebblekv.Pebble {
+	engine, err := pebblekv.Open("data", pebblekv.Options{FS: fs, MemTableSize: 256 << 10, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return engine
 }

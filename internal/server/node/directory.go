@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // The entries of a data directory.
@@ -105,7 +106,7 @@ func (n *Node) readDamageMarker() error {
 
 func (n *Node) openDatabase() (stored startup.Stored, err error) {
 	config := &n.config
-	n.pebble, err = kv.OpenPebble(n.getPath(databaseName), kv.PebbleOptions{
+	n.pebble, err = pebblekv.Open(n.getPath(databaseName), pebblekv.Options{
 		Logger: n.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
 	})

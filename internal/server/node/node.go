@@ -28,7 +28,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/peer"
 	"github.com/wistera/lineal/internal/storage"
-	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // errClosed is the cause of an orderly stop.
@@ -47,7 +47,7 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  func() error
 
-	pebble     *kv.Pebble
+	pebble     *pebblekv.Pebble
 	db         *storage.DB
 	engine     *engine.Engine // used on the loop only
 	inbox      *inbox

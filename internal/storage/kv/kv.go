@@ -1,5 +1,5 @@
 // Package kv defines the ordered key-value engine under a node's storage, and
-// implements it with Pebble and, for the simulator, in memory.
+// implements it in memory, for the simulator. Package pebblekv implements it on disk.
 //
 // Batches are atomic and totally ordered. A crash keeps a prefix of them that
 // includes the last synced one. Engines and views are safe for concurrent use;
@@ -58,12 +58,14 @@ type Engine interface {
 	Write(batch *Batch, shouldSync bool) error
 }
 
-type operationKind uint8
+// OperationKind identifies a write in a Batch.
+type OperationKind uint8
 
+// The values are stored in the write-ahead log.
 const (
-	operationSet operationKind = iota
-	operationDelete
-	operationDeleteRange
+	OperationSet OperationKind = iota
+	OperationDelete
+	OperationDeleteRange
 )
 
 // operationHeaderSize covers an operation's kind, and the sizes of its key and of its value or range end.
@@ -76,13 +78,15 @@ type Batch struct {
 }
 
 // Set sets the value of key to the concatenation of valueParts.
-func (b *Batch) Set(key []byte, valueParts ...[]byte) { b.add(operationSet, key, valueParts...) }
+func (b *Batch) Set(key []byte, valueParts ...[]byte) {
+	b.AddOperation(OperationSet, key, valueParts...)
+}
 
 // Delete deletes key.
-func (b *Batch) Delete(key []byte) { b.add(operationDelete, key) }
+func (b *Batch) Delete(key []byte) { b.AddOperation(OperationDelete, key) }
 
 // DeleteRange deletes the keys in [start, end).
-func (b *Batch) DeleteRange(start, end []byte) { b.add(operationDeleteRange, start, end) }
+func (b *Batch) DeleteRange(start, end []byte) { b.AddOperation(OperationDeleteRange, start, end) }
 
 // IsEmpty reports whether b has no writes.
 func (b *Batch) IsEmpty() bool { return len(b.data) == 0 }
@@ -90,7 +94,11 @@ func (b *Batch) IsEmpty() bool { return len(b.data) == 0 }
 // Reset empties b and keeps its memory.
 func (b *Batch) Reset() { b.data = b.data[:0] }
 
-func (b *Batch) add(kind operationKind, key []byte, valueParts ...[]byte) {
+// Bytes returns the encoded operations, for VisitOperations.
+func (b *Batch) Bytes() []byte { return b.data }
+
+// AddOperation adds an operation of any kind.
+func (b *Batch) AddOperation(kind OperationKind, key []byte, valueParts ...[]byte) {
 	valueSize := 0
 	for _, part := range valueParts {
 		valueSize += len(part)
@@ -102,12 +110,12 @@ func (b *Batch) add(kind operationKind, key []byte, valueParts ...[]byte) {
 	}
 }
 
-// visitOperations decodes the data of one or more batches.
-func visitOperations(data []byte, visit func(kind operationKind, key, value []byte)) {
+// VisitOperations decodes the data of one or more batches.
+func VisitOperations(data []byte, visit func(kind OperationKind, key, value []byte)) {
 	for len(data) > 0 {
 		keyEnd := operationHeaderSize + int(binary.LittleEndian.Uint32(data[1:]))
 		valueEnd := keyEnd + int(binary.LittleEndian.Uint32(data[5:]))
-		visit(operationKind(data[0]), data[operationHeaderSize:keyEnd], data[keyEnd:valueEnd])
+		visit(OperationKind(data[0]), data[operationHeaderSize:keyEnd], data[keyEnd:valueEnd])
 		data = data[valueEnd:]
 	}
 }

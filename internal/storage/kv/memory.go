@@ -83,13 +83,13 @@ func (m *Memory) Write(batch *Batch, shouldSync bool) error {
 
 // applyToTree retains the memory of batch.
 func applyToTree(state *tree, batch *Batch) {
-	visitOperations(batch.data, func(kind operationKind, key, value []byte) {
+	VisitOperations(batch.data, func(kind OperationKind, key, value []byte) {
 		switch kind {
-		case operationSet:
+		case OperationSet:
 			state.ReplaceOrInsert(item{key, value})
-		case operationDelete:
+		case OperationDelete:
 			state.Delete(item{key: key})
-		case operationDeleteRange:
+		case OperationDeleteRange:
 			var deleted []item
 			state.AscendRange(item{key: key}, item{key: value}, func(current item) bool {
 				deleted = append(deleted, current)

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // transientItem is a transient key that is only in the write-ahead log and in memory.
@@ -15,7 +17,7 @@ type transientItem struct {
 	position uint64
 }
 
-// bucket holds the transient keys with one prefix of up to BucketPrefixSize bytes.
+// bucket holds the transient keys with one prefix of up to kv.BucketPrefixSize bytes.
 type bucket struct {
 	prefix string
 	// items is ordered by key. They take precedence over Pebble's values.
@@ -70,15 +72,15 @@ func (b *bucket) spillItems(batch *pebble.Batch, maxPosition uint64) {
 
 func buildSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
-func isTransient(key []byte) bool { return len(key) > 0 && key[0] >= MinTransientByte }
+func isTransient(key []byte) bool { return len(key) > 0 && key[0] >= kv.MinTransientByte }
 
-func getBucketPrefix(key []byte) []byte { return key[:min(len(key), BucketPrefixSize)] }
+func getBucketPrefix(key []byte) []byte { return key[:min(len(key), kv.BucketPrefixSize)] }
 
 // transientTable keeps transient keys out of Pebble until they are read or their part
 // of the write-ahead log is released. Most are deleted or overwritten before that.
 type transientTable struct {
 	// stored reads Pebble.
-	stored   Reader
+	stored   kv.Reader
 	byPrefix map[string]*bucket
 	// ordered is sorted by prefix.
 	ordered []*bucket
@@ -143,23 +145,23 @@ func (t *transientTable) deleteRange(start, end []byte) (mayBeStored bool) {
 func (t *transientTable) applyOperations(operations []byte, position uint64, batch *pebble.Batch) {
 	// One copy of all transient keys and values saves an allocation for each.
 	var size int
-	visitOperations(operations, func(kind operationKind, key, value []byte) {
-		if kind == operationSet && isTransient(key) {
+	kv.VisitOperations(operations, func(kind kv.OperationKind, key, value []byte) {
+		if kind == kv.OperationSet && isTransient(key) {
 			size += len(key) + len(value)
 		}
 	})
 	copies := make([]byte, 0, size)
 	var successor []byte
 	// The methods of a batch without an index return no error.
-	visitOperations(operations, func(kind operationKind, key, value []byte) {
+	kv.VisitOperations(operations, func(kind kv.OperationKind, key, value []byte) {
 		switch {
-		case kind == operationSet && isTransient(key):
+		case kind == kv.OperationSet && isTransient(key):
 			copies = append(append(copies, key...), value...)
 			t.getBucket(key).setItem(transientItem{copies[:len(key)], copies[len(key):], position})
 			copies = copies[len(copies):]
-		case kind == operationSet:
+		case kind == kv.OperationSet:
 			_ = batch.Set(key, value, nil)
-		case kind == operationDelete:
+		case kind == kv.OperationDelete:
 			if successor = append(append(successor[:0], key...), 0); t.deleteRange(key, successor) {
 				_ = batch.Delete(key, nil)
 			}

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ type pebbleReader struct {
 	lifetime *lifetime
 }
 
-// Get implements Reader.
+// Get implements kv.Reader.
 func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
 	if err := r.lifetime.enter(); err != nil {
 		return nil, false, err
@@ -38,7 +38,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
 	return value, true, closer.Close()
 }
 
-// Scan implements Reader.
+// Scan implements kv.Reader.
 func (r pebbleReader) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
 	return r.iterate(pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
@@ -54,7 +54,7 @@ func (r pebbleReader) Scan(start, end []byte, visit func(key, value []byte) (boo
 	})
 }
 
-// GetLast implements Reader.
+// GetLast implements kv.Reader.
 func (r pebbleReader) GetLast(start, end []byte) (key, value []byte, err error) {
 	err = r.iterate(pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		if !iterator.Last() {
@@ -67,7 +67,7 @@ func (r pebbleReader) GetLast(start, end []byte) (key, value []byte, err error) 
 	return key, value, err
 }
 
-// GetSorted implements Engine. Unlike Get, it opens each table once and uses the Bloom filters of the last level.
+// GetSorted implements kv.Engine. Unlike Get, it opens each table once and uses the Bloom filters of the last level.
 func (p *Pebble) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
 	if len(keys) == 0 {
 		return nil

@@ -1,4 +1,5 @@
-package kv
+// Package pebblekv implements kv.Engine on disk, with Pebble and a write-ahead log.
+package pebblekv
 
 import (
 	"context"
@@ -11,13 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/wistera/lineal/internal/storage/kv"
 	"github.com/wistera/lineal/internal/storage/wal"
 )
 
 // maxPendingSize is the size of the unsynced batches at which a write syncs them.
 const maxPendingSize = 4 << 20
 
-// Pebble is the Engine on disk. Every batch goes to one write-ahead log, which replaces
+// Pebble is the kv.Engine on disk. Every batch goes to one write-ahead log, which replaces
 // Pebble's own, and then to Pebble or, for transient keys, to memory. After a write error
 // it refuses all writes, because the operating system may have discarded the pages that
 // it could not write.
@@ -43,8 +45,8 @@ type Pebble struct {
 	progress
 }
 
-// Write implements Engine.
-func (p *Pebble) Write(batch *Batch, shouldSync bool) error {
+// Write implements kv.Engine.
+func (p *Pebble) Write(batch *kv.Batch, shouldSync bool) error {
 	if err := p.stored.lifetime.enter(); err != nil {
 		return err
 	}
@@ -53,8 +55,8 @@ func (p *Pebble) Write(batch *Batch, shouldSync bool) error {
 		return err
 	}
 	p.writeMutex.Lock()
-	end, pendingSize := p.log.Append(batch.data)
-	err := p.applyOperations(batch.data, end)
+	end, pendingSize := p.log.Append(batch.Bytes())
+	err := p.applyOperations(batch.Bytes(), end)
 	isLogFull := end-p.releasedPosition > p.maxLogSize*3/2
 	p.writeMutex.Unlock()
 	if err == nil && (shouldSync || pendingSize >= maxPendingSize) {
@@ -103,7 +105,7 @@ func (p *Pebble) spillRange(start, end []byte) error {
 	return p.spillBuckets(buckets, math.MaxUint64)
 }
 
-// Get implements Reader.
+// Get implements kv.Reader.
 func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	if isTransient(key) {
 		if err := p.spillRange(key, buildSuccessor(key)); err != nil {
@@ -113,7 +115,7 @@ func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	return p.stored.Get(key)
 }
 
-// Scan implements Reader.
+// Scan implements kv.Reader.
 func (p *Pebble) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
 	if err := p.spillRange(start, end); err != nil {
 		return err
@@ -121,7 +123,7 @@ func (p *Pebble) Scan(start, end []byte, visit func(key, value []byte) (bool, er
 	return p.stored.Scan(start, end, visit)
 }
 
-// GetLast implements Reader.
+// GetLast implements kv.Reader.
 func (p *Pebble) GetLast(start, end []byte) (key, value []byte, err error) {
 	if err := p.spillRange(start, end); err != nil {
 		return nil, nil, err
@@ -129,8 +131,8 @@ func (p *Pebble) GetLast(start, end []byte) (key, value []byte, err error) {
 	return p.stored.GetLast(start, end)
 }
 
-// NewView implements Engine.
-func (p *Pebble) NewView() (View, error) {
+// NewView implements kv.Engine.
+func (p *Pebble) NewView() (kv.View, error) {
 	if err := p.stored.lifetime.enter(); err != nil {
 		return nil, err
 	}

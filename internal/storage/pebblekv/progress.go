@@ -1,10 +1,11 @@
-package kv
+package pebblekv
 
 import (
 	"encoding/binary"
 	"fmt"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 var progressKey = []byte{0}
@@ -22,7 +23,7 @@ func encodeProgress(p progress) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.releasedPosition), p.appliedPosition)
 }
 
-func readProgress(reader Reader) (progress, error) {
+func readProgress(reader kv.Reader) (progress, error) {
 	value, isFound, err := reader.Get(progressKey)
 	if !isFound {
 		return progress{}, err

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"encoding/binary"
@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // logWriter writes like a Raft group. Its keys are a function of its number of steps.
@@ -45,8 +47,8 @@ func (w logWriter) buildStep(step int) map[string]string {
 	return values
 }
 
-func (w logWriter) writeStep(engine Engine, step int, shouldSync bool) error {
-	var batch Batch
+func (w logWriter) writeStep(engine kv.Engine, step int, shouldSync bool) error {
+	var batch kv.Batch
 	for key, value := range w.buildStep(step) {
 		batch.Set([]byte(key), []byte(value))
 	}
@@ -57,7 +59,7 @@ func (w logWriter) writeStep(engine Engine, step int, shouldSync bool) error {
 }
 
 // requireSteps returns each writer's number of steps, and requires exactly the keys that they leave.
-func requireSteps(t *testing.T, engine Engine, minStepCounts [3]int) (stepCounts [3]int) {
+func requireSteps(t *testing.T, engine kv.Engine, minStepCounts [3]int) (stepCounts [3]int) {
 	actual, err := readRange(engine, "k", "\xff")
 	require.NoError(t, err)
 	expected := map[string]string{}

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"log/slog"
@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 func TestDeletedTransientKeysNeverReachPebble(t *testing.T) {
@@ -17,7 +19,7 @@ func TestDeletedTransientKeysNeverReachPebble(t *testing.T) {
 	defer engine.Close()
 	for index := 1; index < 4000; index += 2 {
 		require.NoError(t, writeKey(engine, index, true))
-		var batch Batch
+		var batch kv.Batch
 		batch.DeleteRange([]byte(buildKey(1)), []byte(buildKey(index)))
 		require.NoError(t, engine.Write(&batch, false))
 	}
@@ -40,7 +42,7 @@ func TestLogIsBounded(t *testing.T) {
 
 func TestIdleEngineReclaimsDeadKeys(t *testing.T) {
 	const keyCount, liveSize = 2000, 1000 * 4000
-	engine, err := OpenPebble(testDirectory, PebbleOptions{FS: vfs.NewMem()})
+	engine, err := Open(testDirectory, Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer engine.Close()
 	// Three versions of each key are too few for Pebble to compact them.
@@ -54,7 +56,7 @@ func TestIdleEngineReclaimsDeadKeys(t *testing.T) {
 }
 
 func TestCompactionsArePacedOnlyWhileEngineIsBusy(t *testing.T) {
-	engine, err := OpenPebble(testDirectory, PebbleOptions{FS: vfs.NewMem()})
+	engine, err := Open(testDirectory, Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer engine.Close()
 	require.Eventually(t, func() bool { return writeKey(engine, 0, false) == nil && engine.isPacing.Load() }, 30*time.Second, time.Millisecond)
@@ -63,7 +65,7 @@ func TestCompactionsArePacedOnlyWhileEngineIsBusy(t *testing.T) {
 
 func TestOpenDoesNotWaitForPendingCompaction(t *testing.T) {
 	memory := vfs.NewMem()
-	options := buildPebbleOptions(PebbleOptions{FS: memory, MemTableSize: 256 << 10}, newFailureMonitor(slog.New(slog.DiscardHandler)), func() error { return nil })
+	options := buildPebbleOptions(Options{FS: memory, MemTableSize: 256 << 10}, newFailureMonitor(slog.New(slog.DiscardHandler)), func() error { return nil })
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(testDirectory, options)
 	require.NoError(t, err)
@@ -80,7 +82,7 @@ func TestOpenDoesNotWaitForPendingCompaction(t *testing.T) {
 			select {
 			case <-opened:
 			case <-time.After(10 * time.Second):
-				t.Error("OpenPebble waits for a compaction")
+				t.Error("Open waits for a compaction")
 			}
 		}
 		return nil

@@ -1,8 +1,12 @@
-package kv
+package pebblekv
 
-import "sync"
+import (
+	"sync"
 
-// lifetime turns the use of a closed Pebble object, which would panic, into ErrClosed.
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// lifetime turns the use of a closed Pebble object, which would panic, into kv.ErrClosed.
 type lifetime struct {
 	parent   *lifetime // the engine of a view
 	mutex    sync.RWMutex
@@ -20,7 +24,7 @@ func (l *lifetime) enter() error {
 	l.mutex.RLock()
 	if l.isClosed {
 		l.leave()
-		return ErrClosed
+		return kv.ErrClosed
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"math/rand/v2"
@@ -9,20 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 	directory, key, value := t.TempDir(), []byte("key"), make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
-	engine, err := OpenPebble(directory, PebbleOptions{})
+	engine, err := Open(directory, Options{})
 	require.NoError(t, err)
-	var batch Batch
+	var batch kv.Batch
 	batch.Set(key, value)
 	require.NoError(t, engine.Write(&batch, true))
 	require.NoError(t, engine.db.Flush())
 	require.NoError(t, engine.Close())
 
-	engine, err = OpenPebble(directory, PebbleOptions{})
+	engine, err = Open(directory, Options{})
 	require.NoError(t, err)
 	stored, closer, err := engine.db.Get(key)
 	require.NoError(t, err)
@@ -42,7 +43,7 @@ func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 	}
 
 	// Opening reads a key too, which may share the damaged block.
-	if engine, err = OpenPebble(directory, PebbleOptions{}); err == nil {
+	if engine, err = Open(directory, Options{}); err == nil {
 		defer engine.Close()
 		_, _, err = engine.db.Get(key)
 		require.Error(t, engine.Damage())

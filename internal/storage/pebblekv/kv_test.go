@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"errors"
@@ -18,12 +18,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 const testDirectory = "data"
 
 func openTestPebble(fs vfs.FS) (*Pebble, error) {
-	return OpenPebble(testDirectory, PebbleOptions{FS: fs, MemTableSize: 256 << 10, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	return Open(testDirectory, Options{FS: fs, MemTableSize: 256 << 10, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func mustOpenPebble(t *testing.T, fs vfs.FS) *Pebble {
@@ -32,7 +33,7 @@ func mustOpenPebble(t *testing.T, fs vfs.FS) *Pebble {
 	return engine
 }
 
-func readRange(reader Reader, start, end string) (map[string]string, error) {
+func readRange(reader kv.Reader, start, end string) (map[string]string, error) {
 	content, previousKey := map[string]string{}, ""
 	err := reader.Scan([]byte(start), []byte(end), func(key, value []byte) (bool, error) {
 		if string(key) <= previousKey {
@@ -44,7 +45,7 @@ func readRange(reader Reader, start, end string) (map[string]string, error) {
 	return content, err
 }
 
-func requireContent(t *testing.T, reader Reader, expected map[string]string, start, end string) {
+func requireContent(t *testing.T, reader kv.Reader, expected map[string]string, start, end string) {
 	value, isFound, err := reader.Get([]byte(start))
 	require.NoError(t, err)
 	expectedValue, isExpected := expected[start]
@@ -64,7 +65,7 @@ func requireContent(t *testing.T, reader Reader, expected map[string]string, sta
 }
 
 // runModel compares engine with a map. crash returns the engine after a power loss.
-func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engine) {
+func runModel(t *testing.T, random *rand.Rand, engine kv.Engine, crash func() kv.Engine) {
 	prefixes := []string{"k", "\xf0", "\xf1bucket-1", "\xf1bucket-2"}
 	drawKey := func() string { return fmt.Sprintf("%s%02d", prefixes[random.IntN(len(prefixes))], random.IntN(20)) }
 	// states holds the content after the last sync and after each later batch.
@@ -73,7 +74,7 @@ func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engin
 		previous := states[len(states)-1]
 		view, err := engine.NewView()
 		require.NoError(t, err)
-		current, batch := maps.Clone(previous), &Batch{}
+		current, batch := maps.Clone(previous), &kv.Batch{}
 		for range random.IntN(6) {
 			switch key, end := drawKey(), drawKey(); {
 			case key < end && (random.IntN(40) == 0 || key[:len(key)-2] == end[:len(end)-2] && random.IntN(2) == 0):
@@ -118,8 +119,8 @@ func runModel(t *testing.T, random *rand.Rand, engine Engine, crash func() Engin
 }
 
 func TestMemoryMatchesModel(t *testing.T) {
-	random, engine := rand.New(rand.NewPCG(1, 0)), NewMemory()
-	runModel(t, random, engine, func() Engine {
+	random, engine := rand.New(rand.NewPCG(1, 0)), kv.NewMemory()
+	runModel(t, random, engine, func() kv.Engine {
 		engine = engine.Crash(random.IntN(engine.UnsyncedWriteCount() + 1))
 		return engine
 	})
@@ -127,7 +128,7 @@ func TestMemoryMatchesModel(t *testing.T) {
 
 func TestPebbleMatchesModel(t *testing.T) {
 	random, fs := rand.New(rand.NewPCG(2, 0)), vfs.NewCrashableMem()
-	runModel(t, random, mustOpenPebble(t, fs), func() Engine {
+	runModel(t, random, mustOpenPebble(t, fs), func() kv.Engine {
 		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))})
 		return mustOpenPebble(t, fs)
 	})
@@ -138,8 +139,8 @@ func buildKey(index int) string {
 	return fmt.Sprintf("%s%06d", []string{"k", "\xf0bucket-1"}[index%2], index)
 }
 
-func writeKey(engine Engine, index int, shouldSync bool) error {
-	var batch Batch
+func writeKey(engine kv.Engine, index int, shouldSync bool) error {
+	var batch kv.Batch
 	batch.Set([]byte(buildKey(index)), buildValue(index))
 	return engine.Write(&batch, shouldSync)
 }
@@ -151,11 +152,11 @@ func buildValue(index int) []byte {
 }
 
 func TestMemoryCrashDropsUnsyncedWrites(t *testing.T) {
-	engine := NewMemory()
+	engine := kv.NewMemory()
 	for index := range 4 {
 		require.NoError(t, writeKey(engine, index, index == 1))
 	}
-	for expectedCount, copied := range map[int]*Memory{2: engine.Crash(0), 3: engine.Crash(1), 4: engine.Clone().Crash(0)} {
+	for expectedCount, copied := range map[int]*kv.Memory{2: engine.Crash(0), 3: engine.Crash(1), 4: engine.Clone().Crash(0)} {
 		content, err := readRange(copied, "k", "\xff")
 		require.NoError(t, err)
 		require.Len(t, content, expectedCount)
@@ -214,9 +215,9 @@ func runDiskError(t *testing.T, syncInterval int, shouldFail func(errorfs.Op) bo
 	case <-time.After(time.Minute):
 		t.Fatal("engine did not report its failure")
 	}
-	require.ErrorIs(t, engine.Err(), ErrFailed)
-	require.ErrorIs(t, writeKey(engine, 0, false), ErrFailed)
-	require.ErrorIs(t, engine.Close(), ErrFailed)
+	require.ErrorIs(t, engine.Err(), kv.ErrFailed)
+	require.ErrorIs(t, writeKey(engine, 0, false), kv.ErrFailed)
+	require.ErrorIs(t, engine.Close(), kv.ErrFailed)
 
 	expectedCount := int(syncedCount.Load())
 	recovered := mustOpenPebble(t, fs.CrashClone(vfs.CrashCloneCfg{}))
@@ -303,7 +304,7 @@ func TestCompactionOfDamagedTableFailsEngine(t *testing.T) {
 		require.Less(t, index, 100_000, "engine did not report its failure")
 		err = writeKey(engine, index%10, true)
 	}
-	require.ErrorIs(t, err, ErrFailed)
+	require.ErrorIs(t, err, kv.ErrFailed)
 	require.ErrorIs(t, err, eventlog.ErrCorrupt)
 	require.ErrorContains(t, err, name)
 }
@@ -314,30 +315,30 @@ func TestClosedPebbleReturnsErrors(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, view.Close())
 	_, _, err = view.Get([]byte("k"))
-	require.ErrorIs(t, err, ErrClosed)
+	require.ErrorIs(t, err, kv.ErrClosed)
 	require.NoError(t, engine.Close())
 	require.NoError(t, engine.Close())
-	require.ErrorIs(t, writeKey(engine, 0, true), ErrClosed)
+	require.ErrorIs(t, writeKey(engine, 0, true), kv.ErrClosed)
 	_, err = readRange(engine, "k", "z")
-	require.ErrorIs(t, err, ErrClosed)
+	require.ErrorIs(t, err, kv.ErrClosed)
 }
 
 func TestPebbleLocksDirectory(t *testing.T) {
 	directory := t.TempDir()
-	engine, err := OpenPebble(directory, PebbleOptions{})
+	engine, err := Open(directory, Options{})
 	require.NoError(t, err)
 	defer engine.Close()
-	_, err = OpenPebble(directory, PebbleOptions{})
+	_, err = Open(directory, Options{})
 	require.ErrorContains(t, err, directory)
 }
 
 func TestMemTablesLeaveRoomInTheBlockCache(t *testing.T) {
 	const memTableSize = 4 << 20
-	engine, err := OpenPebble("db", PebbleOptions{FS: vfs.NewMem(), CacheSize: 2 * memTableSize, MemTableSize: memTableSize})
+	engine, err := Open("db", Options{FS: vfs.NewMem(), CacheSize: 2 * memTableSize, MemTableSize: memTableSize})
 	require.NoError(t, err)
 	defer engine.Close()
 	for index := range 4 * memTableSize >> 10 {
-		var batch Batch
+		var batch kv.Batch
 		batch.Set(fmt.Appendf(nil, "%08d", index), make([]byte, 1<<10))
 		require.NoError(t, engine.Write(&batch, false))
 	}

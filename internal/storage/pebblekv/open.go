@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 	"github.com/wistera/lineal/internal/storage/wal"
 )
 
@@ -32,8 +33,8 @@ const (
 	maxLogSize = 256 << 20
 )
 
-// PebbleOptions configures OpenPebble. The zero value selects the defaults.
-type PebbleOptions struct {
+// Options configures Open. The zero value selects the defaults.
+type Options struct {
 	// Logger receives Pebble's errors. The default is slog.Default().
 	Logger *slog.Logger
 	// CacheSize is the size of the block cache in bytes. The default is 64 MiB.
@@ -44,9 +45,9 @@ type PebbleOptions struct {
 	FS vfs.FS
 }
 
-// OpenPebble opens or creates the engine in directory and locks it.
-func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
-	options = PebbleOptions{
+// Open opens or creates the engine in directory and locks it.
+func Open(directory string, options Options) (*Pebble, error) {
+	options = Options{
 		Logger: cmp.Or(options.Logger, slog.Default()), FS: cmp.Or(options.FS, vfs.Default),
 		CacheSize: cmp.Or(options.CacheSize, defaultCacheSize), MemTableSize: cmp.Or(options.MemTableSize, defaultMemTableSize),
 	}
@@ -67,7 +68,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	return p, nil
 }
 
-func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error {
+func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	// A table must not become durable before the part of the log that it reflects, whose transient keys it lacks.
 	var openedLog atomic.Pointer[wal.Log]
 	syncLog := func() error {
@@ -108,15 +109,15 @@ func (p *Pebble) recoverDirectory(directory string, options PebbleOptions) error
 }
 
 func selectTransientOperations(operations []byte) []byte {
-	var selected Batch
-	visitOperations(operations, func(kind operationKind, key, value []byte) {
+	var selected kv.Batch
+	kv.VisitOperations(operations, func(kind kv.OperationKind, key, value []byte) {
 		if isTransient(key) {
-			selected.add(kind, key, value)
-		} else if kind == operationDeleteRange && isTransient(value) && !bytes.Equal(value, []byte{MinTransientByte}) {
-			selected.DeleteRange([]byte{MinTransientByte}, value)
+			selected.AddOperation(kind, key, value)
+		} else if kind == kv.OperationDeleteRange && isTransient(value) && !bytes.Equal(value, []byte{kv.MinTransientByte}) {
+			selected.DeleteRange([]byte{kv.MinTransientByte}, value)
 		}
 	})
-	return selected.data
+	return selected.Bytes()
 }
 
 // inspectDirectory opens the files read-only, because Pebble would delete the tables
@@ -144,7 +145,7 @@ func inspectDirectory(directory string, options *pebble.Options) (stored progres
 	return stored, recovered, err
 }
 
-func buildPebbleOptions(options PebbleOptions, monitor *failureMonitor, beforeTable func() error) *pebble.Options {
+func buildPebbleOptions(options Options, monitor *failureMonitor, beforeTable func() error) *pebble.Options {
 	// Pebble deducts its memtables from the cache. Without this addition, the two that
 	// it holds under load would leave nothing, not even for index and filter blocks.
 	cacheSize := options.CacheSize + 2*int64(options.MemTableSize)

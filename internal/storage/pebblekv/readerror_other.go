@@ -1,5 +1,5 @@
 //go:build !linux
 
-package kv
+package pebblekv
 
 var platformMediaErrors []error

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // errorLogInterval limits the log output of a compaction that Pebble retries.
@@ -34,10 +35,10 @@ func newFailureMonitor(logger *slog.Logger) *failureMonitor {
 }
 
 // Failed returns a channel that is closed once the engine has failed. Writes then
-// return ErrFailed and reads may block for ever, so the process must exit.
+// return kv.ErrFailed and reads may block for ever, so the process must exit.
 func (m *failureMonitor) Failed() <-chan struct{} { return m.failed }
 
-// Err returns the failure, which wraps ErrFailed, or nil.
+// Err returns the failure, which wraps kv.ErrFailed, or nil.
 func (m *failureMonitor) Err() error {
 	select {
 	case <-m.failed:
@@ -62,7 +63,7 @@ func (m *failureMonitor) fail(cause error) {
 		return
 	}
 	m.once.Do(func() {
-		m.err = fmt.Errorf("%w: %w", ErrFailed, convertError(cause))
+		m.err = fmt.Errorf("%w: %w", kv.ErrFailed, convertError(cause))
 		m.logger.Error("storage failed and accepts no more writes", "error", cause)
 		close(m.failed)
 	})
