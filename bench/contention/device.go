@@ -18,20 +18,18 @@ import (
 )
 
 const (
-	// silenceTimeout is how long a device takes to notice a silent outage.
-	silenceTimeout = 3 * time.Second
+	// silenceTimeout is how long a device takes to open a second connection in a silent outage.
+	silenceTimeout = 2 * time.Second
 	// A device is live again once it has missed at most maxResumeSize bytes.
 	maxResumeSize = 16 << 10
-	// preloadedEventSize is the size of an event in a compressed block.
-	preloadedEventSize = 100
+	// preloadedEventSize is the plain size of a preloaded event.
+	preloadedEventSize = 385
 	// The bounds of the unresolved bytes, as in syncstate.
 	minInFlightSize, maxInFlightSize = 16 << 10, 256 << 10
 	// starvationTimeout is as in the harness's count of starved writers.
 	starvationTimeout = 5 * time.Second
 	// loopInterval batches the leader's input, as a busy node does.
 	loopInterval = time.Millisecond
-	// One device in receiverStride records latencies.
-	receiverStride = 10
 )
 
 // device sends what syncstate.Machine would, but reads shared snapshots instead of
@@ -85,8 +83,6 @@ func newDevice(m *model, index int) *device {
 	return d
 }
 
-func (d *device) isPoor() bool { return d.link.Network.Name == "poor" }
-
 func (d *device) startOutage(outage link.Outage) {
 	m, closed, noticeTime := d.model, d.origin, outage.Start
 	d.origin.ID++
@@ -112,11 +108,10 @@ func (d *device) startOutage(outage link.Outage) {
 // catchUp sends the log after seq, and then subscribes the device.
 func (d *device) catchUp(seq uint64) {
 	m, headSeq := d.model, d.model.snapshot.headSeq
-	eventSize := max(m.frameSize/max(len(m.log), 1), preloadedEventSize)
-	size := d.backlogCount*preloadedEventSize + int(headSeq-seq)*eventSize
+	size := m.getEncodedSize(d.backlogCount*preloadedEventSize + int(headSeq-seq)*(m.logSize/max(len(m.log), 1)))
 	if size <= maxResumeSize {
 		d.isSubscribed = true
-		d.deliver(nil, size+proto.Size(m.queue.Snapshot())*eventSize/(m.logSize/max(len(m.log), 1)+1))
+		d.deliver(nil, size+m.getEncodedSize(proto.Size(m.queue.Snapshot())))
 		return
 	}
 	connection := d.origin
@@ -159,9 +154,7 @@ func (d *device) spendCPU(eventCount int) {
 func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 	m, delivered := d.model, d.model.snapshot
 	d.transmit(&d.down, size, func() {
-		if d.origin.NodeID%receiverStride == 0 && !d.isPoor() {
-			d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
-		}
+		d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
 		defer d.spendCPU(int(delivered.revision - d.snapshot.revision + delivered.headSeq - d.snapshot.headSeq))
 		d.snapshot, d.isInStep = delivered, true
 		for _, message := range messages {
@@ -188,6 +181,7 @@ func (d *device) commit(author *app.Device, scheduled *workload.Event) {
 	m.events[original.ID] = added
 	m.scheduledCount++
 	w := m.store.Workload
+	added.isMeasured = scheduled.Time >= w.Warmup && d.wasLive(scheduled.Time)
 	d.hasWaited = d.hasWaited || (m.now >= w.Warmup && d.link.GetFloor(m.now)+starvationTimeout < w.Duration)
 	d.pending = append(d.pending, added)
 	d.replayEvent(added)
@@ -202,6 +196,9 @@ func (d *device) flush() {
 		return
 	}
 	for len(d.pending) > 0 && (d.pending[0].isDropped || (d.pending[0].seq != 0 && d.pending[0].seq <= d.snapshot.headSeq)) {
+		if d.pending[0].isMeasured {
+			m.latencies.outcome.Add(toMilliseconds(m.now - d.pending[0].commitTime))
+		}
 		d.resolvedSize += len(d.pending[0].version)
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
 		d.hasOutcome = d.hasOutcome || (m.now >= m.store.Workload.Warmup && m.now < m.store.Workload.Duration)
@@ -260,24 +257,5 @@ func (d *device) push() {
 	}
 	if len(push.Versions) > 0 {
 		d.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
-	}
-}
-
-// wasLive reports whether the device was online at the given time, and not catching up after an offline period.
-func (d *device) wasLive(at time.Duration) bool {
-	return d.returnTime == 0 && at >= d.liveTime && !d.link.IsDown(at)
-}
-
-func (d *device) recordLatencies(confirmed []*event) {
-	m := d.model
-	for _, e := range confirmed {
-		if e.commitTime < m.store.Workload.Warmup || !d.wasLive(e.commitTime) || !e.writer.wasLive(e.commitTime) {
-			continue
-		}
-		latencies := &m.latencies[0]
-		if e.writer.isPoor() {
-			latencies = &m.latencies[1]
-		}
-		latencies.Add(float64(m.now-e.commitTime) / float64(time.Millisecond))
 	}
 }

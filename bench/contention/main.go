@@ -8,9 +8,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/app"
@@ -18,45 +21,62 @@ import (
 )
 
 type options struct {
-	Workload      string            `arg:"" help:"Workload file. Readers and faults are ignored."`
-	Group         int               `help:"Index of the group."`
-	Settings      string            `default:"{}" help:"JSON that overrides fields of sequencer.Config; durations are in nanoseconds."`
-	ConflictScope app.ConflictScope `default:"store" enum:"store,keys" help:"Conflict scope of the events."`
-	Seed          int64             `help:"Replaces the workload's seed."`
-	JobCount      int               `help:"Replaces the number of jobs; fewer jobs give more conflicts."`
-	Duration      time.Duration     `help:"Replaces the workload's duration."`
-	EventCost     time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
-	Pause         time.Duration     `help:"Time for which all devices stop, every 10 s."`
-	FlushInterval time.Duration     `default:"20ms" help:"Interval of the fan-out."`
+	Workload         string            `arg:"" help:"Workload file. Readers and faults are ignored."`
+	Group            int               `help:"Index of the group."`
+	Settings         string            `default:"{}" help:"JSON that overrides fields of sequencer.Config; durations are in nanoseconds."`
+	ConflictScope    app.ConflictScope `default:"store" enum:"store,keys" help:"Conflict scope of the events."`
+	Seeds            []int64           `name:"seed" default:"0" help:"Comma-separated seeds, which run concurrently; 0 is the workload's seed."`
+	JobCount         int               `help:"Replaces the number of jobs; fewer jobs give more conflicts."`
+	Duration         time.Duration     `help:"Replaces the workload's duration."`
+	EventCost        time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
+	Pause            time.Duration     `help:"Time for which all devices stop, every 10 s."`
+	FlushInterval    time.Duration     `default:"20ms" help:"Interval of the fan-out."`
+	CompressionRatio float64           `default:"5.2" help:"Plain bytes of records for each byte that a device downloads."`
 }
 
 func main() {
 	var options options
 	command := kong.Parse(&options)
-	w, err := workload.Load(options.Workload)
-	command.FatalIfErrorf(err)
-	config := sequencer.DefaultConfig()
-	command.FatalIfErrorf(json.Unmarshal([]byte(options.Settings), &config))
+	runs := make([][]figure, len(options.Seeds))
+	var group errgroup.Group
+	for index, seed := range options.Seeds {
+		group.Go(func() (err error) {
+			runs[index], err = runSeed(options, seed)
+			return err
+		})
+	}
+	command.FatalIfErrorf(group.Wait())
 
+	fmt.Printf("%-22s %9s %9s\n", "figure", "median", "maximum")
+	for index, first := range runs[0] {
+		var values []float64
+		for _, figures := range runs {
+			values = append(values, figures[index].value)
+		}
+		slices.Sort(values)
+		fmt.Printf("%-22s %9.1f %9.1f\n", first.name, values[len(values)/2], slices.Max(values))
+	}
+}
+
+func runSeed(options options, seed int64) ([]figure, error) {
+	w, err := workload.Load(options.Workload)
+	if err != nil {
+		return nil, err
+	}
+	config, decoder := sequencer.DefaultConfig(), json.NewDecoder(strings.NewReader(options.Settings))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&config); err != nil {
+		return nil, fmt.Errorf("parse --settings: %w", err)
+	}
 	if options.Group < 0 || options.Group >= len(w.Groups) {
-		command.Fatalf("--group is %d, expected 0 to %d", options.Group, len(w.Groups)-1)
+		return nil, fmt.Errorf("--group is %d, expected 0 to %d", options.Group, len(w.Groups)-1)
 	}
 	group := w.Groups[options.Group]
 	if len(group.OfflineRules) == 0 {
 		group.PreloadEvents = workload.NewConstant(0)
 	}
-	w.Seed, w.Duration, group.JobCount = cmp.Or(options.Seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
-	store := app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope)
-	m := newModel(store, config, options)
+	w.Seed, w.Duration, group.JobCount = cmp.Or(seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
+	m := newModel(app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope), config, options)
 	m.run()
-
-	counters, eventCount := config.Counters, float64(m.scheduledCount)
-	fmt.Printf("p50 %.0f ms, p99 %.0f ms; poor writers p50 %.0f ms, p99 %.0f ms; starved %d, unresolved %d; per event: %.2f offers, %.4f replacements, %.4f evictions, %.0f B",
-		m.latencies[0].Quantile(0.5), m.latencies[0].Quantile(0.99), m.latencies[1].Quantile(0.5), m.latencies[1].Quantile(0.99),
-		m.countStarvedWriters(), m.scheduledCount-m.resolvedCount, float64(counters.OfferCount)/eventCount, float64(counters.ReplacementCount)/eventCount,
-		float64(counters.EvictionCount)/eventCount, float64(m.frameSize)/eventCount)
-	if times := &m.catchUpTimes; times.Count() > 0 {
-		fmt.Printf("; catch-up of %d devices p50 %.0f s, p99 %.0f s", times.Count(), times.Quantile(0.5), times.Quantile(0.99))
-	}
-	fmt.Println()
+	return m.listFigures(), nil
 }

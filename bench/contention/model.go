@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"container/heap"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/app"
@@ -18,7 +14,11 @@ import (
 	"github.com/wistera/lineal/internal/storage/lookup/lookuptest"
 )
 
-const commitLatency = 3 * time.Millisecond
+const (
+	commitLatency = 3 * time.Millisecond
+	// The encoded sizes of a frame and of a change, without records, and of a message to one device.
+	frameHeaderSize, changeHeaderSize, directMessageSize = 32, 4, 24
+)
 
 type timer struct {
 	at    time.Duration
@@ -62,13 +62,11 @@ type model struct {
 	app       *app.Device
 	actor     *history.ActorRecorder
 	// versions caches the event and the effect of each published version, by ref.
-	versions   []queuedVersion
-	compressed bytes.Buffer
-	encoder    *zstd.Encoder
+	versions []queuedVersion
 
-	events map[string]*event // by ID
-	// latencies are in milliseconds: between good links, and from poor to good links.
-	latencies                     [2]report.Distribution
+	events                        map[string]*event // by ID
+	latencies                     latencies
+	counters                      *sequencer.Counters
 	catchUpTimes                  report.Distribution // in seconds
 	scheduledCount, resolvedCount int
 	// frameSize counts the compressed bytes, logSize the plain bytes of the confirmed events.
@@ -78,14 +76,13 @@ type model struct {
 func newModel(store *app.Store, config sequencer.Config, options options) *model {
 	head := eventlog.StartCursor(store.ID)
 	m := &model{
-		store: store, options: options, queue: tentative.Queue{Term: 1, Head: head},
+		store: store, options: options, counters: config.Counters, queue: tentative.Queue{Term: 1, Head: head},
 		events: map[string]*event{}, revisions: map[string][]*event{},
 		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
 		snapshot: &snapshot{},
 	}
 	m.app = store.NewDevice(store.PreloadCount, m.actor)
 	m.sequencer = sequencer.New(config, 1, head)
-	m.encoder = must(zstd.NewWriter(&m.compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
 	for index := range store.Group.DeviceCount {
 		m.devices = append(m.devices, newDevice(m, index))
 	}
@@ -170,18 +167,23 @@ func (m *model) flushSequencer() {
 	m.scheduleDeadline(&m.wakeTime, m.sequencer.Deadline(), m.flushSequencer)
 }
 
+func (m *model) getEncodedSize(plainSize int) int {
+	return int(float64(plainSize) / m.options.CompressionRatio)
+}
+
 func (m *model) flushGateway() {
-	m.compressed.Reset()
+	frameSize := 0
 	if m.update != nil {
 		m.takeSnapshot(must(m.queue.Apply(m.update, nil)))
-		must(m.encoder.Write(must(proto.Marshal(m.update))))
-		must(0, m.encoder.Flush())
-		m.frameSize += m.compressed.Len()
+		frameSize = frameHeaderSize
+		for _, change := range m.update.GetChanges() {
+			frameSize += changeHeaderSize + m.getEncodedSize(len(change.GetRecords()))
+		}
+		m.frameSize += frameSize
 		m.update = nil
 	}
 	for _, d := range m.devices {
-		const directMessageSize = 24
-		if size := m.compressed.Len() + directMessageSize*len(d.outbox); d.isSubscribed && size > 0 {
+		if size := frameSize + directMessageSize*len(d.outbox); d.isSubscribed && size > 0 {
 			d.deliver(d.outbox, size)
 		}
 		d.outbox = nil

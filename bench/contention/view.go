@@ -16,6 +16,7 @@ type event struct {
 	writer        *device
 	commitTime    time.Duration
 	isConditional bool
+	isMeasured    bool
 
 	// version is the record of the latest replay, which writes effect.
 	version []byte
