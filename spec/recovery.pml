@@ -1,11 +1,14 @@
 /*
  * The recovery rules of internal/core/replication: Raft, in which any node may restart
- * and node 0 may come back with any earlier copy of its disk, the empty one included.
+ * and node LOSER may come back with any earlier copy of its disk, the empty one included.
  * With WITH_REMOVAL, the last node also leaves the group; with WITH_PROMOTION, it
- * starts as a learner and becomes a voter. Both pass through a joint configuration.
+ * starts as a learner and becomes a voter; with WITH_EXCLUSION, it becomes a learner
+ * and then a voter again. Every change of voters passes through a joint configuration.
+ * The model lets the last node act throughout, so it covers any length of its silence.
  *
  * Asserted: a term has one leader; of any two committed logs one is a prefix of the
- * other (P1, P2); and a replica that can campaign holds every committed entry.
+ * other (P1, P2); a replica that can campaign holds every committed entry; and an
+ * exclusion lets no entry commit on less than a majority of all N disks.
  *
  * A request is delivered from its sender's current state. A response may be acted on
  * arbitrarily late, also after its sender has lost its disk. The answers to a probe
@@ -27,6 +30,14 @@
 #ifndef RESTART_LIMIT
 #define RESTART_LIMIT 1
 #endif
+#ifndef LOSER
+#define LOSER 0
+#endif
+#if MAX_TERM * ENTRIES_PER_TERM > 8
+#define entries short
+#else
+#define entries byte
+#endif
 
 /*
  * A log is a set of bits, one for each (term, position in the term). So a prefix is a
@@ -41,11 +52,13 @@
 #define MOVER (N - 1)
 #define countNodes(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
 
-/* A node's applied membership. After a removal's NEW stage, MOVER is a learner. */
+/* A node's applied membership. In the NEW stage of a removal or an exclusion, MOVER is a learner. */
 #define OLD 0
 #define JOINT 1
 #define NEW 2
 #define REMOVED 3
+#define READMITTING 4
+#define READMITTED 5
 #define OTHERS (ALL & ~node(MOVER))
 #ifdef WITH_PROMOTION
 #define OLD_VOTERS OTHERS
@@ -59,17 +72,40 @@
 #else
 #define FIRST_STAGE JOINT
 #endif
-#define voters(n) (stage[n] == OLD -> OLD_VOTERS : (stage[n] == JOINT -> ALL : NEW_VOTERS))
+#define isJoint(s) (s == JOINT || s == READMITTING)
+#define votersIn(s) (isJoint(s) -> ALL : (s == OLD || s == READMITTED -> OLD_VOTERS : NEW_VOTERS))
+#define voters(n) votersIn(stage[n])
 #define isVoter(n) (voters(n) & node(n))
 #define isMajorityOf(members, s) (2 * countNodes((s & members)) > countNodes(members))
-#define isMajority(n, s) ((stage[n] > JOINT || isMajorityOf(OLD_VOTERS, s)) && (stage[n] == OLD || isMajorityOf(NEW_VOTERS, s)))
-#ifdef IGNORE_DEMOTION
-#define required(n) ((newest[n] >= NEW -> OTHERS : ALL) & ~node(n))
+#define isMajority(n, s) (isJoint(stage[n]) -> isMajorityOf(OLD_VOTERS, s) && isMajorityOf(NEW_VOTERS, s) : \
+	(voters(n) == ALL -> isMajorityOf(ALL, s) : isMajorityOf(OTHERS, s)))
+
+/* A learner need not answer if the number of voters is even and no answer shows its promotion. */
+#ifdef IGNORE_JOINT_END
+#define isLearnerIn(s) (votersIn(s) != ALL || s == JOINT)
 #else
-#define required(n) ((newest[n] == REMOVED -> OTHERS : ALL) & ~node(n))
+#define isLearnerIn(s) (votersIn(s) != ALL)
 #endif
+#if (N - 1) % 2 == 0 || defined(IGNORE_DEMOTION)
+#define canSkipMover(n) (isLearnerIn(newest[n]) && !knowsPromotion[n])
+#else
+#define canSkipMover(n) (newest[n] == REMOVED)
+#endif
+#define required(n) ((canSkipMover(n) -> OTHERS : ALL) & ~node(n))
+#ifdef WITH_PROMOTION
+#define hasPromotion(n) (log[n] & jointStarts)
+#else
+#define hasPromotion(n) (log[n] & readmissionStarts)
+#endif
+#ifdef IGNORE_PENDING_PROMOTION
+#define reportsPromotion(n) 0
+#else
+#define reportsPromotion(n) hasPromotion(n)
+#endif
+
 /* A change in the log shows that the one before it is committed. */
-#define hasUnappliedChange(n) ((stage[n] < JOINT && (log[n] & jointEnds)) || (stage[n] < NEW && (log[n] & removals)))
+#define hasUnappliedChange(n) ((stage[n] < JOINT && (log[n] & jointEnds)) || (stage[n] < NEW && (log[n] & (removals | readmissionStarts))) || \
+	(stage[n] < READMITTING && (log[n] & readmissionEnds)))
 #define mayBeVoter(n) (isVoter(n) || hasUnappliedChange(n))
 #define isElectable(n) (n < N && mayBeVoter(n % N) && isPrefix(committed, log[n % N]))
 #define hasElectableReplica (isElectable(0) || isElectable(1) || isElectable(2) || isElectable(3) || isElectable(4))
@@ -83,25 +119,33 @@
 #define hasEnoughAnswers(n) ((required(n) & ~peers[n]) == 0)
 #endif
 
+/* The nodes that would answer a heartbeat of leader l. */
+#define follows(p, l) (p < N && role[p % N] != COMPARING && term[p % N] == term[l] -> node(p) : 0)
+#define followers(l) (follows(0, l) | follows(1, l) | follows(2, l) | follows(3, l) | follows(4, l))
+
 mtype = { FOLLOWER, COMPARING, CANDIDATE, LEADER };
 
 /* On disk. hasVoted is also set for the term that a replica adopts after comparing. */
-byte term[N], log[N], stage[N];
+byte term[N], stage[N];
+entries log[N], backupLog;
 bit hasVoted[N];
-byte backupTerm, backupLog, backupStage;
+byte backupTerm, backupStage;
 bit backupHasVoted;
 
 /* In memory. peers holds who has answered the probe, or voted. */
 mtype role[N] = FOLLOWER;
-byte peers[N], termFloor[N], logFloor[N], newest[N];
+byte peers[N], termFloor[N], newest[N];
+entries logFloor[N];
+bit knowsPromotion[N];
 /* acknowledged[n * N + p] is the log that leader n knows p to have. */
-byte acknowledged[N * N];
+entries acknowledged[N * N];
 
 /* The entries of each change of the membership, and the log that MOVER knows to be committed. */
-byte jointStarts, jointEnds, removals, moverCommitted;
-byte committed, electedTerms, restartCount;
+entries jointStarts, jointEnds, removals, readmissionStarts, readmissionEnds, moverCommitted, committed;
+byte electedTerms, restartCount;
 
-hidden byte i, holders, next, answer;
+hidden byte i, holders;
+hidden entries next, answer;
 
 inline becomeFollower(n) {
 	role[n] = FOLLOWER;
@@ -123,6 +167,7 @@ inline restart(n) {
 	termFloor[n] = 0;
 	logFloor[n] = 0;
 	newest[n] = stage[n];
+	knowsPromotion[n] = 0;
 	restartCount++
 }
 
@@ -139,6 +184,7 @@ inline finishComparison(n) {
 	logFloor[n] = (logFloor[n] > log[n] -> logFloor[n] : 0);
 	termFloor[n] = 0;
 	newest[n] = 0;
+	knowsPromotion[n] = 0;
 	becomeFollower(n)
 }
 
@@ -160,6 +206,9 @@ inline commit(n) {
 		:: isMajority(n, holders) ->
 			next = log[n] & (2 * entry(term[n], answer) - 1);
 			assert(isPrefix(committed, next) || isPrefix(next, committed));
+#ifdef WITH_EXCLUSION
+			assert(isMajorityOf(ALL, holders));
+#endif
 			committed = committed | next;
 			moverCommitted = (n == MOVER -> moverCommitted | next : moverCommitted)
 		:: else
@@ -183,6 +232,18 @@ inline proposeChange(n, changes) {
 	changes = changes | next
 }
 
+/* A learner ends its comparison on the answer of a leader that a majority has confirmed. */
+inline confirmLearner(n, l) {
+	holders = followers(l);
+	if
+	:: isMajority(l, holders) ->
+		termFloor[n] = max(termFloor[n], term[l]);
+		logFloor[n] = max(logFloor[n], log[l]);
+		finishComparison(n)
+	:: else
+	fi
+}
+
 /* The steps between n and another node p. */
 #define PEER_STEPS(p) \
 	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) -> \
@@ -190,7 +251,10 @@ inline proposeChange(n, changes) {
 		termFloor[n] = max(termFloor[n], term[p]); \
 		answer = (mayBeVoter(p) -> log[p] : moverCommitted); \
 		logFloor[n] = max(logFloor[n], answer); \
+		knowsPromotion[n] = (knowsPromotion[n] || reportsPromotion(p)); \
 		newest[n] = max(newest[n], stage[p]) } \
+	:: d_step { p < MOVER && n == MOVER && role[n] == COMPARING && role[p] == LEADER && voters(p) != ALL && !hasPromotion(p) -> \
+		confirmLearner(n, p) } \
 	:: d_step { p < N && p != n && role[n] == CANDIDATE && (voters(n) & node(p)) && role[p] != COMPARING && term[p] <= term[n] -> \
 		observeTerm(p, term[n]); \
 		if \
@@ -225,7 +289,7 @@ end:
 		role[n] = LEADER; peers[n] = 0; log[n] = log[n] | entry(term[n], 0) }
 	:: d_step { role[n] == CANDIDATE || role[n] == LEADER -> becomeFollower(n) }
 	:: d_step { role[n] == LEADER -> commit(n) }
-#if defined(WITH_REMOVAL) || defined(WITH_PROMOTION)
+#if defined(WITH_REMOVAL) || defined(WITH_PROMOTION) || defined(WITH_EXCLUSION)
 	/* A leader never proposes its own demotion, but may complete it. */
 	:: d_step { role[n] == LEADER && n != MOVER && !(log[n] & jointStarts) -> proposeChange(n, jointStarts) }
 	:: d_step { role[n] == LEADER && stage[n] == JOINT && !(log[n] & jointEnds) -> proposeChange(n, jointEnds) }
@@ -235,6 +299,11 @@ end:
 #ifdef WITH_REMOVAL
 	:: d_step { role[n] == LEADER && stage[n] == NEW && !(log[n] & removals) -> proposeChange(n, removals) }
 	:: d_step { stage[n] == NEW && (log[n] & removals & committed) -> applyChange(n, removals, REMOVED) }
+#elif defined(WITH_EXCLUSION)
+	:: d_step { role[n] == LEADER && stage[n] == NEW && (log[n] & jointEnds) && !(log[n] & readmissionStarts) -> proposeChange(n, readmissionStarts) }
+	:: d_step { role[n] == LEADER && stage[n] == READMITTING && !(log[n] & readmissionEnds) -> proposeChange(n, readmissionEnds) }
+	:: d_step { stage[n] == NEW && (log[n] & readmissionStarts & committed) -> applyChange(n, readmissionStarts, READMITTING) }
+	:: d_step { stage[n] == READMITTING && (log[n] & readmissionEnds & committed) -> applyChange(n, readmissionEnds, READMITTED) }
 #else
 	:: d_step { role[n] == LEADER -> findNextEntry(n); log[n] = log[n] | next }
 #endif
@@ -242,11 +311,12 @@ end:
 	/* A plain restart is of interest only together with another restart. */
 	:: d_step { RESTART_LIMIT > 1 && restartCount < RESTART_LIMIT -> restart(n) }
 #ifndef WITHOUT_BACKUPS
-	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
+	:: d_step { n == LOSER && restartCount < RESTART_LIMIT ->
 		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n] }
 #endif
-	:: d_step { n == 0 && restartCount < RESTART_LIMIT ->
+	:: d_step { n == LOSER && restartCount < RESTART_LIMIT ->
 		term[n] = backupTerm; log[n] = backupLog; stage[n] = backupStage; hasVoted[n] = backupHasVoted; restart(n);
+		moverCommitted = (n == MOVER -> moverCommitted & backupLog : moverCommitted);
 		if
 		:: restartCount == RESTART_LIMIT -> backupTerm = 0; backupLog = 0; backupStage = 0; backupHasVoted = 0
 		:: else

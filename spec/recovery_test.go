@@ -25,6 +25,14 @@ func TestRecoveryModel(t *testing.T) {
 	t.Run("five nodes without ONE_PEER", func(t *testing.T) {
 		requireModelFails(t, model, slices.Concat(fiveNodes, []string{"IGNORE_ONE_PEER"})...)
 	})
+	exclusion := []string{"WITH_EXCLUSION", "ENTRIES_PER_TERM=5", "WITHOUT_BACKUPS"}
+	for name, loser := range map[string]string{"a voter": "LOSER=0", "the excluded node": "LOSER=2"} {
+		t.Run("exclusion with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(exclusion, []string{loser})...) })
+	}
+	// Four nodes would shrink to three voters, and commit on two disks.
+	for _, mistake := range []string{"IGNORE_JOINT_END", "IGNORE_PENDING_PROMOTION", "N=4"} {
+		t.Run("exclusion with "+mistake, func(t *testing.T) { requireModelFails(t, model, slices.Concat(exclusion, []string{mistake})...) })
+	}
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
 		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "IGNORE_DEMOTION")

@@ -22,7 +22,7 @@ type adminCommand struct {
 	Remove            removeCommand      `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
 	DeleteStore       deleteStoreCommand `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
 	AcceptDataLoss    acceptLossCommand  `cmd:"" help:"Resume the partitions that have stopped because a majority of their replicas have lost their data."`
-	AssertDiskCurrent assertDiskCommand  `cmd:"" help:"Let a restarted node resume without peers that are gone for good."`
+	AssertDiskCurrent assertDiskCommand  `cmd:"" help:"Let the running nodes resume without those that cannot be started."`
 }
 
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.
@@ -101,24 +101,4 @@ type removeCommand struct {
 
 func (c *removeCommand) Run(ctx context.Context, admin *adminCommand) error {
 	return admin.changeNode(ctx, placement.ActionRemove, c.NodeID)
-}
-
-type assertDiskCommand struct {
-	NodeID uint64 `arg:"" help:"The restarted node."`
-}
-
-// Help extends the output of --help.
-func (*assertDiskCommand) Help() string {
-	return "A restarted node cannot tell its disk from an older copy, so it waits until it has compared its replicas with their peers. " +
-		"This command states that the disk holds everything that the node ever wrote. " +
-		"If that is false, as after a restore from a disk snapshot, acknowledged events can be lost."
-}
-
-func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error {
-	var result node.AssertionResult
-	if err := admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), nil, &result); err != nil {
-		return err
-	}
-	_, err := fmt.Printf("%d replicas on node %d resume without their missing peers.\n", result.ResumedReplicaCount, c.NodeID)
-	return err
 }

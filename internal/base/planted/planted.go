@@ -19,6 +19,7 @@ const (
 	TrustStaleLookup             Bug = "trust_stale_lookup"
 	VoteWithWipedDisk            Bug = "vote_with_wiped_disk"
 	VoteWithOldDisk              Bug = "vote_with_old_disk"
+	SkipVoterBeforeExclusion     Bug = "skip_voter_before_exclusion"
 	SkipEventAtLiveSwitch        Bug = "skip_event_at_live_switch"
 	OmitRollback                 Bug = "omit_rollback"
 	StarveSlowWriter             Bug = "starve_slow_writer"

@@ -176,7 +176,7 @@ func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
 	destination, isPossible := p.findDestination(group, source)
 	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
 	canShrink := !group.isMoving || len(group.replicas) > 2
-	// A removed node never answers a restarted replica, so it leaves even without a successor.
+	// A removed node never returns, so it leaves even without a successor.
 	if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved && canShrink) {
 		p.startMove(group, source, destination)
 	}

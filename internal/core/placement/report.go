@@ -24,6 +24,9 @@ func (m *Manager) sendReport(isDue bool) {
 			Group: leader.Group, Load: measureLoad(m.reportedLoads[leader.Group], leader.Load, m.now-m.lastReportTime),
 			HasArrived: isPlaced && assigned.Target != nil, IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
 		}
+		if leader.CanExclude {
+			group.ExcludingNodes = leader.BlockingNodes
+		}
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
 		isDue = isDue || (group.HasArrived && m.attemptCount == 0)
 	}

@@ -102,6 +102,10 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 		if health.leader == 0 || health.leader == nodeID || health.reportTime < max(downTime, now-c.getSilenceLimit()) || len(group.Replicas) <= 2 {
 			return fmt.Errorf("group %d on nodes %v has no leader and may need it; start it again, with an empty disk if its data is lost", next.getGroupID(index), group.Replicas)
 		}
+		// Nobody waits for a removed node, so the other voters must first hold everything that it has acknowledged.
+		if slices.Contains(health.excludingNodes, nodeID) {
+			return fmt.Errorf("group %d still counts on it; repeat the command in a few seconds", next.getGroupID(index))
+		}
 	}
 	return nil
 }

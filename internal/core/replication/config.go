@@ -47,6 +47,8 @@ type Tuning struct {
 	// CreationDelay is how long a node with an empty disk listens for nodes that know it with
 	// another one, before it may conclude that the cluster is new. Default 1 s.
 	CreationDelay time.Duration
+	// ExclusionDelay is the silence after which a group stops counting on a replica. Default 3 s.
+	ExclusionDelay time.Duration
 	// HeartbeatInterval is the retransmission timer of a group with unacknowledged work. Default 100 ms.
 	HeartbeatInterval time.Duration
 	// IdleHeartbeatInterval is the heartbeat interval of a quiescent group. Default 20 s.
@@ -76,6 +78,7 @@ func (t Tuning) fillDefaults() Tuning {
 		PingInterval:          cmp.Or(t.PingInterval, 200*time.Millisecond),
 		PeerTimeout:           cmp.Or(t.PeerTimeout, DefaultPeerTimeout),
 		CreationDelay:         cmp.Or(t.CreationDelay, time.Second),
+		ExclusionDelay:        cmp.Or(t.ExclusionDelay, 3*time.Second),
 		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
 		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),
 		ElectionStagger:       cmp.Or(t.ElectionStagger, 50*time.Millisecond),

@@ -40,6 +40,9 @@ func startCluster(t testing.TB, nodeCount, replicaCount, groupCount int, options
 		}
 		return groups
 	}
+	if options.CreateExtension == nil {
+		options.CreateExtension = createTargetSetter(slices.Repeat([][]uint64{listRange(uint64(1), replicaCount)}, groupCount))
+	}
 	return replicationtest.NewCluster(t, nodeCount, options)
 }
 

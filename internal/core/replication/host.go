@@ -109,7 +109,9 @@ type Host struct {
 	origin    diskOrigin
 	// removedNodes lists the nodes that an operator has removed from the cluster.
 	removedNodes []uint64
-	lossLog      lossLog
+	// silentNodes lists the peers that have been out of contact for Tuning.ExclusionDelay.
+	silentNodes []uint64
+	lossLog     lossLog
 
 	lanes     lanes
 	disk      diskHealth
@@ -182,6 +184,7 @@ func (h *Host) Deadline() time.Time {
 func (h *Host) runTimers() {
 	h.scanTime = h.now + h.tuning.PingInterval
 	h.runPeerTimers()
+	h.findSilentNodes()
 	h.runOriginTimers()
 	h.logStoppedGroups()
 	shouldHandOver := h.shouldAvoidLeadership()

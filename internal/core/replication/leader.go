@@ -210,6 +210,10 @@ func (h *Host) advanceLeader(r *replica) {
 func (h *Host) resetFollower(r *replica, nodeID uint64) {
 	f := r.leader.findFollower(nodeID)
 	if f == nil {
+		if slices.Contains(r.target, nodeID) {
+			// The node becomes a learner once it is live.
+			h.markDirty(r)
+		}
 		return
 	}
 	f.isResponsive = false
@@ -236,6 +240,9 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 	}
 	if shouldHandOver && l.transferee == 0 {
 		h.handOver(r)
+	}
+	if h.findFollowerToExclude(r) != nil {
+		h.markDirty(r)
 	}
 	if h.now >= l.checkpointTime {
 		h.proposeCheckpoint(r)

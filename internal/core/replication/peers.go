@@ -28,6 +28,9 @@ type peer struct {
 	isLive      bool
 	receiveTime time.Duration
 	holdTime    time.Duration
+	// contactTime is the last time at which the peer was live or not watched. silentNodes is its own Host.silentNodes.
+	contactTime time.Duration
+	silentNodes []uint64
 
 	diskOrigin       replicationpb.DiskOrigin
 	avoidsLeadership bool
@@ -48,7 +51,7 @@ type peer struct {
 func (h *Host) getPeer(nodeID uint64) *peer {
 	p := h.peers.get(nodeID)
 	if p == nil {
-		p = &peer{nodeID: nodeID}
+		p = &peer{nodeID: nodeID, contactTime: h.now}
 		h.peers.insert(nodeID, p)
 	}
 	return p
@@ -175,6 +178,7 @@ func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	}
 	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, h.now
 	h.receiveOrigin(p, envelope)
+	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership = envelope.AvoidsLeadership
 	p.diskDelay.addSample(h.now, time.Duration(envelope.DiskDelayMs)*time.Millisecond)
 	if envelope.IsWatching {
@@ -223,6 +227,7 @@ func (h *Host) sealEnvelope(p *peer) {
 	envelope.Incarnation = h.incarnation
 	envelope.Sequence = p.sendSequence
 	h.origin.fillHeader(p.nodeID, envelope)
+	envelope.SilentNodes = h.silentNodes
 	envelope.IsReceiving = p.isReceiving
 	envelope.IsWatching = h.isWatching(p)
 	envelope.AvoidsLeadership = h.shouldAvoidLeadership()

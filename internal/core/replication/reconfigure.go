@@ -23,11 +23,11 @@ func (h *Host) reconcileMembers(r *replica) {
 	switch {
 	case !l.isReady || r.applied.Index < l.changeIndex:
 		return
-	case len(r.log.confState.GetVotersOutgoing()) > 0:
+	case r.isJoint():
 		// The empty change ends the joint configuration.
 		h.proposeChange(r, &raftpb.ConfChangeV2{})
 		return
-	case !r.shouldReconcile:
+	case h.excludeSilentFollower(r) || h.readmitLearner(r) || !r.shouldReconcile:
 		return
 	}
 	var surplusVoter, readyLearner *follower
@@ -40,13 +40,16 @@ func (h *Host) reconcileMembers(r *replica) {
 			return
 		case !isTarget && (surplusVoter == nil || !f.isResponsive):
 			surplusVoter = f
-		case !f.isVoter && r.isCloseToLeader(f):
+		case h.canPromote(r, f):
 			readyLearner = f
 		}
 		isComplete = isComplete && f.isVoter
 	}
 	for _, nodeID := range r.target {
-		if nodeID != h.nodeID && l.findFollower(nodeID) == nil {
+		if nodeID == h.nodeID || l.findFollower(nodeID) != nil {
+			continue
+		}
+		if isComplete = false; h.watchPeer(nodeID).isLive {
 			h.proposeLearnerChange(r, raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
 			return
 		}
@@ -118,6 +121,7 @@ func (h *Host) applyMembershipChange(r *replica, entry *raftpb.Entry) *raftpb.Co
 	if r.leader != nil {
 		h.counters.MembershipChangeCount++
 		h.updateFollowers(r)
+		r.persistExclusion()
 		h.stepLocal(r, raftpb.MsgBeat)
 		h.expectResponses(r)
 	}

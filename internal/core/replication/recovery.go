@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -17,7 +19,7 @@ import (
 //
 //  1. The replica ignores Raft until every other replica of the newest known
 //     membership has answered a probe of this start. Whoever received a forgotten
-//     vote or acknowledgement is among them.
+//     vote or acknowledgement is among them. exclusion.go exempts some learners.
 //  2. It adopts the highest term in the answers and votes only in later terms.
 //  3. Until its log is as complete as the most complete one in the answers, it does
 //     not campaign, and votes only for candidates whose log is that complete.
@@ -58,7 +60,7 @@ func (r *replica) getNewestMembership() membership {
 // listRequiredNodes returns the nodes whose answers rule 1 needs, including this one.
 func (r *replica) listRequiredNodes() []uint64 {
 	newest := r.getNewestMembership()
-	members := newest.listReplicas()
+	members := newest.listRequiredReplicas()
 	for _, answer := range r.recovery.answers {
 		// A change takes effect on each replica at a different time.
 		if answer.LastIndex > newest.entry.Index {
@@ -76,7 +78,8 @@ func (h *Host) listAwaitedNodes(r *replica) []uint64 {
 		nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, r.target...))))
 	}
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
-		return nodeID == h.nodeID || r.recovery.answers[nodeID] != nil || h.isRemovedAndSilent(nodeID)
+		return nodeID == h.nodeID || r.recovery.answers[nodeID] != nil || h.isRemovedAndSilent(nodeID) ||
+			(planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(h.silentNodes, nodeID))
 	})
 }
 
@@ -270,13 +273,14 @@ func (h *Host) endComparison(r *replica) {
 }
 
 // AssertDiskIsCurrent records the operator's assertion that this node's disk is not
-// a restored copy. Replicas that wait for a peer's answer stop waiting; it returns
+// a restored copy. Replicas stop waiting for a silent peer's answer or log; it returns
 // their number. A false assertion can lose acknowledged events. Replicas that have
 // lost data keep waiting, because for them the assertion cannot be true.
 func (h *Host) AssertDiskIsCurrent() int {
 	releasedCount := 0
 	for _, r := range h.replicas.values {
 		if h.canAssert(r) {
+			maps.DeleteFunc(r.recovery.answers, func(nodeID uint64, _ *replicationpb.ProbeReply) bool { return !h.getPeer(nodeID).isLive })
 			h.endComparison(r)
 			releasedCount++
 		}
@@ -286,5 +290,5 @@ func (h *Host) AssertDiskIsCurrent() int {
 }
 
 func (h *Host) canAssert(r *replica) bool {
-	return r.recovery.isComparing && r.dataState == dataComplete && r.reset == nil && !h.mayLackCommittedEntries(r)
+	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !h.mayLackCommittedEntries(r)
 }

@@ -13,6 +13,8 @@ type Counters struct {
 	// RollbackCount counts the followers that were found to have lost acknowledged entries.
 	RollbackCount         uint64 `json:"rollback_count"`
 	MembershipChangeCount uint64 `json:"membership_change_count"`
+	// ExclusionCount counts the silent voters that this node, as a leader, has demoted.
+	ExclusionCount uint64 `json:"exclusion_count"`
 	// SnapshotCount counts installed snapshots, and SnapshotByteCount the bytes sent.
 	SnapshotCount       uint64 `json:"snapshot_count"`
 	SnapshotByteCount   uint64 `json:"snapshot_byte_count"`
@@ -31,7 +33,7 @@ const (
 	StateStopped ReplicaState = "stopped"
 	// StateMissing: the placement assigns the group to the node, which has no replica. A Host never reports it.
 	StateMissing ReplicaState = "missing"
-	// StateCatchingUp: it lacks entries or a snapshot, and cannot become the leader yet.
+	// StateCatchingUp: it lacks entries, a snapshot or its promotion to a voter, and cannot become the leader yet.
 	StateCatchingUp ReplicaState = "catching_up"
 	// StateDamaged: its data failed a check and has not been replaced yet.
 	StateDamaged  ReplicaState = "damaged"
@@ -64,12 +66,18 @@ type GroupStatus struct {
 	Voters          []uint64 `json:"voters"`
 	Learners        []uint64 `json:"learners,omitempty"`
 	MembershipIndex uint64   `json:"membership_index"`
+	// JointVoters holds the old and the new voters while the replica is in a joint configuration.
+	JointVoters [][]uint64 `json:"joint_voters,omitempty"`
 	// HasLostData: the replica was empty or damaged, and has not caught up since.
 	HasLostData bool `json:"has_lost_data,omitempty"`
 	// LostNodes lists the voters that have lost their data, if they are so many that the group has stopped.
 	LostNodes []uint64 `json:"lost_nodes,omitempty"`
 	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
 	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
+	// BlockingNodes lists, on the leader, the nodes without contact that a restarted replica would
+	// wait for. CanExclude tells whether the group will stop counting on one if it stays silent.
+	BlockingNodes []uint64 `json:"blocking_nodes,omitempty"`
+	CanExclude    bool     `json:"can_exclude,omitempty"`
 	// AwaitedNodes and WaitSeconds explain StateComparing. CanAssert tells whether
 	// Host.AssertDiskIsCurrent would end the wait.
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
@@ -146,14 +154,17 @@ func (h *Host) describeReplica(r *replica) GroupStatus {
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
 		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
-		HasLostData: r.dataState == dataLost, LostNodes: h.listLostVoters(r),
+		HasLostData: r.dataState == dataLost, LostNodes: h.listLostVoters(r), CanAssert: h.canAssert(r),
+	}
+	if r.isJoint() {
+		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}
 	}
 	if known := h.remnants[r.group]; known != nil && known.damage != nil {
 		status.Damage = known.damage.Error()
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:
-		status.State, status.AwaitedNodes, status.CanAssert = StateComparing, h.listAwaitedNodes(r), h.canAssert(r)
+		status.State, status.AwaitedNodes = StateComparing, h.listAwaitedNodes(r)
 		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
 			status.AwaitedNodes = slices.Clone(h.origin.unconfirmedNodes)
 		}
@@ -162,10 +173,11 @@ func (h *Host) describeReplica(r *replica) GroupStatus {
 		status.State = StateDamaged
 	case status.LostNodes != nil:
 		status.State = StateStopped
-	case !r.isCaughtUp() || !r.hasData:
+	case !r.isCaughtUp() || !r.hasData || r.awaitsPromotion():
 		status.State = StateCatchingUp
 	case r.leader != nil:
-		status.State = StateLeader
+		status.State, status.BlockingNodes = StateLeader, r.listBlockingNodes()
+		status.CanExclude = status.BlockingNodes != nil && r.canExclude()
 		for _, f := range r.leader.followers {
 			if !r.isCloseToLeader(f) {
 				status.LaggingNodes = append(status.LaggingNodes, f.peer.nodeID)
@@ -184,7 +196,7 @@ func (h *Host) describeReplica(r *replica) GroupStatus {
 func (h *Host) CountUnreadyReplicas() int {
 	count := 0
 	for _, r := range h.replicas.values {
-		if r.leaderID == 0 || !r.hasData || !r.isCaughtUp() || (r.leader != nil && !r.leader.isReady) {
+		if r.leaderID == 0 || !r.hasData || !r.isCaughtUp() || r.awaitsPromotion() || (r.leader != nil && !r.leader.isReady) {
 			count++
 		}
 	}

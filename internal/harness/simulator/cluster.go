@@ -22,6 +22,8 @@ type cluster struct {
 	processes []*nodeProcess
 	// unmountedCount counts the nodes that run without their disk, which they will get back.
 	unmountedCount int
+	// downNode stays down during the restart phase.
+	downNode *node
 }
 
 func (w *world) startCluster() {

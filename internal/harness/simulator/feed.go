@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -59,8 +61,18 @@ func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
 
 // OnStatus implements backend.Listener.
 func (f *feed) OnStatus(err error) {
+	if errors.Is(err, backend.ErrPartitionReset) {
+		// A listener must not call the relay.
+		f.node.schedule(0, f.closeConnections)
+	}
 	f.input.IsStale = err != nil
 	f.requestFlush()
+}
+
+func (f *feed) closeConnections() {
+	for _, c := range slices.Clone(f.connections) {
+		c.reset()
+	}
 }
 
 func (f *feed) requestFlush() {

@@ -91,7 +91,7 @@ func (w *world) replaceNode() bool {
 	target.engine, target.backup, target.hasLostData, target.isMember = kv.NewMemory(), nil, true, false
 	target.hasFirstDisk = false
 	w.requestChange(placement.ActionRemove, target, func(result placement.Result) bool { return result.Err == nil || target.isMember })
-	w.repairs = append(w.repairs, func() { w.schedule(nil, interventionDelay, func() { w.restartUnremovedNode(target) }) })
+	w.repairs = append(w.repairs, func() { w.schedule(nil, interventionDelay, func() { w.handleUnremovedNode(target) }) })
 	return true
 }
 

@@ -13,6 +13,42 @@ import (
 // interventionDelay is how long after the faults the operator acts.
 const interventionDelay = 12 * time.Second
 
+// handleUnremovedNode takes one of the two documented ways out if a destroyed node could not be removed.
+func (w *world) handleUnremovedNode(destroyed *node) {
+	if w.drawChance(0.5) {
+		w.restartUnremovedNode(destroyed)
+		return
+	}
+	for delay := time.Duration(0); delay < interventionDelay; delay += time.Second {
+		w.schedule(nil, delay, func() { w.assertDisksAreCurrent(destroyed) })
+	}
+	w.schedule(nil, 2*interventionDelay, func() { w.restartUnremovedNode(destroyed) })
+}
+
+// assertDisksAreCurrent follows "Running nodes wait for a node that is gone", if lineal status suggests it and it is true.
+func (w *world) assertDisksAreCurrent(destroyed *node) {
+	via := w.drawMember()
+	if listed, _ := w.newestMap.FindNode(destroyed.id); listed.State == placement.NodeRemoved || via.isStopped || !w.mayLoseData(destroyed) {
+		return
+	}
+	survey, _ := via.surveyCluster()
+	groupCount, orders := survey.PlanResumption()
+	if groupCount == 0 {
+		return
+	}
+	w.cover("operator: disks asserted to be current")
+	for _, order := range orders {
+		w.cover("operator: group reset without a loss")
+		order.Execute(w.nodes[order.NodeID-1].state.Manager)
+	}
+	for _, running := range w.nodes {
+		if !running.isStopped {
+			running.state.Host.AssertDiskIsCurrent()
+			running.requestFlush()
+		}
+	}
+}
+
 // restartUnremovedNode follows "A node cannot be removed": it starts the node with an empty directory.
 func (w *world) restartUnremovedNode(destroyed *node) {
 	if listed, _ := w.newestMap.FindNode(destroyed.id); listed.State != placement.NodeRemoved {
@@ -22,9 +58,9 @@ func (w *world) restartUnremovedNode(destroyed *node) {
 	}
 }
 
-// updateSeeds follows "Replace a machine": --join must name a node that is still a member.
+// updateSeeds follows "Replace a machine": --join must name a node that still runs.
 func (w *world) updateSeeds(starting *node) {
-	if !slices.ContainsFunc(starting.seeds, func(seed *node) bool { return seed.isMember }) {
+	if !slices.ContainsFunc(starting.seeds, func(seed *node) bool { return seed.isMember && seed != w.downNode }) {
 		w.cover("operator: seeds updated")
 		starting.seeds = w.listOtherMembers(starting)
 	}

@@ -22,6 +22,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.AcknowledgeOnOneReplica:      lossRules,
 		planted.VoteWithWipedDisk:            lossRules,
 		planted.VoteWithOldDisk:              lossRules,
+		planted.SkipVoterBeforeExclusion:     lossRules,
 		planted.NoDeduplicationAfterFailover: {checker.P3},
 		planted.CommitUnderStaleOffer:        {checker.P6},
 		planted.IgnoreConflictKey:            {checker.P6},

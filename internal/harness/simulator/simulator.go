@@ -3,8 +3,8 @@
 //
 // One seed fixes the cluster, the load and the faults, and always gives the same
 // trace. A run has three phases: load with faults; load without faults, until every
-// event of the first phase has its outcome; and a drain. The checker then judges
-// the recorded history. A run uses one goroutine, and runs share no state.
+// event of the first phase has its outcome; and a drain. Some runs then restart
+// nodes while one is down. The checker judges the recorded history. A run uses one goroutine, and runs share no state.
 package simulator
 
 import (
@@ -109,12 +109,18 @@ func (w *world) runPhases() {
 
 	w.endFaults()
 	w.runCalmPhase()
+	if w.drain(); w.drawChance(restartPhaseShare) && w.runRestartPhase() {
+		w.drain()
+	}
+	w.checkHistory()
+}
+
+func (w *world) drain() {
 	if !w.runUntil(progressTimeout, w.isDrained) {
 		w.logStatus()
 		w.checkHistory()
 		w.fail(checker.Completeness, nil, "", "the cluster did not settle within %v: %s", progressTimeout, w.findUnsettledReplica())
 	}
-	w.checkHistory()
 }
 
 func (w *world) setUp() {

@@ -52,6 +52,7 @@ func TestOperatorEndpointsNeedTheClusterAdminRight(t *testing.T) {
 		"/v1/admin/node": http.MethodGet, "/v1/admin/cluster": http.MethodGet, "/v1/admin/stores/" + testStoreID: http.MethodGet,
 		"/v1/admin/placement": http.MethodGet, "/v1/admin/nodes/1/activate": http.MethodPost,
 		"/v1/admin/nodes/1/assert-disk-current": http.MethodPost,
+		"/v1/admin/assert-disk-current":         http.MethodPost,
 		"/v1/admin/accept-data-loss":            http.MethodPost,
 		"/metrics":                              http.MethodGet, "/debug/pprof/": http.MethodGet, "/debug/pprof/heap": http.MethodGet,
 	} {

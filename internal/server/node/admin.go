@@ -63,6 +63,7 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 		})
 	}
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
+	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return n.AssertDisksAreCurrent(request.Context()) })
 	route(http.MethodPost, "accept-data-loss", n.serveLossAcceptance)
 	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
 	route(http.MethodGet, "backup", n.serveBackupSource)

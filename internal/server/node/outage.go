@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -125,13 +128,54 @@ func (n *Node) serveLossAcceptance(request *http.Request) (any, error) {
 	return n.AcceptDataLoss(request.Context(), decoded)
 }
 
-func listLossProblems(losses []outage.Loss) (problems []string) {
-	for _, loss := range losses {
-		problems = append(problems, loss.String()+".")
+// AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups
+// that have a majority of their replicas running continue without the silent nodes.
+func (n *Node) AssertDisksAreCurrent(ctx context.Context) (AssertionResult, error) {
+	survey, failures := n.surveyCluster(ctx)
+	_, orders := survey.PlanResumption()
+	var resumedCount atomic.Int64
+	for _, order := range orders {
+		resumedCount.Add(int64(len(order.Resets)))
 	}
-	if len(losses) > 0 {
-		problems = append(problems, "They resume when those nodes run on their earlier data directories. "+
-			"Only if these are gone for good, give up the events that no other node holds: lineal admin accept-data-loss")
+	err := errors.Join(n.executeOrders(ctx, orders), errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
+		// A node of an earlier version fails the survey, but knows this call.
+		count, err := n.operations.assertDisk(ctx, member.ID, struct{}{})
+		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
+			return nil
+		}
+		return err
+	})...))
+	return AssertionResult{int(resumedCount.Load())}, err
+}
+
+func (s *ClusterStatus) explainOutages(current *placement.Map) {
+	survey := s.buildSurvey(current)
+	s.Losses, _ = survey.FindLosses(nil)
+	s.ResumableGroupCount, _ = survey.PlanResumption()
+	var lossProblems []string
+	for _, loss := range s.Losses {
+		lossProblems = append(lossProblems, loss.String()+".")
 	}
-	return problems
+	if len(s.Losses) > 0 {
+		s.Problems = slices.Concat(lossProblems, []string{"They resume when those nodes run on their earlier data directories. " +
+			"Only if these are gone for good, give up the events that no other node holds: lineal admin accept-data-loss"}, s.Problems)
+	}
+	if s.ResumableGroupCount > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that do not answer. "+
+			"Only if those cannot be started and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
+	}
+	blockedCounts := map[uint64]int{}
+	for _, member := range s.Nodes {
+		for _, replica := range cmp.Or(member.Status, &Status{}).TroubledReplicas {
+			for _, nodeID := range replica.BlockingNodes {
+				blockedCounts[nodeID]++
+			}
+			if replica.CanExclude {
+				s.ExcludingGroupCount++
+			}
+		}
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(blockedCounts)) {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d groups still count on node %d, so a node that restarted now would wait for it.", blockedCounts[nodeID], nodeID))
+	}
 }

@@ -36,6 +36,10 @@ type ClusterStatus struct {
 	BusiestStores         []leader.StoreActivity `json:"busiest_stores"`
 	// Losses lists the partitions that have stopped because a majority of their replicas have lost their data.
 	Losses []outage.Loss `json:"losses,omitempty"`
+	// ResumableGroupCount counts the groups that lineal admin assert-disk-current would resume, and
+	// ExcludingGroupCount those that are about to exclude a silent node from their quorum.
+	ResumableGroupCount int `json:"resumable_group_count,omitempty"`
+	ExcludingGroupCount int `json:"excluding_group_count,omitempty"`
 	// Problems explains, one sentence each, what needs an operator's attention.
 	Problems []string `json:"problems"`
 }
@@ -177,8 +181,7 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 			status.PartitionsAtRisk = append(status.PartitionsAtRisk, partition)
 		}
 	}
-	status.Losses, _ = status.buildSurvey(current).FindLosses(nil)
-	status.Problems = slices.Insert(status.Problems, 0, listLossProblems(status.Losses)...)
+	status.explainOutages(current)
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status
@@ -254,24 +257,17 @@ func (m *MemberStatus) listProblems() (problems []string) {
 		report("has a slow disk and hands over its leaderships.")
 	}
 	counts, awaited := map[replication.ReplicaState]int{}, map[uint64]bool{}
-	assertableCount, damage := 0, ""
+	damage := ""
 	for _, replica := range m.TroubledReplicas {
 		counts[replica.State]++
 		for _, nodeID := range replica.AwaitedNodes {
 			awaited[nodeID] = true
-		}
-		if replica.CanAssert {
-			assertableCount++
 		}
 		damage = cmp.Or(damage, replica.Damage)
 	}
 	if count := counts[replication.StateComparing]; count > 0 {
 		report("has restarted, and %d of its replicas wait for the nodes %v, because they cannot tell their disk from an older copy of it. Start those nodes.",
 			count, slices.Sorted(maps.Keys(awaited)))
-	}
-	if assertableCount > 0 {
-		report("can resume %d replicas without them. Only if those nodes are gone for good and this disk is not a restored copy, run: lineal admin assert-disk-current %d",
-			assertableCount, m.NodeID)
 	}
 	if count := counts[replication.StateDamaged]; count > 0 {
 		report("has %d damaged replicas, which it rebuilds from its peers (%.300q).", count, damage)

@@ -160,7 +160,9 @@ type Envelope struct {
 	// Random, and fixed when the sender's data directory is first used. 0 until it is durable.
 	DiskId uint64 `protobuf:"fixed64,21,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The disk ID under which the sender first knew the receiver, or 0.
-	ReceiverDiskId uint64           `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
+	ReceiverDiskId uint64 `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
+	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
+	SilentNodes    []uint64         `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	RaftMessages   []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Probes         []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	ProbeReplies   []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
@@ -271,6 +273,13 @@ func (x *Envelope) GetReceiverDiskId() uint64 {
 		return x.ReceiverDiskId
 	}
 	return 0
+}
+
+func (x *Envelope) GetSilentNodes() []uint64 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
 }
 
 func (x *Envelope) GetRaftMessages() []*RaftMessage {
@@ -1209,7 +1218,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xb2\x06\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xd5\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1222,7 +1231,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vdisk_origin\x18\x14 \x01(\x0e2!.lineal.replication.v1.DiskOriginR\n" +
 	"diskOrigin\x12\x17\n" +
 	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +
-	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12G\n" +
+	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12!\n" +
+	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +

@@ -171,7 +171,8 @@ func (c *Cluster) CheckConvergence(groups ...uint64) error {
 func (c *Cluster) isConverged(group, leaderID uint64, statuses map[uint64]replication.GroupStatus) bool {
 	expected := statuses[leaderID]
 	running := slices.DeleteFunc(slices.Clone(expected.Voters), func(nodeID uint64) bool { return c.GetNode(nodeID).Host == nil })
-	if len(expected.Learners) > 0 || !slices.Equal(running, slices.Sorted(maps.Keys(statuses))) {
+	hasRunningLearner := slices.ContainsFunc(expected.Learners, func(nodeID uint64) bool { return c.GetNode(nodeID).Host != nil })
+	if hasRunningLearner || !slices.Equal(running, slices.Sorted(maps.Keys(statuses))) {
 		return false
 	}
 	for _, nodeID := range running {

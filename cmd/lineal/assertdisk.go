@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+const (
+	resumptionPollInterval = 500 * time.Millisecond
+	resumptionTimeout      = 30 * time.Second
+)
+
+type assertDiskCommand struct {
+	NodeID uint64 `arg:"" optional:"" help:"Make the statement for this node only (default: all running nodes)."`
+}
+
+// Help extends the output of --help.
+func (*assertDiskCommand) Help() string {
+	return "A restarted node cannot tell its disk from an older copy, so it waits until it has compared its replicas with their peers. " +
+		"This command states that the disk of each running node holds everything that the node ever wrote. " +
+		"If that is false, as after a restore from a disk snapshot, acknowledged events can be lost."
+}
+
+func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error {
+	if c.NodeID == 0 {
+		return resumeCluster(ctx, admin)
+	}
+	var result node.AssertionResult
+	if err := admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), nil, &result); err != nil {
+		return err
+	}
+	_, err := fmt.Printf("%d replicas on node %d resume without their missing peers.\n", result.ResumedReplicaCount, c.NodeID)
+	return err
+}
+
+// resumeCluster returns once the groups have excluded the silent nodes, so that its effect outlasts restarts.
+func resumeCluster(ctx context.Context, admin *adminCommand) error {
+	for endTime := time.Now().Add(resumptionTimeout); ; time.Sleep(resumptionPollInterval) {
+		var status node.ClusterStatus
+		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
+			return err
+		}
+		switch {
+		case len(status.UnavailablePartitions)+status.ResumableGroupCount+status.ExcludingGroupCount == 0:
+			_, err := fmt.Println("All partitions are available.")
+			return err
+		case time.Now().After(endTime):
+			return fmt.Errorf("after %v, %d partitions are unavailable and %d groups still count on a silent node; see lineal status",
+				resumptionTimeout, len(status.UnavailablePartitions), status.ExcludingGroupCount)
+		case status.ResumableGroupCount > 0:
+			// A group that resumes in the middle of a membership change can need a second step.
+			if err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", nil, nil); err != nil {
+				return err
+			}
+		}
+	}
+}

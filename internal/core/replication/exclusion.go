@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+)
+
+// A restarted replica waits for every voter, so a group excludes a silent one by making it a
+// learner, and readmits it when it has caught up. spec/recovery.pml models the rules.
+//
+//  1. Only an odd number of voters shrinks. That leaves the size of a majority as it is, so
+//     an entry still commits on as many disks: both of two, or three of four.
+//  2. With an even number of voters, a restarted replica does not wait for learners. Any two
+//     majorities then share two voters, of which one remembers its vote.
+//  3. It does wait for a learner whose promotion is in any answering replica's log.
+
+// listRequiredReplicas returns the replicas that a restarted one waits for, under rule 2.
+func (m membership) listRequiredReplicas() []uint64 {
+	if len(m.voters)%2 == 0 {
+		return slices.Clone(m.voters)
+	}
+	return m.listReplicas()
+}
+
+func (h *Host) findSilentNodes() {
+	h.silentNodes = h.silentNodes[:0]
+	for _, p := range h.peers.values {
+		switch {
+		case p.isLive:
+			p.contactTime = p.receiveTime
+		case p.sharedGroupCount == 0:
+			p.contactTime = h.now
+		case h.isDue(p.contactTime + h.tuning.ExclusionDelay):
+			h.silentNodes = append(h.silentNodes, p.nodeID)
+		}
+	}
+}
+
+// findFollowerToExclude returns a follower that no live voter has heard from, and prefers a voter.
+// One that only the leader cannot reach stays, because the others need it if the leader fails.
+func (h *Host) findFollowerToExclude(r *replica) (excluded *follower) {
+	if len(h.silentNodes) == 0 || len(r.members.voters)%2 == 0 {
+		return nil
+	}
+	for _, f := range r.leader.followers {
+		isHeard := !slices.Contains(h.silentNodes, f.peer.nodeID) || f.peer.isLive || slices.ContainsFunc(r.leader.followers, func(other *follower) bool {
+			return other.isVoter && other.peer.isLive && !slices.Contains(other.peer.silentNodes, f.peer.nodeID)
+		})
+		switch {
+		case isHeard:
+		case !f.isVoter:
+			excluded = f
+		case r.canRemove(f):
+			return f
+		}
+	}
+	return excluded
+}
+
+// excludeSilentFollower reports whether it has proposed a change.
+func (h *Host) excludeSilentFollower(r *replica) bool {
+	switch f := h.findFollowerToExclude(r); {
+	case f == nil:
+		return false
+	case f.isVoter:
+		h.counters.ExclusionCount++
+		h.proposeVoterChange(r, nil, f)
+	default:
+		h.proposeLearnerChange(r, raftpb.ConfChangeRemoveNode, f.id)
+	}
+	return true
+}
+
+// readmitLearner reports whether it has proposed a change. It needs no confirmed target, and so no
+// metadata group: until the change, the group cannot survive the failure of another voter.
+func (h *Host) readmitLearner(r *replica) bool {
+	if len(r.members.voters) >= len(r.target) {
+		return false
+	}
+	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return h.canPromote(r, f) })
+	if index >= 0 {
+		h.proposeVoterChange(r, r.leader.followers[index], nil)
+	}
+	return index >= 0
+}
+
+func (h *Host) canPromote(r *replica, f *follower) bool {
+	return !f.isVoter && r.isCloseToLeader(f) && slices.Contains(r.target, f.peer.nodeID) && !slices.Contains(h.removedNodes, f.peer.nodeID)
+}
+
+// persistExclusion appends an empty entry after a leader has applied an exclusion. The commit index
+// is synced only with an entry, and without it a power loss of all voters would undo the exclusion.
+func (r *replica) persistExclusion() {
+	if !r.isJoint() && len(r.members.voters)%2 == 0 && len(r.members.learners) > 0 {
+		_ = r.raft.Propose(nil) // It fails only during a handover, and the next leader appends one.
+	}
+}
+
+func (r *replica) isJoint() bool { return len(r.log.confState.GetVotersOutgoing()) > 0 }
+
+// awaitsPromotion reports whether r should be a voter, but could not yet take the place of a failed one.
+func (r *replica) awaitsPromotion() bool {
+	// A replica that has just returned has not applied its own exclusion yet.
+	isVoter := r.members.hasVoter(r.id) && r.getNewestMembership().hasVoter(r.id) && !slices.Contains(r.listPendingMembers(), uint64(r.id)) &&
+		(!r.isJoint() || slices.Contains(r.log.confState.GetVotersOutgoing(), uint64(r.id)))
+	return !isVoter && r.leader == nil && slices.Contains(r.target, r.id.nodeID())
+}
+
+// listBlockingNodes returns the followers without contact that a restarted replica would wait for.
+func (r *replica) listBlockingNodes() (nodeIDs []uint64) {
+	for _, f := range r.leader.followers {
+		if !f.peer.isLive && (f.isVoter || len(r.members.voters)%2 == 1) {
+			nodeIDs = append(nodeIDs, f.peer.nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// canExclude is false beside a voter of an earlier version, which reports neither its disk nor silent nodes.
+func (r *replica) canExclude() bool {
+	return (r.isJoint() || len(r.members.voters)%2 == 1) && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
+		return f.isVoter && f.peer.isLive && f.peer.diskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED
+	})
+}

@@ -1,0 +1,109 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// exclusionTime is the default of Tuning.ExclusionDelay, and the time for the change.
+const exclusionTime = 3500 * time.Millisecond
+
+func TestReplicasRestartOnAnyDiskWhileOneIsDown(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
+			c := startCluster(t, replicaCount, replicaCount, 1, replicationtest.Options{})
+			waitForConvergence(t, c, 0)
+			var backups []*kv.Memory
+			for _, n := range c.Nodes[1:] {
+				backups = append(backups, n.Engine.Clone())
+			}
+			c.GetNode(1).Crash(false)
+			c.Run(exclusionTime)
+			for index, n := range c.Nodes[1:] {
+				for _, disk := range []*kv.Memory{n.Engine.Crash(0), backups[index], kv.NewMemory()} {
+					restartWithDisk(n, disk)
+					require.Less(t, waitForConvergence(t, c, 0), 2*time.Second)
+					commitEvents(t, c)
+				}
+			}
+			c.GetNode(1).Start()
+			require.Less(t, waitForConvergence(t, c, 0), time.Second)
+			require.Len(t, getGroupStatus(c.FindLeader(0), 0).Voters, replicaCount)
+		})
+	}
+}
+
+func TestExclusionOfIdleGroupsIsCheapAndSurvivesAPowerLoss(t *testing.T) {
+	c, groups := startIdleCluster(t, 1, 1024)
+	c.GetNode(3).Crash(true)
+	c.Run(2 * time.Second)
+	byteCount := c.ByteCount
+	c.Run(exclusionTime - 2*time.Second)
+	t.Logf("the exclusion took %d bytes", c.ByteCount-byteCount)
+	require.Less(t, c.ByteCount-byteCount, uint64(1<<20))
+	for _, n := range c.Nodes[:2] {
+		n.Engine = n.Engine.Crash(0)
+		n.Crash(false)
+	}
+	for _, n := range c.Nodes[:2] {
+		n.Start()
+	}
+	waitForConvergence(t, c, groups...)
+	c.Run(time.Second)
+	byteCount = c.ByteCount
+	c.Run(100 * time.Second)
+	require.Less(t, (c.ByteCount-byteCount)/200, uint64(4000), "bytes per node and second")
+}
+
+func TestFiveReplicasNeverCommitOnTwoDisks(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	for _, n := range c.Nodes[:2] {
+		n.Crash(true)
+		c.Run(time.Minute)
+		commitEvents(t, c)
+	}
+	c.GetNode(3).Crash(true)
+	c.Run(time.Minute)
+	require.Nil(t, c.FindLeader(0))
+}
+
+func TestVoterThatOnlyTheLeaderCannotReachIsNotExcluded(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	leader := c.FindLeader(0)
+	unreachable, _ := findFollowers(c, leader)
+	c.CutLink(leader.ID, unreachable.ID)
+	c.Run(time.Minute)
+	leader.Crash(true)
+	waitForConvergence(t, c, 0)
+}
+
+// unconfirmedTarget stands in for the placement layer while the metadata group is down.
+type unconfirmedTarget struct{ host *replication.Host }
+
+func (u unconfirmedTarget) HandleOutput(time.Time, *replication.Output) {
+	u.host.SetTarget(0, []uint64{1, 2, 3}, false)
+}
+
+func TestReturningReplicaIsReadyOnlyOnceItCanReplaceAnotherVoter(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, replicationtest.Options{CreateExtension: func(n *replicationtest.Node) replicationtest.Extension { return unconfirmedTarget{n.Host} }})
+	waitForConvergence(t, c, 0)
+	returning := c.GetNode(3)
+	returning.Crash(true)
+	c.Run(exclusionTime)
+	commitEvents(t, c)
+	require.Equal(t, []uint64{3}, getGroupStatus(c.FindLeader(0), 0).Learners)
+	for returning.Start(); returning.Host.CountUnreadyReplicas() > 0; c.Run(100 * time.Microsecond) {
+		require.Less(t, c.Elapsed(), time.Minute)
+	}
+	c.FindLeader(0).Crash(true)
+	waitForConvergence(t, c, 0)
+	require.Zero(t, returning.Host.Counters().SnapshotCount)
+}

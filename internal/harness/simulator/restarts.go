@@ -1,0 +1,81 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+const (
+	// restartPhaseShare is the share of the seeds that have a restart phase.
+	restartPhaseShare = 0.2
+	restartCount      = 3
+	// restartTimeout bounds the exclusion of a node, and the recovery from each restart.
+	restartTimeout = 20 * time.Second
+)
+
+// runRestartPhase keeps one node down and restarts others, one at a time and sometimes on an old or
+// empty disk. Every group must recover without an operator. It reports false if it does not apply.
+func (w *world) runRestartPhase() bool {
+	if w.scenario.replicaCount < 3 || slices.ContainsFunc(w.listGroups(), func(group replication.Group) bool { return len(group.Nodes) != w.scenario.replicaCount }) {
+		return false
+	}
+	w.cover("phase: restarts while a node is down")
+	w.saveCopies()
+	w.downNode = drawItem(&w.scheduler, w.listReplicas(w.stores[0])...)
+	w.downNode.stop()
+	w.runFor(replication.DefaultPeerTimeout + time.Second)
+	w.requireRecovery()
+	for range restartCount {
+		drawItem(&w.scheduler, w.writers...).commit()
+		w.runFor(w.drawDuration(0, 500*time.Millisecond))
+		if target := w.drawNode(); !target.isStopped {
+			w.restartOnRandomDisk(target)
+			w.requireRecovery()
+		}
+	}
+	w.downNode.start()
+	w.downNode = nil
+	return true
+}
+
+func (w *world) restartOnRandomDisk(target *node) {
+	canLoseData := w.mayLoseData(target)
+	target.stop()
+	target.engine = w.dropUnsyncedWrites(target.engine)
+	if replacement := drawItem(&w.scheduler, nil, kv.NewMemory(), target.backup); replacement != nil && canLoseData {
+		w.log("%s loses its disk", target.name)
+		target.engine, target.hasLostData, target.hasFirstDisk = replacement.Clone(), true, false
+	}
+	w.runFor(w.drawFaultDuration())
+	target.start()
+}
+
+// requireRecovery waits for what the docs tell an operator to wait for before the next restart.
+func (w *world) requireRecovery() {
+	if !w.runUntil(restartTimeout, func() bool { return w.findRestartObstacle() == "" }) {
+		w.logStatus()
+		w.fail(checker.Completeness, nil, "", "with only %s down, the cluster did not recover within %v: %s", w.downNode.name, restartTimeout, w.findRestartObstacle())
+	}
+}
+
+func (w *world) findRestartObstacle() string {
+	for _, current := range w.nodes {
+		if current == w.downNode || !current.isMember {
+			continue
+		}
+		if current.isStopped {
+			return current.name + " has not started"
+		}
+		for _, group := range current.state.DescribeReplicas().Groups {
+			if len(group.BlockingNodes) > 0 || (group.State != replication.StateLeader && group.State != replication.StateFollower) {
+				return fmt.Sprintf("%s has %+v", current.name, group)
+			}
+		}
+	}
+	return ""
+}
