@@ -11,16 +11,18 @@ import (
 )
 
 type tokenCommand struct {
-	JWT            jwtFlags      `embed:""`
-	Right          string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
-	Store          []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
-	StorePrefix    []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
-	AllStores      bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
-	ClientID       []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
-	ClientIDPrefix []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
-	AllClients     bool          `env:"-" help:"Let the bearer write as any client."`
-	Subject        string        `env:"-" help:"The \"sub\" claim."`
-	Lifetime       time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
+	JWT             jwtFlags      `embed:""`
+	Right           string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
+	Store           []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
+	StorePrefix     []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
+	AllStores       bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
+	ClientID        []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
+	ClientIDPrefix  []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
+	AllClients      bool          `env:"-" help:"Let the bearer write as any client."`
+	EventType       []string      `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
+	EventTypePrefix []string      `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
+	Subject         string        `env:"-" help:"The \"sub\" claim."`
+	Lifetime        time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
 }
 
 func (c *tokenCommand) Run(context.Context) error {
@@ -28,7 +30,8 @@ func (c *tokenCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	right := auth.Right(c.Right)
+	right, types := auth.Right(c.Right), auth.EventTypes{Names: c.EventType, Prefixes: c.EventTypePrefix}
+	hasTypes := len(types.Names)+len(types.Prefixes) > 0
 	switch {
 	case len(config.Secret) == 0:
 		return errors.New("a token needs --jwt-secret-file or LINEAL_JWT_SECRET")
@@ -41,8 +44,15 @@ func (c *tokenCommand) Run(context.Context) error {
 		return errors.New("--client-id-prefix is empty; use --all-clients to match every client")
 	case right == auth.Write && len(c.ClientID)+len(c.ClientIDPrefix) == 0 && !c.AllClients:
 		return errors.New("--right=write needs --client-id, --client-id-prefix or --all-clients")
+	case hasTypes && right != auth.Write:
+		return fmt.Errorf("--event-type and --event-type-prefix need --right=write, not %s", right)
+	case slices.Contains(c.EventType, "") || slices.Contains(c.EventTypePrefix, ""):
+		return errors.New("--event-type or --event-type-prefix is empty; omit both to permit every type")
 	case c.Lifetime < time.Second:
 		return fmt.Errorf("--lifetime is %s, minimum 1s", c.Lifetime)
+	}
+	if hasTypes {
+		right = auth.Read
 	}
 	grant := auth.Grant{Subject: c.Subject, ExpiresAt: time.Now().Add(c.Lifetime)}
 	grant.ClientIDs, grant.ClientIDPrefixes = c.ClientID, c.ClientIDPrefix
@@ -50,13 +60,13 @@ func (c *tokenCommand) Run(context.Context) error {
 		grant.ClientIDPrefixes = []string{""}
 	}
 	for _, storeID := range c.Store {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID, EventTypes: types})
 	}
 	for _, prefix := range c.StorePrefix {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix, EventTypes: types})
 	}
 	if c.AllStores {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new("")})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new(""), EventTypes: types})
 	}
 	token, err := auth.Mint(config, grant)
 	if err != nil {

@@ -79,7 +79,10 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 			stored = append(stored, storedQuery{keys.buildPageKey(event.sourceKey, event.counter), query})
 		}
 	}
-	return db.readOutcomes(stored)
+	if err := db.readOutcomes(stored); err != nil {
+		return err
+	}
+	return db.findRefusals(&keys, queries)
 }
 
 func (db *DB) readOutcomes(stored []storedQuery) error {

@@ -23,5 +23,6 @@ const (
 	SkipEventAtLiveSwitch        Bug = "skip_event_at_live_switch"
 	OmitRollback                 Bug = "omit_rollback"
 	StarveSlowWriter             Bug = "starve_slow_writer"
+	ContinueAfterRefusal         Bug = "continue_after_refusal"
 	SplitAtomicGroup             Bug = "split_atomic_group"
 )

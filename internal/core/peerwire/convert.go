@@ -10,7 +10,7 @@ import (
 
 // NewAppendRequest converts request without copying its events.
 func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request {
-	message := &Append{Records: request.Records, BaseSeq: request.BaseSeq, WaitForTurn: request.WaitForTurn, Turn: request.Turn}
+	message := &Append{Records: request.Records, BaseSeq: request.BaseSeq, WaitForTurn: request.WaitForTurn, Turn: request.Turn, Refusal: request.Refusal}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlock(*request.Import)
 	}
@@ -34,7 +34,7 @@ func NewDeleteStoreRequest(storeID string) *Request {
 
 // Decode is the inverse of NewAppendRequest.
 func (a *Append) Decode() sequencer.AppendRequest {
-	request := sequencer.AppendRequest{Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn()}
+	request := sequencer.AppendRequest{Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), Refusal: a.GetRefusal()}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())
 	}
@@ -47,7 +47,7 @@ func EncodeAppendResult(result sequencer.AppendResult) *AppendResult {
 		Status: int32(result.Status), FirstSeq: result.FirstSeq, HeadSeq: result.HeadSeq, Turn: result.Turn, Message: result.Message,
 	}
 	for _, duplicate := range result.Duplicates {
-		message.Duplicates = append(message.Duplicates, &Duplicate{Index: uint32(duplicate.Index), Seq: duplicate.Outcome.Seq})
+		message.Duplicates = append(message.Duplicates, &Duplicate{Index: uint32(duplicate.Index), Seq: duplicate.Outcome.Seq, IsRefused: duplicate.Outcome.IsRefused})
 	}
 	return message
 }
@@ -58,7 +58,8 @@ func (r *AppendResult) Decode() sequencer.AppendResult {
 		Status: sequencer.AppendStatus(r.GetStatus()), FirstSeq: r.GetFirstSeq(), HeadSeq: r.GetHeadSeq(), Turn: r.GetTurn(), Message: r.GetMessage(),
 	}
 	for _, duplicate := range r.GetDuplicates() {
-		result.Duplicates = append(result.Duplicates, sequencer.Duplicate{Index: int(duplicate.GetIndex()), Outcome: eventlog.Outcome{Seq: duplicate.GetSeq()}})
+		outcome := eventlog.Outcome{Seq: duplicate.GetSeq(), IsRefused: duplicate.GetIsRefused()}
+		result.Duplicates = append(result.Duplicates, sequencer.Duplicate{Index: int(duplicate.GetIndex()), Outcome: outcome})
 	}
 	return result
 }

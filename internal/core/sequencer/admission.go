@@ -52,7 +52,10 @@ func (s *Sequencer) proposeUnblockedItems(c *chain) {
 		if isBlocked, _ := s.findQueueConflicts(c.items[0].scope, c); isBlocked {
 			return
 		}
-		s.proposeFirstGroup(c)
+		first := c.items[0]
+		if s.proposeFirstGroup(c); endsChain(first) {
+			s.restartAfterRefusal(first)
+		}
 	}
 }
 

@@ -117,7 +117,7 @@ func (s *Sequencer) appendPush(now time.Time, pending *pendingAppend) {
 	}
 	link, items := s.links.getLink(now, records[0].ClientID), make([]*item, len(records))
 	for index, record := range records {
-		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq}
+		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq, refusal: request.Refusal}
 	}
 	conflictSeq, _ := s.findConflict(scope, request.BaseSeq, nil, &pending.check)
 	isStale := conflictSeq > 0

@@ -37,6 +37,9 @@ func (s *Sequencer) proposeItem(proposed *item, chainID uint64) {
 	record, outcome := &proposed.record, eventlog.Outcome{}
 	if record.IsTombstone() {
 		open.commit.Tombstones = append(open.commit.Tombstones, record.Key())
+		if outcome.IsRefused = proposed.refusal != ""; outcome.IsRefused {
+			open.commit.Tombstones = append(open.commit.Tombstones, eventlog.NewRefusalKey(record.Key()))
+		}
 	} else {
 		open.commit.Block.PlainSize += len(record.Bytes)
 		s.proposedHead = s.proposedHead.Advance(record.Bytes, 1)
@@ -141,11 +144,6 @@ func (s *Sequencer) Confirm() {
 
 func (s *Sequencer) compactQueue() {
 	s.queue = slices.DeleteFunc(s.queue, func(queued *item) bool { return queued.isRemoved })
-}
-
-func (s *Sequencer) reportDropped(to Origin, eventIDs []string) {
-	dropped := &wire.Dropped{EventIds: eventIDs, Seq: s.proposedHead.Seq}
-	s.sendAfterConfirmation(to, &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: dropped}})
 }
 
 // sendAfterConfirmation holds message until everything proposed so far is confirmed.

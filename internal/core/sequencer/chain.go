@@ -24,6 +24,8 @@ type item struct {
 	waitStart time.Time // see getWaitStart
 	// hasSuccessor reports that the next item of the chain belongs to the same atomic group; see version.
 	hasSuccessor bool
+	// refusal is the reason for a tombstone that stands for a forbidden event.
+	refusal string
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -151,6 +153,7 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 		}
 		items[offset] = &item{
 			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(), isSpeculative: push.GetIsSpeculative(),
+			refusal: pushed.refusal,
 		}
 		size += len(pushed.record.Bytes)
 	}
@@ -186,7 +189,8 @@ func (s *Sequencer) reserveSize(size int) bool {
 // items after it were replayed on a version that the log may not have.
 func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
 	var duplicates []*wire.Duplicate
-	var droppedIDs []string
+	var drops dropList
+	duplicateCount := 0
 	for _, pushed := range items {
 		outcome, isFound, err := s.findOutcome(pushed.record.Key())
 		switch {
@@ -195,19 +199,17 @@ func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
 			return true
 		case !isFound:
 		case outcome.IsDropped():
-			droppedIDs = append(droppedIDs, pushed.record.ID)
+			drops.addDuplicate(pushed, outcome)
+			duplicateCount++
 		default:
 			duplicates = append(duplicates, &wire.Duplicate{EventId: pushed.record.ID, Seq: outcome.Seq})
 		}
 	}
-	duplicateCount := len(duplicates) + len(droppedIDs)
-	if duplicateCount == 0 {
+	if duplicateCount += len(duplicates); duplicateCount == 0 {
 		return false
 	}
 	s.config.Counters.DuplicateEventCount += uint64(duplicateCount)
-	if len(droppedIDs) > 0 {
-		s.reportDropped(c.origin, droppedIDs)
-	}
+	s.reportDropped(c.origin, drops)
 	s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: s.proposedHead.Seq, Duplicates: duplicates})
 	return true
 }

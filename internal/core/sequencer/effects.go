@@ -28,6 +28,8 @@ type AppendRequest struct {
 	WaitForTurn bool
 	// Turn is the token from such a rejection.
 	Turn string
+	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
+	Refusal string
 }
 
 // AppendStatus is the result code of an AppendRequest.

@@ -119,7 +119,7 @@ func (s *Sequencer) proposeReadyItems() {
 		switch {
 		case queued.isProposed:
 			// It passed the remaining items in an earlier call, and blocks nothing.
-		case !queued.isValid || queued != queued.chain.items[0] || remaining.blocks(queued.scope):
+		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope):
 			if remaining.add(queued.scope); remaining.hasWholeStore && !passed.hasAny {
 				return
 			}
@@ -127,7 +127,10 @@ func (s *Sequencer) proposeReadyItems() {
 			remaining.add(nil)
 			s.isQueueDirty = true
 		default:
-			s.proposeFirstGroup(queued.chain)
+			if s.proposeFirstGroup(queued.chain); endsChain(queued) {
+				queued.chain.isEnded = true
+				defer s.restartAfterRefusal(queued) // It changes s.queue.
+			}
 			if remaining.hasAny && !queued.record.IsTombstone() {
 				s.reorderedSeq = s.proposedHead.Seq
 				passed.add(queued.scope)

@@ -112,7 +112,7 @@ func (s *Sequencer) replaceItem(replaced *item, version replacement) {
 	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
 	c.size += growth
 	s.unproposedSize += growth
-	replaced.record = version.record
+	replaced.record, replaced.refusal = version.record, version.refusal
 	isWidened := !replaced.scope.Covers(version.scope)
 	if isWidened {
 		// Each widening costs another replay, so the second one is made the last.

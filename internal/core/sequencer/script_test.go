@@ -20,6 +20,7 @@ import (
 
 // TestScripts runs the files in testdata. An event is written ID[:SCOPE][=DATA]:
 // the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
+// "refuse" is the tombstone for a forbidden event.
 // A final "&" puts the next event in the same atomic group.
 // A connection is named by its client ID, with "#2" for a clone. Commits are
 // confirmed at once, unless the command has the argument "hold".
@@ -78,7 +79,7 @@ func parseEvent(clientID, text string) []byte {
 	id, keys, hasKeys := strings.Cut(text, ":")
 	event := eventlog.Event{ClientID: clientID, ID: id, Type: "t", Data: []byte("0")}
 	if hasData {
-		event.Data = []byte(strings.TrimPrefix(data, "drop"))
+		event.Data = []byte(strings.TrimPrefix(strings.TrimPrefix(data, "drop"), "refuse"))
 	}
 	if keys == "none" {
 		event.ConflictKeys = eventlog.Scope{}
@@ -104,6 +105,9 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	for offset, text := range events {
 		text, hasSuccessor := strings.CutSuffix(text, "&")
 		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text)})
+		if strings.HasSuffix(text, "=refuse") {
+			versions[offset].Refusal = "forbidden"
+		}
 		if hasSuccessor {
 			versions[offset].Index |= wire.SuccessorFlag
 		}
@@ -252,6 +256,8 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 				fmt.Fprintf(&s.output, " %s=%d", duplicate.GetEventId(), duplicate.GetSeq())
 			}
 			s.output.WriteString("\n")
+		} else if dropped := message.Message.GetDropped(); dropped.GetRefusal() != "" {
+			fmt.Fprintf(&s.output, "%s: refused %v: %s\n", name, dropped.GetEventIds(), dropped.GetRefusal())
 		} else {
 			fmt.Fprintf(&s.output, "%s: dropped %v\n", name, message.Message.GetDropped().GetEventIds())
 		}

@@ -23,6 +23,7 @@ type version struct {
 	record       eventlog.Record
 	scope        eventlog.Scope
 	hasSuccessor bool
+	refusal      string
 }
 
 // decodeVersions decodes the versions of a Push or Replay, which has only whole atomic groups.
@@ -30,7 +31,7 @@ func decodeVersions(messages []*wire.Version) ([]version, error) {
 	versions, groupStart := make([]version, len(messages)), 0
 	for offset, message := range messages {
 		record, err := eventlog.DecodeRecord(message.GetRecord())
-		decoded := version{message.GetChainIndex(), record, record.ConflictKeys, message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup)}
+		decoded := version{message.GetChainIndex(), record, record.ConflictKeys, message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup), message.GetRefusal()}
 		if original := message.GetOriginalScope(); original != nil {
 			decoded.scope = decoded.scope.Union(original.Decode())
 		}
@@ -79,15 +80,13 @@ func (c *chain) isGroupStart(offset int) bool { return offset == 0 || !c.items[o
 // proposeFirstGroup proposes the first item of c and the rest of its atomic group. They are
 // consecutive in one commit, so a leader change keeps all of them or none.
 func (s *Sequencer) proposeFirstGroup(c *chain) {
-	var droppedIDs []string
+	var drops dropList
 	for hasNext := true; hasNext; {
 		first := c.items[0]
 		s.proposeFirstItem(c)
 		if hasNext = first.hasSuccessor; first.record.IsTombstone() {
-			droppedIDs = append(droppedIDs, first.record.ID)
+			drops.addTombstone(first.record.ID, first.refusal)
 		}
 	}
-	if len(droppedIDs) > 0 {
-		s.reportDropped(c.origin, droppedIDs)
-	}
+	s.reportDropped(c.origin, drops)
 }

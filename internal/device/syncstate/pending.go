@@ -69,9 +69,11 @@ func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Even
 	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced}, record.Seq)
 }
 
-func (m *Machine) resolveDropped(resolved *pendingEvent, seq uint64) {
+func (m *Machine) resolveDropped(resolved *pendingEvent, seq uint64, refusal string) {
 	outcome := Outcome{Kind: Dropped, Event: resolved.original.Event, Reason: "an earlier replay dropped the event"}
-	if sent := resolved.sent; sent != nil && sent.record.IsTombstone() {
+	if refusal != "" {
+		outcome.Kind, outcome.Reason = Refused, refusal
+	} else if sent := resolved.sent; sent != nil && sent.record.IsTombstone() {
 		outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
 	}
 	m.resolve(resolved, outcome, seq)

@@ -39,7 +39,7 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		m.headSeq = max(m.headSeq, body.Dropped.GetSeq())
 		for _, id := range body.Dropped.GetEventIds() {
 			if dropped := m.findUnresolved(m.config.ClientID, id); dropped != nil {
-				m.resolveDropped(dropped, body.Dropped.GetSeq())
+				m.resolveDropped(dropped, body.Dropped.GetSeq(), body.Dropped.GetRefusal())
 			}
 		}
 	case *wire.ServerMessage_Heartbeat:

@@ -56,8 +56,8 @@ const (
 	Confirmed OutcomeKind = "confirmed"
 	// Dropped means that the RebaseFunc withdrew the event.
 	Dropped OutcomeKind = "dropped"
-	// Refused means that the RebaseFunc replaced the event with an invalid one, or
-	// that the RebaseFunc or the Reducer failed on it.
+	// Refused means that the RebaseFunc replaced the event with an invalid one, that it
+	// or the Reducer failed on the event, or that the token may not write its type.
 	Refused OutcomeKind = "refused"
 )
 

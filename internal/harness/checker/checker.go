@@ -59,7 +59,7 @@ func Check(stores iter.Seq2[*history.Store, error]) (*Result, error) {
 
 // CheckStore judges the history of one store.
 func CheckStore(store *history.Store) *Result {
-	check := &storeCheck{store: store, commits: map[eventKey]*history.Commit{}, replays: map[eventKey][]history.Replay{}}
+	check := &storeCheck{store: store, commits: map[eventKey]*history.Commit{}, replays: map[eventKey][]history.Replay{}, forbidden: map[eventKey]bool{}}
 	check.countChecks(Completeness, 1)
 	if len(store.Logs) == 0 {
 		check.report(Completeness, observation{}, "no replica's log was recorded")
@@ -69,6 +69,9 @@ func CheckStore(store *history.Store) *Result {
 		actor := &store.Actors[index]
 		for commitIndex, commit := range actor.Commits {
 			check.commits[eventKey{actor.ClientID, commit.ID}] = &actor.Commits[commitIndex]
+		}
+		for _, id := range actor.ForbiddenIDs {
+			check.forbidden[eventKey{actor.ClientID, id}] = true
 		}
 		for _, replay := range actor.Replays {
 			key := eventKey{actor.ClientID, replay.ID}
@@ -92,9 +95,10 @@ func (k eventKey) String() string { return k.clientID + "/" + k.id }
 type storeCheck struct {
 	store *history.Store
 	log   *referenceLog
-	// commits and replays merge the records of a device and its clones.
-	commits map[eventKey]*history.Commit
-	replays map[eventKey][]history.Replay
+	// commits, replays and forbidden merge the records of a device and its clones.
+	commits   map[eventKey]*history.Commit
+	replays   map[eventKey][]history.Replay
+	forbidden map[eventKey]bool
 	// majorityHeadSeq is the last event that a majority of the replicas hold.
 	majorityHeadSeq uint64
 	result          Result

@@ -84,8 +84,11 @@ func (c *storeCheck) checkCommitOrder(actor *history.Actor, outcomes []*history.
 		}
 		group, outcome := actor.Commits[start:end], outcomes[start]
 		if c.checkGroup(actor, group, outcomes[start:end]) && outcome != nil && outcome.Kind != history.Confirmed && at.seq == 0 {
-			at.time = outcome.Time
-			c.checkDrop(at, group, previousSeq, nextSeqs[start]-1)
+			if at.time = outcome.Time; outcome.Kind == history.Forbidden {
+				c.checkRefusal(at, group)
+			} else {
+				c.checkDrop(at, group, previousSeq, nextSeqs[start]-1)
+			}
 		}
 	}
 }

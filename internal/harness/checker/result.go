@@ -16,6 +16,8 @@ const (
 	P7 = "P7"
 	// Atomicity is the promise of an atomic commit.
 	Atomicity = "atomicity"
+	// Rights is the promise of a token that names event types.
+	Rights = "rights"
 	// ConflictRule is the workload's rule for conditional events.
 	ConflictRule = "conflict_rule"
 	// Completeness means that the run or its record is incomplete, so that the
@@ -36,6 +38,7 @@ var Rules = []Rule{
 	{P6, "An event commits only if its author replayed it on every earlier event in its scope."},
 	{P7, "Every pending event gets exactly one outcome, in commit order."},
 	{Atomicity, "The events of an atomic commit have one outcome, and consecutive sequence numbers if they are confirmed."},
+	{Rights, "Nodes refuse the events whose type the token lacks, and no others."},
 	{ConflictRule, "A conditional event commits only at its expected revision, and is dropped or rewritten only after a conflict."},
 	{Completeness, "The run drained and its record is complete."},
 }

@@ -80,6 +80,13 @@ func (a *ActorRecorder) RecordReplay(view View, original, result *eventlog.Event
 	a.openReplays[replay.ID] = append(replays, replay)
 }
 
+// RecordForbidden records that a version of an event was sent with a token that lacks its type.
+func (a *ActorRecorder) RecordForbidden(eventID string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.actor.ForbiddenIDs = append(a.actor.ForbiddenIDs, strings.Clone(eventID))
+}
+
 // RecordOutcome records the final outcome of a commit, in the order in which the
 // client reports them. If kind is Confirmed, event is the log's version, with its Seq.
 func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eventlog.Event) {

@@ -38,6 +38,8 @@ type Actor struct {
 	Replays  []Replay  `json:"replays,omitempty"`
 	Outcomes []Outcome `json:"outcomes,omitempty"`
 	Steps    []Step    `json:"steps,omitempty"`
+	// ForbiddenIDs lists the events of which it sent a version that its token did not permit.
+	ForbiddenIDs []string `json:"forbidden_ids,omitempty"`
 	// MustReachHead is set if the actor ran until the end of the drain.
 	MustReachHead bool          `json:"must_reach_head,omitempty"`
 	EndTime       time.Duration `json:"end_ns,omitempty"`
@@ -97,6 +99,8 @@ const (
 	Confirmed = "confirmed"
 	Dropped   = "dropped"
 	Refused   = "refused"
+	// Forbidden is a refusal by a node, because the token lacks the event's type.
+	Forbidden = "forbidden"
 )
 
 // Outcome is the final result that the client reported for a commit.

@@ -37,6 +37,8 @@ type connection struct {
 	feed               *feed
 	isJoined, isClosed bool
 	roundTrip          time.Duration
+	// forbiddenType is the type that the token lacks, or empty.
+	forbiddenType string
 	// catchUp is nil while the session is live.
 	catchUp *catchUp
 }
@@ -134,12 +136,17 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		}
 	default:
 		c.world.require(wire.ValidateMessage(c.device.clientID, message))
+		if c.forbiddenType != "" {
+			c.recordForbiddenVersions(message)
+			wire.RefuseVersions(message, c.checkType)
+		}
 		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
 		c.node.requestFlush()
 	}
 }
 
 func (c *connection) handleHello(hello *wire.Hello) {
+	c.drawToken()
 	c.id, c.feed = c.world.newID(), c.node.acquireFeed(c.device.store)
 	c.catchUp = &catchUp{cursor: eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}}
 	c.feed.connections = append(c.feed.connections, c)

@@ -103,6 +103,7 @@ func (d *device) start() {
 }
 
 func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
+	d.checkPermitted(event)
 	if d.world.scenario.isReducerStrict && event.Seq == 0 && d.world.scenario.rebase(transaction, event) != event {
 		d.world.cover("device: reducer fails on a queued event")
 		return errStaleCondition
@@ -229,16 +230,16 @@ func (d *device) storeCheckpoint() {
 	}
 	for _, outcome := range checkpoint.Outcomes {
 		d.world.log("%s resolves %s: %s at seq %d", d.name, outcome.Event.ID, outcome.Kind, outcome.Event.Seq)
-		d.recorder.RecordOutcome(d.world.now, string(outcome.Kind), &outcome.Event)
+		d.recorder.RecordOutcome(d.world.now, getOutcomeKind(&outcome), &outcome.Event)
 		d.resolvedCount++
 		if index := findPending(outcome.Event.ID); index >= 0 {
 			if disk.Pending[index].GroupID != "" {
-				d.world.cover("device: atomic commit " + string(outcome.Kind))
+				d.world.cover("device: atomic commit " + getOutcomeKind(&outcome))
 			}
 			disk.Pending = slices.Delete(disk.Pending, index, index+1)
 		}
 		if outcome.Kind != syncstate.Confirmed {
-			d.world.cover("device: event " + string(outcome.Kind))
+			d.world.cover("device: event " + getOutcomeKind(&outcome))
 			disk.drops = append(disk.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
 		}
 	}

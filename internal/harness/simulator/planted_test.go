@@ -32,6 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.SkipEventAtLiveSwitch:        {checker.P2},
 		planted.OmitRollback:                 {checker.P4},
 		planted.StarveSlowWriter:             {checker.P7},
+		planted.ContinueAfterRefusal:         {checker.P6},
 		planted.SplitAtomicGroup:             {checker.Atomicity},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

@@ -58,6 +58,7 @@ type progress struct {
 
 type world struct {
 	scheduler
+	rights   map[string]clientRights // by client ID
 	scenario scenario
 	cluster
 	stores  []*store

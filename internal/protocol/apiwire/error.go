@@ -39,7 +39,7 @@ type Error struct {
 	// HeadSeq and Turn accompany server_ahead.
 	HeadSeq *uint64 `json:"head_seq,omitempty"`
 	Turn    string  `json:"turn,omitempty"`
-	// ID accompanies event_id_conflict and event_dropped, and Seq the former.
+	// ID accompanies event_id_conflict, event_dropped and event_refused, and Seq the first.
 	ID  string `json:"id,omitempty"`
 	Seq uint64 `json:"seq,omitempty"`
 }

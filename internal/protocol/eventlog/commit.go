@@ -13,6 +13,8 @@ type Commit struct {
 type Outcome struct {
 	// Seq is the event's sequence number, or 0 if it was dropped.
 	Seq uint64
+	// IsRefused reports that a node, and not the author, has decided on the tombstone.
+	IsRefused bool
 }
 
 // IsDropped reports whether the event ID has a tombstone.

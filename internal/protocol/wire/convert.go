@@ -28,6 +28,8 @@ const (
 	CodeServerAhead     = "server_ahead"
 	CodeEventIDConflict = "event_id_conflict"
 	CodeEventDropped    = "event_dropped"
+	CodeEventRefused    = "event_refused"
+	CodeRightsChanged   = "rights_changed"
 	CodeRateLimited     = "rate_limited"
 	CodeOverloaded      = "overloaded"
 	CodeUnavailable     = "unavailable"

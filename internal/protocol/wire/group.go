@@ -5,8 +5,8 @@ package wire
 // forwards this index unchanged and, as the leader, refuses it.
 const SuccessorFlag uint64 = 1 << 63
 
-// GetChainIndex returns Index without SuccessorFlag.
-func (v *Version) GetChainIndex() uint64 { return v.GetIndex() &^ SuccessorFlag }
+// GetChainIndex returns Index without SuccessorFlag and RefusalFlag.
+func (v *Version) GetChainIndex() uint64 { return v.GetIndex() &^ (SuccessorFlag | RefusalFlag) }
 
 // HasSuccessor reports whether the next version belongs to the same atomic group.
 func (v *Version) HasSuccessor() bool { return v.GetIndex()&SuccessorFlag != 0 }

@@ -9,10 +9,7 @@ import (
 // ValidateMessage checks the events in a Push or Replay from clientID. Errors
 // wrap eventlog.ErrInvalid or eventlog.ErrTooLarge.
 func ValidateMessage(clientID string, message *ClientMessage) error {
-	versions := message.GetPush().GetVersions()
-	if replay := message.GetReplay(); replay != nil {
-		versions = replay.GetVersions()
-	}
+	versions := message.getVersions()
 	if len(versions) > eventlog.MaxPushEventCount {
 		return fmt.Errorf("push has %d events, maximum %d: %w", len(versions), eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
 	}
@@ -32,6 +29,9 @@ func validateVersion(clientID string, version *Version) error {
 	record, err := eventlog.DecodeRecord(version.GetRecord())
 	if err != nil {
 		return err
+	}
+	if version.GetRefusal() != "" || version.GetIndex()&RefusalFlag != 0 {
+		return fmt.Errorf("only a node may set refusal or bit 62 of index: %w", eventlog.ErrInvalid)
 	}
 	if record.ClientID != clientID {
 		return fmt.Errorf("record has client_id %.256q, expected %q: %w", record.ClientID, clientID, eventlog.ErrInvalid)

@@ -37,6 +37,11 @@ type Rule struct {
 	Store string `json:"store,omitempty"`
 	// StorePrefix, if it points to the empty string, matches every store.
 	StorePrefix *string `json:"store_prefix,omitempty"`
+	EventTypes
+}
+
+func (r Rule) includesRight(right Right) bool {
+	return r.Right.getLevel() >= right.getLevel() || right == Write && !r.isEmpty()
 }
 
 func (r Rule) matchesStore(storeID string) bool {
@@ -67,6 +72,9 @@ func (p *Permissions) validate() error {
 		if rule.Right.getLevel() < 0 {
 			return fmt.Errorf("rule %d has right %.32q, expected read, write or admin", index, rule.Right)
 		}
+		if rule.Right != Read && (rule.Names != nil || rule.Prefixes != nil) {
+			return fmt.Errorf(`rule %d lists event types, but its right %q permits all types; use "read"`, index, rule.Right)
+		}
 		if (rule.Store == "") == (rule.StorePrefix == nil) {
 			return fmt.Errorf("rule %d must have exactly one of store and store_prefix", index)
 		}
@@ -91,12 +99,12 @@ func (g *Grant) CheckStore(right Right, storeID string) error {
 }
 
 // CheckWrite returns an ErrForbidden unless g may push to storeID as clientID.
+// FindWritableTypes may restrict the events.
 func (g *Grant) CheckWrite(storeID, clientID string) error {
 	if err := g.CheckStore(Write, storeID); err != nil {
 		return err
 	}
-	isPrefix := func(prefix string) bool { return strings.HasPrefix(clientID, prefix) }
-	if slices.Contains(g.ClientIDs, clientID) || slices.ContainsFunc(g.ClientIDPrefixes, isPrefix) || g.hasRight(Admin, storeID) {
+	if matchesName(clientID, g.ClientIDs, g.ClientIDPrefixes) || g.hasRight(Admin, storeID) {
 		return nil
 	}
 	return fmt.Errorf("token is not bound to client_id %q: %w", clientID, ErrForbidden)
@@ -113,6 +121,6 @@ func (g *Grant) CheckClusterAdmin() error {
 
 func (g *Grant) hasRight(right Right, storeID string) bool {
 	return slices.ContainsFunc(g.Rules, func(rule Rule) bool {
-		return rule.Right.getLevel() >= right.getLevel() && rule.matchesStore(storeID)
+		return rule.includesRight(right) && rule.matchesStore(storeID)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
@@ -57,12 +58,16 @@ type connection struct {
 	isSteerable bool
 
 	// writeErr is why the token does not allow pushes, or nil.
-	writeErr    error
-	expiryTimer *time.Timer
+	writeErr error
+	// writableTypes is nil if the token may write all types.
+	writableTypes *auth.EventTypes
+	expiryTimer   *time.Timer
 	// hasForwarded means that the leader may hold state for the connection.
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
 	refusedChain uint64
+	// lastChain is the highest chain that it has forwarded.
+	lastChain    uint64
 	busyUntil    time.Time
 	readDeadline time.Time
 	roundTrip    time.Duration
@@ -210,7 +215,10 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			return nil
 		}
 	}
-	c.hasForwarded = true
+	if c.writableTypes != nil {
+		wire.RefuseVersions(message, c.writableTypes.CheckType)
+	}
+	c.hasForwarded, c.lastChain = true, max(c.lastChain, chain)
 	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
 		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
 	}, message)

@@ -133,7 +133,7 @@ func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration,
 	if err != nil {
 		return 0, err
 	}
-	c.writeErr = grant.CheckWrite(storeID, c.clientID)
+	c.setWriteRights(grant, storeID)
 	if c.expiryTimer != nil {
 		c.expiryTimer.Stop()
 	}

@@ -180,11 +180,10 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, key
 	for len(keys) > 0 {
 		var records []byte
 		for _, key := range keys {
-			tombstone := eventlog.Event{ClientID: key.GetClientId(), ID: key.GetId(), ConflictKeys: eventlog.Scope{}}
-			if err := tombstone.ValidateIdentity(); err != nil {
+			if err := eventlog.ValidateTombstoneKey(key.Decode()); err != nil {
 				return err
 			}
-			records = eventlog.AppendRecord(records, &tombstone)
+			records = eventlog.AppendTombstone(records, key.Decode())
 		}
 		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
 		if err != nil || result.Status == sequencer.AppendCommitted {

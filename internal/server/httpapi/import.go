@@ -204,7 +204,7 @@ func (i *blockImport) describeDuplicate(block eventlog.Block, duplicate sequence
 	conflict := &apiwire.Error{Status: http.StatusConflict, Code: wire.CodeEventIDConflict, ID: record.ID, Seq: duplicate.Outcome.Seq}
 	outcome := fmt.Sprintf("is already committed at seq %d", duplicate.Outcome.Seq)
 	if duplicate.Outcome.IsDropped() {
-		conflict.Code, outcome = wire.CodeEventDropped, "was dropped"
+		conflict.Code, outcome = wire.CodeEventDropped, "was dropped or refused"
 	}
 	conflict.Message = fmt.Sprintf("event %q of client %q, to be imported as seq %d, %s", record.ID, record.ClientID, record.Seq, outcome)
 	return conflict

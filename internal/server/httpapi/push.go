@@ -63,6 +63,9 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 			return err
 		}
 	}
+	if err := s.refuseForbiddenEvents(ctx, pending, push.Events, current.grant.FindWritableTypes(current.storeID)); err != nil {
+		return err
+	}
 	for len(pending.newIndexes) > 0 {
 		if err := s.appendNewEvents(ctx, pending); err != nil {
 			return err
@@ -150,6 +153,9 @@ func (s *Server) resolveDuplicates(ctx context.Context, push *pendingPush, dupli
 	for _, duplicate := range duplicates {
 		index := push.newIndexes[duplicate.Index]
 		result := &push.results[index]
+		if duplicate.Outcome.IsRefused {
+			return newRefusalError(result.ID, wire.EarlierRefusal)
+		}
 		if duplicate.Outcome.IsDropped() {
 			return &apiwire.Error{
 				Status: http.StatusConflict, Code: wire.CodeEventDropped, ID: result.ID,

@@ -322,10 +322,11 @@ export class Machine {
 
   #resolveDrops(dropped: Dropped): void {
     this.#raiseHead(dropped.seq);
+    const refusal = dropped.refusal ? ({ kind: "refused", reason: dropped.refusal } as const) : undefined;
     for (const id of dropped.eventIds) {
       const own = this.#pending.findUnresolved(id);
       if (!own) continue;
-      const cause = own.sent?.drop ?? { kind: "dropped", reason: "an earlier replay dropped the event" };
+      const cause = refusal ?? own.sent?.drop ?? { kind: "dropped", reason: "an earlier replay dropped the event" };
       this.#resolve(own, { ...cause, record: own.original, isReplaced: false }, Number(dropped.seq));
     }
   }

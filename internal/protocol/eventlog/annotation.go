@@ -1,0 +1,50 @@
+package eventlog
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// An annotation is a permanent fact about an event, stored as a tombstone whose client ID
+// has a control character and so is no client's. Every release replicates, snapshots and
+// backs up tombstones, whereas a new kind of operation would stop a node that predates it.
+const (
+	// refusalSuffix sorts a refusal after its tombstone, which a restore must write first.
+	refusalSuffix = "\x01refused"
+	// MarkClientID is the client ID of the keys of NewMarkKey.
+	MarkClientID = "\x01mark"
+)
+
+// MaxMarkCount bounds the marked events of a store.
+const MaxMarkCount = 10_000
+
+// NewRefusalKey returns the annotation that makes the tombstone of key a refusal.
+func NewRefusalKey(key EventKey) EventKey { return EventKey{key.ClientID + refusalSuffix, key.ID} }
+
+// NewMarkKey returns the annotation that lets a device pass event seq if its reducer fails on it.
+func NewMarkKey(seq uint64) EventKey { return EventKey{MarkClientID, strconv.FormatUint(seq, 10)} }
+
+// ParseMarkID returns the seq in the ID of a key of NewMarkKey.
+func ParseMarkID(id string) (uint64, error) {
+	seq, err := strconv.ParseUint(id, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("mark has the ID %.32q, expected a sequence number: %w", id, ErrInvalid)
+	}
+	return seq, nil
+}
+
+// ValidateTombstoneKey checks the key of a stored tombstone, which may be an annotation.
+func ValidateTombstoneKey(key EventKey) error {
+	if key.ClientID == MarkClientID {
+		_, err := ParseMarkID(key.ID)
+		return err
+	}
+	tombstone := Event{ClientID: strings.TrimSuffix(key.ClientID, refusalSuffix), ID: key.ID}
+	return tombstone.ValidateIdentity()
+}
+
+// AppendTombstone appends a tombstone for key that depends on no event.
+func AppendTombstone(records []byte, key EventKey) []byte {
+	return AppendRecord(records, &Event{ClientID: key.ClientID, ID: key.ID, ConflictKeys: Scope{}})
+}

@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
+)
+
+// refuseForbiddenEvents returns nil only if every event whose type is not in types is already
+// committed. Otherwise it commits refusals for the forbidden ones, and the push commits no event.
+func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, events []eventlog.Event, types *auth.EventTypes) error {
+	for types != nil {
+		var request sequencer.AppendRequest
+		var offsets []int // in push.newIndexes
+		for offset, index := range push.newIndexes {
+			if err := types.CheckType(events[index].Type); err != nil {
+				request.Records, request.Refusal = eventlog.AppendTombstone(request.Records, events[index].Key()), cmp.Or(request.Refusal, err.Error())
+				offsets = append(offsets, offset)
+			}
+		}
+		if len(offsets) == 0 {
+			break
+		}
+		result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
+		switch {
+		case err != nil:
+			return fmt.Errorf("push to store %q: %w", push.storeID, err)
+		case result.Status == sequencer.AppendCommitted:
+			return newRefusalError(events[push.newIndexes[offsets[0]]].ID, request.Refusal)
+		case result.Status != sequencer.AppendDuplicate:
+			return s.describeRejection(ctx, push.storeID, 0, result)
+		}
+		for index, duplicate := range result.Duplicates {
+			result.Duplicates[index].Index = offsets[duplicate.Index]
+		}
+		if err := s.resolveDuplicates(ctx, push, result.Duplicates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newRefusalError(eventID, reason string) error {
+	return &apiwire.Error{
+		Status: http.StatusForbidden, Code: wire.CodeEventRefused, ID: eventID,
+		Message: fmt.Sprintf("event %q is refused, and its ID cannot be used again: %s", eventID, reason),
+	}
+}
