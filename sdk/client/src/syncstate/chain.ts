@@ -348,6 +348,6 @@ function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
       ? undefined
       : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
     const index = BigInt(chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
-    return { index, record: record.bytes, originalScope };
+    return { index, record: record.bytes, originalScope, refusal: "" };
   });
 }

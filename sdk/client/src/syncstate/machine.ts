@@ -193,7 +193,10 @@ export class Machine {
     this.disconnect();
     const { storeId, clientId } = this.#config;
     const position = { cursorSeq: BigInt(this.cursor.seq), cursorHash: getHash(this.cursor) };
-    this.#send({ $case: "hello", value: { storeId, clientId, ...position, token, acceptsRedirect } });
+    this.#send({
+      $case: "hello",
+      value: { storeId, clientId, ...position, token, acceptsRedirect, report: undefined },
+    });
   }
 
   /** Forgets the connection. Pending events stay pending. */

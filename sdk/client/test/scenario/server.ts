@@ -83,7 +83,10 @@ export class ScriptedServer {
         return { $case: "block", value: { ...start, ...end, encoding: 0, plainSize: data.length, data } };
       }
       case "welcome":
-        return { $case: "welcome", value: { headSeq, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n } };
+        return {
+          $case: "welcome",
+          value: { headSeq, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false },
+        };
       case "heartbeat":
         return {
           $case: "heartbeat",
@@ -100,7 +103,7 @@ export class ScriptedServer {
         return { $case: "restart", value: { chain: get("chain"), minSeq: get("seq"), duplicates, ...failure } };
       }
       case "dropped":
-        return { $case: "dropped", value: { eventIds: command.words, seq: get("seq") } };
+        return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), refusal: "" } };
       case "error":
         return { $case: "error", value: { ...failure, redirectUrl: "" } };
       case "raw":
