@@ -38,6 +38,9 @@ type Envelope struct {
 	// Calls and replies use the bulk lane and bypass the node loop.
 	Call  *Call  `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
 	Reply *Reply `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`
+	Probe *Probe `protobuf:"bytes,13,opt,name=probe,proto3" json:"probe,omitempty"`
+	// An envelope with this field has no other.
+	Forwarded *Forwarded `protobuf:"bytes,14,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// Answers located_partitions for those that have stopped because replicas lost their data.
 	DataLosses    []*DataLoss `protobuf:"bytes,15,rep,name=data_losses,json=dataLosses,proto3" json:"data_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -123,11 +126,193 @@ func (x *Envelope) GetReply() *Reply {
 	return nil
 }
 
+func (x *Envelope) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *Envelope) GetForwarded() *Forwarded {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
 func (x *Envelope) GetDataLosses() []*DataLoss {
 	if x != nil {
 		return x.DataLosses
 	}
 	return nil
+}
+
+// An envelope that travels through a third node, around a cut link.
+type Forwarded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	IsBulk        bool                   `protobuf:"varint,3,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	Envelope      *Envelope              `protobuf:"bytes,4,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarded) Reset() {
+	*x = Forwarded{}
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarded) ProtoMessage() {}
+
+func (x *Forwarded) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
+func (*Forwarded) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forwarded) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Forwarded) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Forwarded) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *Forwarded) GetEnvelope() *Envelope {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+// Measures a link and reports the sender's health; see internal/core/health.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's clock. It is 0 in a forwarded probe.
+	SendTimeNs int64 `protobuf:"varint,1,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	// The latest send_time_ns from the receiver, plus the time since it arrived, or 0.
+	EchoTimeNs int64 `protobuf:"varint,2,opt,name=echo_time_ns,json=echoTimeNs,proto3" json:"echo_time_ns,omitempty"`
+	// Whether the receiver's messages arrive over the direct link.
+	IsReceiving bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	// Asks for a probe in return, by the same route.
+	IsRequest bool `protobuf:"varint,4,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
+	// A health.State.
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// The sender's recent delays, by health.Resource. A negative one is unknown.
+	DelaysNs      []int64 `protobuf:"zigzag64,6,rep,packed,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty"`
+	DeviceCount   uint64  `protobuf:"varint,7,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Probe) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
+func (x *Probe) GetEchoTimeNs() int64 {
+	if x != nil {
+		return x.EchoTimeNs
+	}
+	return 0
+}
+
+func (x *Probe) GetIsReceiving() bool {
+	if x != nil {
+		return x.IsReceiving
+	}
+	return false
+}
+
+func (x *Probe) GetIsRequest() bool {
+	if x != nil {
+		return x.IsRequest
+	}
+	return false
+}
+
+func (x *Probe) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Probe) GetDelaysNs() []int64 {
+	if x != nil {
+		return x.DelaysNs
+	}
+	return nil
+}
+
+func (x *Probe) GetDeviceCount() uint64 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
 }
 
 type DataLoss struct {
@@ -140,7 +325,7 @@ type DataLoss struct {
 
 func (x *DataLoss) Reset() {
 	*x = DataLoss{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +337,7 @@ func (x *DataLoss) String() string {
 func (*DataLoss) ProtoMessage() {}
 
 func (x *DataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[1]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +350,7 @@ func (x *DataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
 func (*DataLoss) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{1}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DataLoss) GetPartition() uint64 {
@@ -196,7 +381,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +393,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[2]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +406,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{2}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Call) GetId() uint64 {
@@ -284,7 +469,7 @@ type ReadBlocks struct {
 
 func (x *ReadBlocks) Reset() {
 	*x = ReadBlocks{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +481,7 @@ func (x *ReadBlocks) String() string {
 func (*ReadBlocks) ProtoMessage() {}
 
 func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +494,7 @@ func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocks.ProtoReflect.Descriptor instead.
 func (*ReadBlocks) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadBlocks) GetStoreId() string {
@@ -344,7 +529,7 @@ type Procedure struct {
 
 func (x *Procedure) Reset() {
 	*x = Procedure{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +541,7 @@ func (x *Procedure) String() string {
 func (*Procedure) ProtoMessage() {}
 
 func (x *Procedure) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +554,7 @@ func (x *Procedure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Procedure.ProtoReflect.Descriptor instead.
 func (*Procedure) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Procedure) GetName() string {
@@ -399,7 +584,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +596,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +609,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{5}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -466,7 +651,7 @@ var File_lineal_peer_v1_envelope_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\xa2\x03\n" +
+	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\x88\x04\n" +
 	"\bEnvelope\x12 \n" +
 	"\vreplication\x18\x01 \x01(\fR\vreplication\x12;\n" +
 	"\vrelay_batch\x18\x02 \x01(\v2\x1a.lineal.peer.v1.RelayBatchR\n" +
@@ -475,9 +660,27 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x12located_partitions\x18\x04 \x03(\x04R\x11locatedPartitions\x126\n" +
 	"\tlocations\x18\x05 \x03(\v2\x18.lineal.peer.v1.LocationR\tlocations\x12(\n" +
 	"\x04call\x18\x06 \x01(\v2\x14.lineal.peer.v1.CallR\x04call\x12+\n" +
-	"\x05reply\x18\a \x01(\v2\x15.lineal.peer.v1.ReplyR\x05reply\x129\n" +
+	"\x05reply\x18\a \x01(\v2\x15.lineal.peer.v1.ReplyR\x05reply\x12+\n" +
+	"\x05probe\x18\r \x01(\v2\x15.lineal.peer.v1.ProbeR\x05probe\x127\n" +
+	"\tforwarded\x18\x0e \x01(\v2\x19.lineal.peer.v1.ForwardedR\tforwarded\x129\n" +
 	"\vdata_losses\x18\x0f \x03(\v2\x18.lineal.peer.v1.DataLossR\n" +
-	"dataLosses\"C\n" +
+	"dataLosses\"~\n" +
+	"\tForwarded\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x17\n" +
+	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x124\n" +
+	"\benvelope\x18\x04 \x01(\v2\x18.lineal.peer.v1.EnvelopeR\benvelope\"\xe3\x01\n" +
+	"\x05Probe\x12 \n" +
+	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
+	"sendTimeNs\x12 \n" +
+	"\fecho_time_ns\x18\x02 \x01(\x03R\n" +
+	"echoTimeNs\x12!\n" +
+	"\fis_receiving\x18\x03 \x01(\bR\visReceiving\x12\x1d\n" +
+	"\n" +
+	"is_request\x18\x04 \x01(\bR\tisRequest\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1b\n" +
+	"\tdelays_ns\x18\x06 \x03(\x12R\bdelaysNs\x12!\n" +
+	"\fdevice_count\x18\a \x01(\x04R\vdeviceCount\"C\n" +
 	"\bDataLoss\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +
@@ -514,34 +717,39 @@ func file_lineal_peer_v1_envelope_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_envelope_proto_rawDescData
 }
 
-var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lineal_peer_v1_envelope_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: lineal.peer.v1.Envelope
-	(*DataLoss)(nil),    // 1: lineal.peer.v1.DataLoss
-	(*Call)(nil),        // 2: lineal.peer.v1.Call
-	(*ReadBlocks)(nil),  // 3: lineal.peer.v1.ReadBlocks
-	(*Procedure)(nil),   // 4: lineal.peer.v1.Procedure
-	(*Reply)(nil),       // 5: lineal.peer.v1.Reply
-	(*RelayBatch)(nil),  // 6: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil), // 7: lineal.peer.v1.LeaderBatch
-	(*Location)(nil),    // 8: lineal.peer.v1.Location
-	(*wire.Block)(nil),  // 9: lineal.v1.Block
+	(*Forwarded)(nil),   // 1: lineal.peer.v1.Forwarded
+	(*Probe)(nil),       // 2: lineal.peer.v1.Probe
+	(*DataLoss)(nil),    // 3: lineal.peer.v1.DataLoss
+	(*Call)(nil),        // 4: lineal.peer.v1.Call
+	(*ReadBlocks)(nil),  // 5: lineal.peer.v1.ReadBlocks
+	(*Procedure)(nil),   // 6: lineal.peer.v1.Procedure
+	(*Reply)(nil),       // 7: lineal.peer.v1.Reply
+	(*RelayBatch)(nil),  // 8: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil), // 9: lineal.peer.v1.LeaderBatch
+	(*Location)(nil),    // 10: lineal.peer.v1.Location
+	(*wire.Block)(nil),  // 11: lineal.v1.Block
 }
 var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
-	6, // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
-	7, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
-	8, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
-	2, // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
-	5, // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
-	1, // 5: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
-	3, // 6: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
-	4, // 7: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
-	9, // 8: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
+	9,  // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
+	10, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
+	4,  // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
+	7,  // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
+	2,  // 5: lineal.peer.v1.Envelope.probe:type_name -> lineal.peer.v1.Probe
+	1,  // 6: lineal.peer.v1.Envelope.forwarded:type_name -> lineal.peer.v1.Forwarded
+	3,  // 7: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
+	0,  // 8: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
+	5,  // 9: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
+	6,  // 10: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
+	11, // 11: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_envelope_proto_init() }
@@ -550,7 +758,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 		return
 	}
 	file_lineal_peer_v1_link_proto_init()
-	file_lineal_peer_v1_envelope_proto_msgTypes[2].OneofWrappers = []any{
+	file_lineal_peer_v1_envelope_proto_msgTypes[4].OneofWrappers = []any{
 		(*Call_ReadBlocks)(nil),
 		(*Call_Procedure)(nil),
 	}
@@ -560,7 +768,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_envelope_proto_rawDesc), len(file_lineal_peer_v1_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

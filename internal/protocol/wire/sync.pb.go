@@ -428,6 +428,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Error
 	//	*ServerMessage_TokenAccepted
 	//	*ServerMessage_Marks
+	//	*ServerMessage_Move
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -560,6 +561,15 @@ func (x *ServerMessage) GetMarks() *Marks {
 	return nil
 }
 
+func (x *ServerMessage) GetMove() *Move {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -604,6 +614,10 @@ type ServerMessage_Marks struct {
 	Marks *Marks `protobuf:"bytes,14,opt,name=marks,proto3,oneof"`
 }
 
+type ServerMessage_Move struct {
+	Move *Move `protobuf:"bytes,20,opt,name=move,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Frame) isServerMessage_Body() {}
@@ -624,6 +638,8 @@ func (*ServerMessage_TokenAccepted) isServerMessage_Body() {}
 
 func (*ServerMessage_Marks) isServerMessage_Body() {}
 
+func (*ServerMessage_Move) isServerMessage_Body() {}
+
 // The first message of a connection.
 type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -635,10 +651,13 @@ type Hello struct {
 	Token      string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Lets the node send the error "redirect", also after Welcome. A device clears it
 	// after a redirect led to another one or to an unreachable redirect_url.
-	AcceptsRedirect bool    `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
-	Report          *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	// Lets the node send Move. Without it, a node that sheds its devices ends the
+	// connection with the error "redirect".
+	AcceptsMove   bool    `protobuf:"varint,20,opt,name=accepts_move,json=acceptsMove,proto3" json:"accepts_move,omitempty"`
+	Report        *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -709,6 +728,13 @@ func (x *Hello) GetToken() string {
 func (x *Hello) GetAcceptsRedirect() bool {
 	if x != nil {
 		return x.AcceptsRedirect
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsMove() bool {
+	if x != nil {
+		return x.AcceptsMove
 	}
 	return false
 }
@@ -1149,6 +1175,54 @@ func (x *Progress) GetSeq() uint64 {
 	return 0
 }
 
+// Asks the device to connect to another node, and to close this connection once
+// that node is current. This connection is served until then, so a device that
+// finds no other node stays.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the URL of the node to try first.
+	RedirectUrl   string `protobuf:"bytes,1,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Move) GetRedirectUrl() string {
+	if x != nil {
+		return x.RedirectUrl
+	}
+	return ""
+}
+
 // Ends the connection. Pending events stay pending.
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1163,7 +1237,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1249,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1262,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Error) GetCode() string {
@@ -1236,7 +1310,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1322,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1335,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1325,7 +1399,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1411,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1424,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -1391,7 +1465,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1477,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1490,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -1467,7 +1541,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1553,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1566,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1540,7 +1614,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1626,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1639,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -1601,7 +1675,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1687,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1700,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -1674,7 +1748,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1760,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1773,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -1746,7 +1820,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1832,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1845,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -1834,7 +1908,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1920,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1933,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -1922,7 +1996,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2008,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2021,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2002,7 +2076,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2088,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2101,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2057,7 +2131,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2143,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2156,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2123,7 +2197,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\rrefresh_token\x18\x05 \x01(\v2\x17.lineal.v1.RefreshTokenH\x00R\frefreshToken\x121\n" +
 	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogress\x12+\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xf2\x03\n" +
+	"\x04body\"\x99\x04\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -2134,8 +2208,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\theartbeat\x18\a \x01(\v2\x14.lineal.v1.HeartbeatH\x00R\theartbeat\x12(\n" +
 	"\x05error\x18\b \x01(\v2\x10.lineal.v1.ErrorH\x00R\x05error\x12A\n" +
 	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12(\n" +
-	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marksB\x06\n" +
-	"\x04body\"\xeb\x01\n" +
+	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
+	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04moveB\x06\n" +
+	"\x04body\"\x8e\x02\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2144,7 +2219,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12)\n" +
-	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12)\n" +
+	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12!\n" +
+	"\faccepts_move\x18\x14 \x01(\bR\vacceptsMove\x12)\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\"\xad\x01\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
@@ -2172,7 +2248,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +
 	"\bProgress\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"~\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\")\n" +
+	"\x04Move\x12!\n" +
+	"\fredirect_url\x18\x01 \x01(\tR\vredirectUrl\"~\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2281,7 +2359,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),          // 0: lineal.v1.Encoding
 	(ChangeKind)(0),        // 1: lineal.v1.ChangeKind
@@ -2298,54 +2376,56 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*Heartbeat)(nil),      // 12: lineal.v1.Heartbeat
 	(*Pong)(nil),           // 13: lineal.v1.Pong
 	(*Progress)(nil),       // 14: lineal.v1.Progress
-	(*Error)(nil),          // 15: lineal.v1.Error
-	(*Block)(nil),          // 16: lineal.v1.Block
-	(*Frame)(nil),          // 17: lineal.v1.Frame
-	(*Update)(nil),         // 18: lineal.v1.Update
-	(*Change)(nil),         // 19: lineal.v1.Change
-	(*Scope)(nil),          // 20: lineal.v1.Scope
-	(*Version)(nil),        // 21: lineal.v1.Version
-	(*Push)(nil),           // 22: lineal.v1.Push
-	(*Offer)(nil),          // 23: lineal.v1.Offer
-	(*Replay)(nil),         // 24: lineal.v1.Replay
-	(*Restart)(nil),        // 25: lineal.v1.Restart
-	(*Duplicate)(nil),      // 26: lineal.v1.Duplicate
-	(*Dropped)(nil),        // 27: lineal.v1.Dropped
+	(*Move)(nil),           // 15: lineal.v1.Move
+	(*Error)(nil),          // 16: lineal.v1.Error
+	(*Block)(nil),          // 17: lineal.v1.Block
+	(*Frame)(nil),          // 18: lineal.v1.Frame
+	(*Update)(nil),         // 19: lineal.v1.Update
+	(*Change)(nil),         // 20: lineal.v1.Change
+	(*Scope)(nil),          // 21: lineal.v1.Scope
+	(*Version)(nil),        // 22: lineal.v1.Version
+	(*Push)(nil),           // 23: lineal.v1.Push
+	(*Offer)(nil),          // 24: lineal.v1.Offer
+	(*Replay)(nil),         // 25: lineal.v1.Replay
+	(*Restart)(nil),        // 26: lineal.v1.Restart
+	(*Duplicate)(nil),      // 27: lineal.v1.Duplicate
+	(*Dropped)(nil),        // 28: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	6,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	22, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	24, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	23, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	25, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
 	13, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
 	10, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
 	14, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	8,  // 8: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
 	7,  // 9: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	17, // 10: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	16, // 11: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	23, // 12: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	25, // 13: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	27, // 14: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	18, // 10: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	17, // 11: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	24, // 12: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	26, // 13: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	28, // 14: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
 	12, // 15: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	15, // 16: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	16, // 16: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
 	11, // 17: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
 	9,  // 18: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	8,  // 19: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	0,  // 20: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 21: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	19, // 22: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 23: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	20, // 24: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	21, // 25: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	21, // 26: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	26, // 27: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 19: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	8,  // 20: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	0,  // 21: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 22: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	20, // 23: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 24: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	21, // 25: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	22, // 26: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	22, // 27: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	27, // 28: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2373,6 +2453,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_TokenAccepted)(nil),
 		(*ServerMessage_Marks)(nil),
+		(*ServerMessage_Move)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2380,7 +2461,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,7 @@ export interface ServerMessage {
     | { $case: "error"; value: Error }
     | { $case: "tokenAccepted"; value: TokenAccepted }
     | { $case: "marks"; value: Marks }
+    | { $case: "move"; value: Move }
     | undefined;
 }
 
@@ -109,6 +110,11 @@ export interface Hello {
    * after a redirect led to another one or to an unreachable redirect_url.
    */
   acceptsRedirect: boolean;
+  /**
+   * Lets the node send Move. Without it, a node that sheds its devices ends the
+   * connection with the error "redirect".
+   */
+  acceptsMove: boolean;
   report: Report | undefined;
 }
 
@@ -165,6 +171,16 @@ export interface Pong {
 /** Reports that the device has applied a Block. It paces catch-up. */
 export interface Progress {
   seq: bigint;
+}
+
+/**
+ * Asks the device to connect to another node, and to close this connection once
+ * that node is current. This connection is served until then, so a device that
+ * finds no other node stays.
+ */
+export interface Move {
+  /** If set, the URL of the node to try first. */
+  redirectUrl: string;
 }
 
 /** Ends the connection. Pending events stay pending. */
@@ -557,6 +573,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
       case "marks":
         Marks.encode(message.body.value, writer.uint32(114).fork()).join();
         break;
+      case "move":
+        Move.encode(message.body.value, writer.uint32(162).fork()).join();
+        break;
     }
     return writer;
   },
@@ -654,6 +673,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.body = { $case: "marks", value: Marks.decode(reader, reader.uint32()) };
             continue;
           }
+          case 20: {
+            if (tag !== 162) {
+              break;
+            }
+
+            message.body = { $case: "move", value: Move.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -675,6 +702,7 @@ function createBaseHello(): Hello {
     cursorHash: 0n,
     token: "",
     acceptsRedirect: false,
+    acceptsMove: false,
     report: undefined,
   };
 }
@@ -704,6 +732,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.acceptsRedirect !== false) {
       writer.uint32(48).bool(message.acceptsRedirect);
+    }
+    if (message.acceptsMove !== false) {
+      writer.uint32(160).bool(message.acceptsMove);
     }
     if (message.report !== undefined) {
       Report.encode(message.report, writer.uint32(98).fork()).join();
@@ -770,6 +801,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.acceptsRedirect = reader.bool();
+            continue;
+          }
+          case 20: {
+            if (tag !== 160) {
+              break;
+            }
+
+            message.acceptsMove = reader.bool();
             continue;
           }
           case 12: {
@@ -1278,6 +1317,52 @@ export const Progress: MessageFns<Progress> = {
             }
 
             message.seq = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseMove(): Move {
+  return { redirectUrl: "" };
+}
+
+export const Move: MessageFns<Move> = {
+  encode(message: Move, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.redirectUrl !== "") {
+      writer.uint32(10).string(message.redirectUrl);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Move {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseMove();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.redirectUrl = reader.string();
             continue;
           }
         }
