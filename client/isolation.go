@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/device/instrument"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -13,10 +15,17 @@ import (
 // is copied. Otherwise a write to one would escape rollbacks and checkpoints, or change
 // an event before it is pushed. See journal/sdk-parity.md.
 
+func init() {
+	instrument.ShareEvents = func(options any, cache *decoding.Cache) {
+		o := options.(*Options)
+		o.sharesEvents, o.decodeCache = true, cache
+	}
+}
+
 // isolateFunctions makes the app's functions in o work on copies. The devices of the
 // harness, which share even their decoded events, are exempt.
 func (o *Options) isolateFunctions() {
-	if o.DecodeCache != nil {
+	if o.sharesEvents {
 		return
 	}
 	if reduce := o.Reduce; reduce != nil {

@@ -86,8 +86,9 @@ type Options struct {
 	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
-	// DecodeCache lets the devices of lineal-harness share decoded messages. Apps leave it nil.
-	DecodeCache *decoding.Cache
+	// Only package instrument sets these.
+	sharesEvents bool
+	decodeCache  *decoding.Cache
 }
 
 // Snapshot is a state from which a Store can start without reading the log up to it.

@@ -126,7 +126,7 @@ func openStore(options Options) (*Store, error) {
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
 		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
-		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.DecodeCache,
+		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.decodeCache,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.loadOwnEvents(state.own)

@@ -201,7 +201,7 @@ func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime ti
 	}
 	s.attachConnection(connection, token)
 	var welcomeTime time.Time
-	envelopes := envelopeReader{connection: connection, cache: s.options.DecodeCache}
+	envelopes := envelopeReader{connection: connection, cache: s.options.decodeCache}
 	for err == nil {
 		var messages []*wire.ServerMessage
 		if messages, err = envelopes.receive(); err != nil {

@@ -10,6 +10,7 @@
 package syncstate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
@@ -29,13 +30,8 @@ type Machine struct {
 	confirmed *layer
 	pending   pendingList
 
-	// local holds the effects of localRecords, the results for the first
-	// localCount pending events.
-	local        layer
-	localRecords []eventlog.Record
-	localCount   int
-	isLocalStale bool
-	scratch      scratchView
+	local   *localView
+	scratch scratchView
 
 	// recovery may be nil.
 	recovery *recoveryProgress
@@ -84,7 +80,7 @@ func New(config Config, state State) *Machine {
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: max(state.HeadSeq, state.Cursor.Seq),
 		confirmed: &layer{stored: state.View}, recovery: newRecoveryProgress(state.Recovery),
 	}
-	m.local.base, m.scratch.base = m.confirmed, m.confirmed
+	m.local, m.scratch.base = newLocalView(m.confirmed), m.confirmed
 	for _, pending := range state.Pending {
 		m.addPending(pending)
 	}
@@ -146,7 +142,6 @@ func (m *Machine) takeCheckpoint() *Checkpoint {
 		return nil
 	}
 	m.checkpointCursor = m.cursor
-	m.isLocalStale = m.isLocalStale || len(outcomes) > 0
 	changes := m.confirmed.mergeIntoStored()
 	checkpoint := &Checkpoint{
 		Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred,
@@ -162,15 +157,17 @@ func (m *Machine) ConfirmedView() View { return m.confirmed }
 // View returns the confirmed state plus the effects of PendingEvents. It is
 // valid until the next input.
 func (m *Machine) View() View {
-	m.replayLocally()
-	return &m.local
+	m.local.update(&m.pending, m.replayGroup)
+	return &m.local.top
 }
 
 // PendingEvents returns the pending events as replayed on the confirmed log,
 // without those that the replay drops. The caller must not modify the result.
 func (m *Machine) PendingEvents() []eventlog.Record {
-	m.replayLocally()
-	return m.localRecords[:len(m.localRecords):len(m.localRecords)]
+	if m.local.update(&m.pending, m.replayGroup); m.local.records == nil {
+		m.local.records = group(m.pending.events).appendLocalRecords(nil)
+	}
+	return slices.Clip(m.local.records)
 }
 
 // Status returns the current progress.

@@ -21,6 +21,9 @@ type pendingEvent struct {
 	// shows the events that caused a drop.
 	outcome    *Outcome
 	outcomeSeq uint64
+	// localRecord is the version that the app sees, from localStep, or nil after the outcome.
+	localStep   *localStep
+	localRecord *eventlog.Record
 }
 
 // pendingList holds the pending events in commit order.
@@ -83,7 +86,8 @@ func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
 	resolved.outcome, resolved.outcomeSeq = &outcome, seq
 	m.pending.newlyResolved = append(m.pending.newlyResolved, resolved)
 	m.connection.chain.recordResolution(resolved)
-	m.isLocalStale, m.pushError = true, nil
+	m.local.invalidateEvent(resolved)
+	m.pushError = nil
 }
 
 // takeOutcomes removes the events whose outcomes can be reported in commit order,

@@ -20,5 +20,5 @@ func (m *Machine) ReduceInto(view *keyvalue.Table, records []eventlog.Record) ([
 // ReplaceView makes view the state at the cursor, and takes ownership of it. The
 // Machine must be disconnected and flushed.
 func (m *Machine) ReplaceView(view *keyvalue.Table) {
-	m.confirmed.stored, m.isLocalStale = view, true
+	m.confirmed.stored, m.local = view, newLocalView(m.confirmed)
 }

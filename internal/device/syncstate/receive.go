@@ -116,7 +116,6 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor) error {
 	firstIndex := len(m.effects.Confirmed)
 	m.headSeq = max(m.headSeq, end.Seq)
-	m.isLocalStale = m.isLocalStale || len(records) > firstIndex
 	m.recovery.checkAnchor(m.cursor, records[firstIndex:])
 	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
 	if err != nil {
@@ -140,6 +139,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 // earlier events of an atomic commit of this device.
 func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, err error) {
 	endWrite := m.confirmed.getNextWrite()
+	defer m.local.invalidateWrites(endWrite)
 	for index := range records {
 		event := &records[index].Event
 		if err := m.reduceForeign(m.confirmed, event); err != nil {

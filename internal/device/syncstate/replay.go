@@ -68,26 +68,6 @@ func (m *Machine) callRebase(view View, event eventlog.Event) (decision Decision
 	return m.config.Rebase(view, &event), nil
 }
 
-// replayLocally brings the app's view up to date. It runs only when the app
-// reads, so a long backlog costs at most one replay per batch.
-func (m *Machine) replayLocally() {
-	if m.isLocalStale {
-		m.local.clear()
-		m.localRecords, m.localCount, m.isLocalStale = nil, 0, false
-	}
-	for events := m.pending.events; m.localCount < len(events); {
-		if events[m.localCount].outcome != nil {
-			m.localCount++
-			continue
-		}
-		for _, result := range m.replayGroup(&m.local, readGroup(events[m.localCount:])) {
-			if m.localCount++; !result.record.IsTombstone() {
-				m.localRecords = append(m.localRecords, result.record)
-			}
-		}
-	}
-}
-
 // chainReplay walks the queue and the chain together, on m.scratch.
 type chainReplay struct {
 	machine *Machine

@@ -14,9 +14,16 @@ import (
 // memory, because clearing costs time in proportion to a map's capacity.
 const maxRetainedWriteCount = 256
 
+// source is what a layer reads the keys from that it has not written.
+type source interface {
+	Get(key string) (value []byte, isFound bool)
+	// AppendKeys appends the keys with prefix, in any order, and maybe deleted or repeated ones.
+	AppendKeys(keys []string, prefix string) []string
+}
+
 // layer holds writes on top of a base layer or, at the bottom, of stored values.
 type layer struct {
-	base *layer
+	base source
 	// stored is set if base is nil.
 	stored *keyvalue.Table
 	values map[string]slot
@@ -43,23 +50,19 @@ type undoRecord struct {
 
 func (l *layer) Get(key string) ([]byte, bool) {
 	l.hasRead = true
-	for ; ; l = l.base {
-		if found, isFound := l.values[key]; isFound {
-			return found.value, found.value != nil
-		}
-		if l.base == nil {
-			return l.stored.Get(key)
-		}
+	if found, isFound := l.values[key]; isFound {
+		return found.value, found.value != nil
 	}
+	if l.base == nil {
+		return l.stored.Get(key)
+	}
+	return l.base.Get(key)
 }
 
 func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 	l.hasRead = true
 	return func(yield func(string, []byte) bool) {
-		var keys []string
-		for current := l; current != nil; current = current.base {
-			keys = current.appendKeys(keys, prefix)
-		}
+		keys := l.AppendKeys(nil, prefix)
 		slices.Sort(keys)
 		for _, key := range slices.Compact(keys) {
 			if value, isFound := l.Get(key); isFound && !yield(key, value) {
@@ -69,7 +72,7 @@ func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
-func (l *layer) appendKeys(keys []string, prefix string) []string {
+func (l *layer) AppendKeys(keys []string, prefix string) []string {
 	for key := range l.values {
 		if strings.HasPrefix(key, prefix) {
 			keys = append(keys, key)
@@ -78,7 +81,7 @@ func (l *layer) appendKeys(keys []string, prefix string) []string {
 	if l.base == nil {
 		return l.stored.AppendKeys(keys, prefix)
 	}
-	return keys
+	return l.base.AppendKeys(keys, prefix)
 }
 
 func (l *layer) Set(key string, value []byte) {

@@ -61,6 +61,10 @@ func (d *Device) Reduce(transaction syncstate.Transaction, event *eventlog.Event
 
 func (d *Device) reduce(transaction history.Transaction, event *eventlog.Event) error {
 	d.witness.Reduce(transaction, event)
+	return d.reduceRevision(transaction, event)
+}
+
+func (d *Device) reduceRevision(transaction history.Transaction, event *eventlog.Event) error {
 	if d.store.GetPolicy(event.Type) == workload.Unconditional {
 		return nil
 	}

@@ -68,6 +68,9 @@ type SharedDevice struct {
 	// device.startSeq follows the position within the preloaded log.
 	device *Device
 	view   layeredView
+	// ownJobs holds the jobs that the device's events have read. Their confirmed changes also go
+	// into the client's own view, because the client repeats a local replay only after such a change.
+	ownJobs map[string]struct{}
 }
 
 // layeredView is a client's view on top of the shared state.
@@ -97,7 +100,7 @@ func (v *layeredView) Set(key string, value []byte) { v.writable.Set(key, value)
 // NewSharedDevice is NewDevice for a generator with many devices per store.
 func (s *Store) NewSharedDevice(startSeq int, actor *history.ActorRecorder) *SharedDevice {
 	device := s.NewDevice(startSeq, actor)
-	return &SharedDevice{device, layeredView{confirmed: sharedTransaction{&s.shared, uint64(startSeq)}, startView: device.NewStartView()}}
+	return &SharedDevice{device: device, view: layeredView{confirmed: sharedTransaction{&s.shared, uint64(startSeq)}, startView: device.NewStartView()}}
 }
 
 // NewEvent is Device.NewEvent. For an unconditional event, view may be nil and the
@@ -111,15 +114,34 @@ func (d *SharedDevice) NewEvent(view syncstate.View, event *workload.Event) even
 
 // Rebase is the syncstate.RebaseFunc.
 func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
-	d.view.overlay = view
-	return d.device.rebase(&d.view, event)
+	// Only a replay for the server is evidence for the checker.
+	if d.view.overlay = view; !syncstate.IsLocalView(view) {
+		return d.device.rebase(&d.view, event)
+	}
+	if d.device.store.GetPolicy(event.Type) != workload.Unconditional {
+		if d.ownJobs == nil {
+			d.ownJobs = map[string]struct{}{}
+		}
+		d.ownJobs[string(findUUID(event.Data, jobKey))] = struct{}{}
+	}
+	return d.device.resolveConflict(&d.view, event)
 }
 
 // Reduce is the syncstate.Reducer. It fails if confirmed events are out of sequence.
 func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
 	if event.Seq == 0 {
 		d.view.overlay, d.view.writable = transaction, transaction
+		if syncstate.IsLocalView(transaction) {
+			return d.device.reduceRevision(&d.view, event)
+		}
 		return d.device.reduce(&d.view, event)
+	}
+	if len(d.ownJobs) > 0 && !event.ConflictKeys.IsEmpty() && d.device.store.GetPolicy(event.Type) != workload.Unconditional {
+		if _, isOwn := d.ownJobs[string(findUUID(event.Data, jobKey))]; isOwn {
+			if err := d.device.reduceRevision(transaction, event); err != nil {
+				return err
+			}
+		}
 	}
 	confirmed, preloadCount := &d.view.confirmed, d.device.witness.PreloadCount
 	if event.Seq != confirmed.seq+1 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/device/instrument"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/link"
@@ -75,9 +76,10 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 	options := client.Options{
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
-		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline, DecodeCache: d.store.decodeCache,
+		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
 		RecoverySize: -1,
 	}
+	instrument.ShareEvents(&options, d.store.decodeCache)
 	if !hasReader {
 		options.RetainedSize = -1
 	}

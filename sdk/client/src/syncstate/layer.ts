@@ -13,9 +13,16 @@ interface Write {
   previous: Write | undefined;
 }
 
+/** What a layer reads the keys from that it has not written. */
+export interface Source {
+  get(key: string): Json | undefined;
+  /** Adds to keys all that start with prefix, and maybe deleted ones. */
+  collectKeys(prefix: string, keys: Set<string>): void;
+}
+
 /** Holds writes on top of a base layer or, at the bottom, of stored values. */
 export class Layer implements Transaction {
-  readonly #base: Layer | StoredView;
+  readonly #base: Source;
   readonly #latest = new Map<string, Write>();
   /** The writes that can be rolled back, numbered consecutively from firstWrite. */
   #writes: Write[] = [];
@@ -24,7 +31,7 @@ export class Layer implements Transaction {
   hasRead = false;
   #isReducing = false;
 
-  constructor(base: Layer | StoredView) {
+  constructor(base: Source) {
     this.#base = base;
   }
 
@@ -41,14 +48,13 @@ export class Layer implements Transaction {
   scan(prefix: string): never[] {
     this.hasRead = true;
     const keys = new Set<string>();
-    this.#collectKeys(checkKey(prefix), keys);
+    this.collectKeys(checkKey(prefix), keys);
     const entries = sortKeys(keys).map((key) => [key, this.get(key)]);
     return entries.filter(([, value]) => value !== undefined) as never[];
   }
 
-  #collectKeys(prefix: string, keys: Set<string>): void {
-    if (this.#base instanceof Layer) this.#base.#collectKeys(prefix, keys);
-    else this.#base.collectKeys(prefix, keys);
+  collectKeys(prefix: string, keys: Set<string>): void {
+    this.#base.collectKeys(prefix, keys);
     for (const key of this.#latest.keys()) if (hasPrefix(key, prefix)) keys.add(key);
   }
 
@@ -66,6 +72,11 @@ export class Layer implements Transaction {
     const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.get(key) };
     this.#latest.set(key, write);
     this.#writes.push(write);
+  }
+
+  /** Returns the writes from number startWrite on. */
+  listWrites(startWrite: number): readonly Write[] {
+    return this.#writes.slice(startWrite - this.firstWrite);
   }
 
   clear(): void {

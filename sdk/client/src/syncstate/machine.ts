@@ -16,8 +16,9 @@ import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
-import { readGroup, replayGroup, splitIncompleteGroup } from "./group.js";
+import { splitIncompleteGroup } from "./group.js";
 import { Layer } from "./layer.js";
+import { LocalView } from "./local-view.js";
 import { type Metadata, type PendingEvent, PendingList, type Resolution, type Version } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
 import {
@@ -118,11 +119,7 @@ export class Machine {
   /** Holds the writes since the last checkpoint. */
   #confirmed!: Layer;
   readonly #pending: PendingList;
-  /** Holds the effects of localRecords, the results for the first localCount pending events. */
-  #local!: Layer;
-  #localRecords: LogRecord[] = [];
-  #localCount = 0;
-  #isLocalStale = false;
+  #local!: LocalView;
   #scratch!: ScratchView;
   #connection!: ConnectionState;
   #effects: Effects = { messages: [], confirmed: [], ownEvents: [] };
@@ -143,9 +140,8 @@ export class Machine {
   /** Makes view the state at the cursor. The machine must be disconnected and flushed. */
   replaceView(view: StoredView): void {
     this.#confirmed = new Layer(view);
-    this.#local = new Layer(this.#confirmed);
+    this.#local = new LocalView(this.#config, this.#confirmed, this.#pending);
     this.#scratch = new ScratchView(this.#confirmed);
-    this.#isLocalStale = true;
     this.#connection = this.#createConnectionState();
   }
 
@@ -276,14 +272,15 @@ export class Machine {
     this.#raiseHead(batch.end.seq);
     this.recovery?.checkAnchor(batch);
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
+    const firstWrite = this.#confirmed.nextWrite;
     // A failure also undoes the earlier events of an atomic group of this device.
-    let [completeSeq, completeWrite] = [batch.start.seq, this.#confirmed.nextWrite];
+    let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {
         this.#confirmed.rollBack(completeWrite);
-        this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq));
+        this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq), firstWrite);
         this.#connection.queue.invalidate();
         throw new ReducerError(record.seq, error);
       }
@@ -291,7 +288,7 @@ export class Machine {
       completeSeq = record.seq;
       completeWrite = this.#confirmed.nextWrite;
     }
-    this.#advanceCursor(batch);
+    this.#advanceCursor(batch, firstWrite);
   }
 
   #observeConfirmed(record: LogRecord): void {
@@ -299,8 +296,8 @@ export class Machine {
     this.recovery?.observeConfirmed(record);
   }
 
-  /** Follows the confirmed view, which has just applied batch. */
-  #advanceCursor(batch: RecordBatch): void {
+  /** Follows the confirmed view, which has just applied batch with the writes from number firstWrite on. */
+  #advanceCursor(batch: RecordBatch, firstWrite: number): void {
     if (batch.records.length === 0) return;
     for (const record of batch.records) {
       this.#scratch.confirm(record);
@@ -310,7 +307,7 @@ export class Machine {
     }
     this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
-    this.#isLocalStale = true;
+    this.#local.invalidateWrites(firstWrite);
   }
 
   #resolveDuplicates(restart: Restart): void {
@@ -344,7 +341,7 @@ export class Machine {
   #resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
     this.#pending.resolve(pending, resolution, seq);
     this.#connection.chain.recordResolution(pending);
-    this.#isLocalStale = true;
+    this.#local.invalidateEvent(pending);
     this.pushError = undefined;
   }
 
@@ -369,7 +366,6 @@ export class Machine {
     const hasChanged = this.recovery?.takeChange(this.#hasBeenLive) || outcomes.length + deferredOutcomes.length > 0;
     if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
     this.#checkpointCursor = this.cursor;
-    this.#isLocalStale ||= outcomes.length > 0;
     return { cursor: this.cursor, viewChanges: this.#confirmed.mergeIntoStored(), outcomes, deferredOutcomes };
   }
 
@@ -434,30 +430,11 @@ export class Machine {
 
   /** Returns the confirmed state plus the effects of the pending events. It is valid until the next input. */
   getView(): View {
-    this.#replayLocally();
-    return this.#local;
+    return this.#local.updateView();
   }
 
   /** Returns the pending events as replayed on the confirmed log, without those that the replay drops. */
   getPendingRecords(): LogRecord[] {
-    this.#replayLocally();
-    return this.#localRecords.slice();
-  }
-
-  /** Runs only when the app reads, so a long backlog costs at most one replay per batch. */
-  #replayLocally(): void {
-    if (this.#isLocalStale) {
-      this.#local.clear();
-      this.#localRecords = [];
-      this.#localCount = 0;
-      this.#isLocalStale = false;
-    }
-    const { events } = this.#pending;
-    while (this.#localCount < events.length) {
-      const group = events[this.#localCount]?.resolution ? [] : readGroup(events, this.#localCount);
-      for (const { version } of replayGroup(this.#config, this.#local, group))
-        if (!version.drop) this.#localRecords.push(version.record);
-      this.#localCount += Math.max(group.length, 1);
-    }
+    return this.#local.listRecords();
   }
 }

@@ -1,5 +1,6 @@
 import type { Json } from "../types.js";
 import { compareKeys, hasPrefix, sortKeys } from "./keys.js";
+import { findPartitionPoint } from "./search.js";
 
 /** Lists keys with their new values. A key without a value is deleted. */
 export type ViewChanges = Iterable<readonly [key: string, value?: Json | undefined]>;
@@ -72,11 +73,5 @@ export class StoredView {
 
 /** Returns the index of the first element that is not less than key. */
 function findLowerBound(sorted: readonly string[], key: string): number {
-  let [low, high] = [0, sorted.length];
-  while (low < high) {
-    const middle = (low + high) >>> 1;
-    if (compareKeys(sorted[middle] as string, key) < 0) low = middle + 1;
-    else high = middle;
-  }
-  return low;
+  return findPartitionPoint(sorted, (element) => compareKeys(element, key) < 0);
 }
