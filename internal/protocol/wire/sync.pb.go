@@ -262,6 +262,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Pong
 	//	*ClientMessage_RefreshToken
 	//	*ClientMessage_Progress
+	//	*ClientMessage_Structured
 	//	*ClientMessage_Report
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -359,6 +360,15 @@ func (x *ClientMessage) GetProgress() *Progress {
 	return nil
 }
 
+func (x *ClientMessage) GetStructured() *Structured {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_Structured); ok {
+			return x.Structured
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetReport() *Report {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_Report); ok {
@@ -396,6 +406,10 @@ type ClientMessage_Progress struct {
 	Progress *Progress `protobuf:"bytes,6,opt,name=progress,proto3,oneof"`
 }
 
+type ClientMessage_Structured struct {
+	Structured *Structured `protobuf:"bytes,10,opt,name=structured,proto3,oneof"`
+}
+
 type ClientMessage_Report struct {
 	Report *Report `protobuf:"bytes,12,opt,name=report,proto3,oneof"`
 }
@@ -411,6 +425,8 @@ func (*ClientMessage_Pong) isClientMessage_Body() {}
 func (*ClientMessage_RefreshToken) isClientMessage_Body() {}
 
 func (*ClientMessage_Progress) isClientMessage_Body() {}
+
+func (*ClientMessage_Structured) isClientMessage_Body() {}
 
 func (*ClientMessage_Report) isClientMessage_Body() {}
 
@@ -640,6 +656,59 @@ func (*ServerMessage_Marks) isServerMessage_Body() {}
 
 func (*ServerMessage_Move) isServerMessage_Body() {}
 
+// A ClientMessage with a Push or a Replay, in the structured encoding from its initial state.
+type Structured struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PlainSize     uint32                 `protobuf:"varint,1,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Structured) Reset() {
+	*x = Structured{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Structured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Structured) ProtoMessage() {}
+
+func (x *Structured) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Structured.ProtoReflect.Descriptor instead.
+func (*Structured) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Structured) GetPlainSize() uint32 {
+	if x != nil {
+		return x.PlainSize
+	}
+	return 0
+}
+
+func (x *Structured) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // The first message of a connection.
 type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -654,15 +723,17 @@ type Hello struct {
 	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
 	// Lets the node send Move. Without it, a node that sheds its devices ends the
 	// connection with the error "redirect".
-	AcceptsMove   bool    `protobuf:"varint,20,opt,name=accepts_move,json=acceptsMove,proto3" json:"accepts_move,omitempty"`
-	Report        *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsMove bool    `protobuf:"varint,20,opt,name=accepts_move,json=acceptsMove,proto3" json:"accepts_move,omitempty"`
+	Report      *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
+	// The highest version of the structured encoding that the device decodes, or 0.
+	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[4]
+	mi := &file_lineal_v1_sync_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +745,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[4]
+	mi := &file_lineal_v1_sync_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +758,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{4}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetStoreId() string {
@@ -746,6 +817,13 @@ func (x *Hello) GetReport() *Report {
 	return nil
 }
 
+func (x *Hello) GetStructureVersion() uint32 {
+	if x != nil {
+		return x.StructureVersion
+	}
+	return 0
+}
+
 // Accepts a Hello: the cursor belongs to this store's history.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -756,13 +834,15 @@ type Welcome struct {
 	TokenLifetimeMs uint64 `protobuf:"varint,3,opt,name=token_lifetime_ms,json=tokenLifetimeMs,proto3" json:"token_lifetime_ms,omitempty"`
 	// Whether the node knows Report. One that does not would close the connection.
 	AcceptsReports bool `protobuf:"varint,12,opt,name=accepts_reports,json=acceptsReports,proto3" json:"accepts_reports,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the structured encoding that both sides may send, or 0.
+	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[5]
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +854,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[5]
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +867,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{5}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -818,6 +898,13 @@ func (x *Welcome) GetAcceptsReports() bool {
 	return false
 }
 
+func (x *Welcome) GetStructureVersion() uint32 {
+	if x != nil {
+		return x.StructureVersion
+	}
+	return 0
+}
+
 // Describes the device to operators. Each Report replaces the previous one.
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +920,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +932,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +945,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -892,7 +979,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +991,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1004,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -936,7 +1023,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1035,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1048,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -980,7 +1067,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1079,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1092,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1030,7 +1117,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1129,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1142,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1095,7 +1182,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1194,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1207,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1140,7 +1227,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1239,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1252,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1188,7 +1275,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1287,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1300,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -1237,7 +1324,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1336,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1349,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Error) GetCode() string {
@@ -1296,21 +1383,23 @@ func (x *Error) GetRedirectUrl() string {
 // The confirmed events start_seq + 1 to end_seq. It may start before the
 // device's cursor.
 type Block struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartSeq      uint64                 `protobuf:"varint,1,opt,name=start_seq,json=startSeq,proto3" json:"start_seq,omitempty"`
-	StartHash     uint64                 `protobuf:"fixed64,2,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
-	EndSeq        uint64                 `protobuf:"varint,3,opt,name=end_seq,json=endSeq,proto3" json:"end_seq,omitempty"`
-	EndHash       uint64                 `protobuf:"fixed64,4,opt,name=end_hash,json=endHash,proto3" json:"end_hash,omitempty"`
-	Encoding      Encoding               `protobuf:"varint,5,opt,name=encoding,proto3,enum=lineal.v1.Encoding" json:"encoding,omitempty"`
-	PlainSize     uint32                 `protobuf:"varint,6,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
-	Data          []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StartSeq  uint64                 `protobuf:"varint,1,opt,name=start_seq,json=startSeq,proto3" json:"start_seq,omitempty"`
+	StartHash uint64                 `protobuf:"fixed64,2,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
+	EndSeq    uint64                 `protobuf:"varint,3,opt,name=end_seq,json=endSeq,proto3" json:"end_seq,omitempty"`
+	EndHash   uint64                 `protobuf:"fixed64,4,opt,name=end_hash,json=endHash,proto3" json:"end_hash,omitempty"`
+	Encoding  Encoding               `protobuf:"varint,5,opt,name=encoding,proto3,enum=lineal.v1.Encoding" json:"encoding,omitempty"`
+	PlainSize uint32                 `protobuf:"varint,6,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	Data      []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Frame.
+	StructuredSize uint32 `protobuf:"varint,10,opt,name=structured_size,json=structuredSize,proto3" json:"structured_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1411,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1424,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1387,19 +1476,29 @@ func (x *Block) GetData() []byte {
 	return nil
 }
 
+func (x *Block) GetStructuredSize() uint32 {
+	if x != nil {
+		return x.StructuredSize
+	}
+	return 0
+}
+
 // An encoded Update.
 type Frame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Encoding      Encoding               `protobuf:"varint,1,opt,name=encoding,proto3,enum=lineal.v1.Encoding" json:"encoding,omitempty"`
-	PlainSize     uint32                 `protobuf:"varint,2,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Encoding  Encoding               `protobuf:"varint,1,opt,name=encoding,proto3,enum=lineal.v1.Encoding" json:"encoding,omitempty"`
+	PlainSize uint32                 `protobuf:"varint,2,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// If not 0, data decompresses to a structured message of this size, which decodes to
+	// plain_size bytes. docs/encoding.md specifies it.
+	StructuredSize uint32 `protobuf:"varint,10,opt,name=structured_size,json=structuredSize,proto3" json:"structured_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1510,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1523,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -1448,6 +1547,13 @@ func (x *Frame) GetData() []byte {
 	return nil
 }
 
+func (x *Frame) GetStructuredSize() uint32 {
+	if x != nil {
+		return x.StructuredSize
+	}
+	return 0
+}
+
 // Changes to the confirmed log and to the rebase queue.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1465,7 +1571,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1583,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1596,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -1541,7 +1647,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1659,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1672,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1614,7 +1720,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1732,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1745,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -1675,7 +1781,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1793,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1806,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -1748,7 +1854,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1866,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1879,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -1820,7 +1926,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1938,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1951,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -1908,7 +2014,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2026,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2039,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -1996,7 +2102,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2114,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2127,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2076,7 +2182,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2194,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2207,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2131,7 +2237,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2249,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2262,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2188,14 +2294,18 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xdc\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\x95\x03\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
 	"\x06replay\x18\x03 \x01(\v2\x11.lineal.v1.ReplayH\x00R\x06replay\x12%\n" +
 	"\x04pong\x18\x04 \x01(\v2\x0f.lineal.v1.PongH\x00R\x04pong\x12>\n" +
 	"\rrefresh_token\x18\x05 \x01(\v2\x17.lineal.v1.RefreshTokenH\x00R\frefreshToken\x121\n" +
-	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogress\x12+\n" +
+	"\bprogress\x18\x06 \x01(\v2\x13.lineal.v1.ProgressH\x00R\bprogress\x127\n" +
+	"\n" +
+	"structured\x18\n" +
+	" \x01(\v2\x15.lineal.v1.StructuredH\x00R\n" +
+	"structured\x12+\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06reportB\x06\n" +
 	"\x04body\"\x99\x04\n" +
 	"\rServerMessage\x12.\n" +
@@ -2210,7 +2320,12 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12(\n" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04moveB\x06\n" +
-	"\x04body\"\x8e\x02\n" +
+	"\x04body\"?\n" +
+	"\n" +
+	"Structured\x12\x1d\n" +
+	"\n" +
+	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xbb\x02\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2221,12 +2336,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12)\n" +
 	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12!\n" +
 	"\faccepts_move\x18\x14 \x01(\bR\vacceptsMove\x12)\n" +
-	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\"\xad\x01\n" +
+	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\x12+\n" +
+	"\x11structure_version\x18\n" +
+	" \x01(\rR\x10structureVersion\"\xda\x01\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11token_lifetime_ms\x18\x03 \x01(\x04R\x0ftokenLifetimeMs\x12'\n" +
-	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\"o\n" +
+	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\x12+\n" +
+	"\x11structure_version\x18\n" +
+	" \x01(\rR\x10structureVersion\"o\n" +
 	"\x06Report\x12'\n" +
 	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +
 	"\n" +
@@ -2255,7 +2374,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\xdb\x01\n" +
+	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\x84\x02\n" +
 	"\x05Block\x12\x1b\n" +
 	"\tstart_seq\x18\x01 \x01(\x04R\bstartSeq\x12\x1d\n" +
 	"\n" +
@@ -2265,12 +2384,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\bencoding\x18\x05 \x01(\x0e2\x13.lineal.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x06 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\"k\n" +
+	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
+	"\x0fstructured_size\x18\n" +
+	" \x01(\rR\x0estructuredSize\"\x94\x01\n" +
 	"\x05Frame\x12/\n" +
 	"\bencoding\x18\x01 \x01(\x0e2\x13.lineal.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x02 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa8\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
+	"\x0fstructured_size\x18\n" +
+	" \x01(\rR\x0estructuredSize\"\xa8\x01\n" +
 	"\x06Update\x12\x1d\n" +
 	"\n" +
 	"reset_term\x18\x01 \x01(\x04R\tresetTerm\x12+\n" +
@@ -2359,7 +2482,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),          // 0: lineal.v1.Encoding
 	(ChangeKind)(0),        // 1: lineal.v1.ChangeKind
@@ -2367,65 +2490,67 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*ServerEnvelope)(nil), // 3: lineal.v1.ServerEnvelope
 	(*ClientMessage)(nil),  // 4: lineal.v1.ClientMessage
 	(*ServerMessage)(nil),  // 5: lineal.v1.ServerMessage
-	(*Hello)(nil),          // 6: lineal.v1.Hello
-	(*Welcome)(nil),        // 7: lineal.v1.Welcome
-	(*Report)(nil),         // 8: lineal.v1.Report
-	(*Marks)(nil),          // 9: lineal.v1.Marks
-	(*RefreshToken)(nil),   // 10: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),  // 11: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),      // 12: lineal.v1.Heartbeat
-	(*Pong)(nil),           // 13: lineal.v1.Pong
-	(*Progress)(nil),       // 14: lineal.v1.Progress
-	(*Move)(nil),           // 15: lineal.v1.Move
-	(*Error)(nil),          // 16: lineal.v1.Error
-	(*Block)(nil),          // 17: lineal.v1.Block
-	(*Frame)(nil),          // 18: lineal.v1.Frame
-	(*Update)(nil),         // 19: lineal.v1.Update
-	(*Change)(nil),         // 20: lineal.v1.Change
-	(*Scope)(nil),          // 21: lineal.v1.Scope
-	(*Version)(nil),        // 22: lineal.v1.Version
-	(*Push)(nil),           // 23: lineal.v1.Push
-	(*Offer)(nil),          // 24: lineal.v1.Offer
-	(*Replay)(nil),         // 25: lineal.v1.Replay
-	(*Restart)(nil),        // 26: lineal.v1.Restart
-	(*Duplicate)(nil),      // 27: lineal.v1.Duplicate
-	(*Dropped)(nil),        // 28: lineal.v1.Dropped
+	(*Structured)(nil),     // 6: lineal.v1.Structured
+	(*Hello)(nil),          // 7: lineal.v1.Hello
+	(*Welcome)(nil),        // 8: lineal.v1.Welcome
+	(*Report)(nil),         // 9: lineal.v1.Report
+	(*Marks)(nil),          // 10: lineal.v1.Marks
+	(*RefreshToken)(nil),   // 11: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),  // 12: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),      // 13: lineal.v1.Heartbeat
+	(*Pong)(nil),           // 14: lineal.v1.Pong
+	(*Progress)(nil),       // 15: lineal.v1.Progress
+	(*Move)(nil),           // 16: lineal.v1.Move
+	(*Error)(nil),          // 17: lineal.v1.Error
+	(*Block)(nil),          // 18: lineal.v1.Block
+	(*Frame)(nil),          // 19: lineal.v1.Frame
+	(*Update)(nil),         // 20: lineal.v1.Update
+	(*Change)(nil),         // 21: lineal.v1.Change
+	(*Scope)(nil),          // 22: lineal.v1.Scope
+	(*Version)(nil),        // 23: lineal.v1.Version
+	(*Push)(nil),           // 24: lineal.v1.Push
+	(*Offer)(nil),          // 25: lineal.v1.Offer
+	(*Replay)(nil),         // 26: lineal.v1.Replay
+	(*Restart)(nil),        // 27: lineal.v1.Restart
+	(*Duplicate)(nil),      // 28: lineal.v1.Duplicate
+	(*Dropped)(nil),        // 29: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
-	6,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	23, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	25, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	13, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	10, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	14, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
-	8,  // 8: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	7,  // 9: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	18, // 10: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	17, // 11: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	24, // 12: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	26, // 13: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	28, // 14: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	12, // 15: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	16, // 16: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	11, // 17: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	9,  // 18: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	15, // 19: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	8,  // 20: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	0,  // 21: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 22: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	20, // 23: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 24: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	21, // 25: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	22, // 26: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	22, // 27: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	27, // 28: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
+	24, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	26, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	14, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	11, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	15, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
+	9,  // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	8,  // 10: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	19, // 11: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	18, // 12: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	25, // 13: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	27, // 14: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	29, // 15: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	13, // 16: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	17, // 17: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	12, // 18: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	10, // 19: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	16, // 20: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	9,  // 21: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	0,  // 22: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 23: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	21, // 24: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 25: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	22, // 26: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	23, // 27: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	23, // 28: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	28, // 29: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2440,6 +2565,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Pong)(nil),
 		(*ClientMessage_RefreshToken)(nil),
 		(*ClientMessage_Progress)(nil),
+		(*ClientMessage_Structured)(nil),
 		(*ClientMessage_Report)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
@@ -2461,7 +2587,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,6 +77,7 @@ export interface ClientMessage {
     | { $case: "pong"; value: Pong }
     | { $case: "refreshToken"; value: RefreshToken }
     | { $case: "progress"; value: Progress }
+    | { $case: "structured"; value: Structured }
     | { $case: "report"; value: Report }
     | undefined;
 }
@@ -97,6 +98,12 @@ export interface ServerMessage {
     | undefined;
 }
 
+/** A ClientMessage with a Push or a Replay, in the structured encoding from its initial state. */
+export interface Structured {
+  plainSize: number;
+  data: Uint8Array;
+}
+
 /** The first message of a connection. */
 export interface Hello {
   storeId: string;
@@ -115,7 +122,11 @@ export interface Hello {
    * connection with the error "redirect".
    */
   acceptsMove: boolean;
-  report: Report | undefined;
+  report:
+    | Report
+    | undefined;
+  /** The highest version of the structured encoding that the device decodes, or 0. */
+  structureVersion: number;
 }
 
 /** Accepts a Hello: the cursor belongs to this store's history. */
@@ -127,6 +138,8 @@ export interface Welcome {
   tokenLifetimeMs: bigint;
   /** Whether the node knows Report. One that does not would close the connection. */
   acceptsReports: boolean;
+  /** The version of the structured encoding that both sides may send, or 0. */
+  structureVersion: number;
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -204,6 +217,8 @@ export interface Block {
   encoding: Encoding;
   plainSize: number;
   data: Uint8Array;
+  /** As in Frame. */
+  structuredSize: number;
 }
 
 /** An encoded Update. */
@@ -211,6 +226,11 @@ export interface Frame {
   encoding: Encoding;
   plainSize: number;
   data: Uint8Array;
+  /**
+   * If not 0, data decompresses to a structured message of this size, which decodes to
+   * plain_size bytes. docs/encoding.md specifies it.
+   */
+  structuredSize: number;
 }
 
 /** Changes to the confirmed log and to the rebase queue. */
@@ -447,6 +467,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "progress":
         Progress.encode(message.body.value, writer.uint32(50).fork()).join();
         break;
+      case "structured":
+        Structured.encode(message.body.value, writer.uint32(82).fork()).join();
+        break;
       case "report":
         Report.encode(message.body.value, writer.uint32(98).fork()).join();
         break;
@@ -513,6 +536,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             }
 
             message.body = { $case: "progress", value: Progress.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.body = { $case: "structured", value: Structured.decode(reader, reader.uint32()) };
             continue;
           }
           case 12: {
@@ -694,6 +725,63 @@ export const ServerMessage: MessageFns<ServerMessage> = {
   },
 };
 
+function createBaseStructured(): Structured {
+  return { plainSize: 0, data: new Uint8Array(0) };
+}
+
+export const Structured: MessageFns<Structured> = {
+  encode(message: Structured, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.plainSize !== 0) {
+      writer.uint32(8).uint32(message.plainSize);
+    }
+    if (message.data.length !== 0) {
+      writer.uint32(18).bytes(message.data);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Structured {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseStructured();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.plainSize = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.data = reader.bytes();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBaseHello(): Hello {
   return {
     storeId: "",
@@ -704,6 +792,7 @@ function createBaseHello(): Hello {
     acceptsRedirect: false,
     acceptsMove: false,
     report: undefined,
+    structureVersion: 0,
   };
 }
 
@@ -738,6 +827,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.report !== undefined) {
       Report.encode(message.report, writer.uint32(98).fork()).join();
+    }
+    if (message.structureVersion !== 0) {
+      writer.uint32(80).uint32(message.structureVersion);
     }
     return writer;
   },
@@ -819,6 +911,14 @@ export const Hello: MessageFns<Hello> = {
             message.report = Report.decode(reader, reader.uint32());
             continue;
           }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.structureVersion = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -833,7 +933,7 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseWelcome(): Welcome {
-  return { headSeq: 0n, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false };
+  return { headSeq: 0n, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false, structureVersion: 0 };
 }
 
 export const Welcome: MessageFns<Welcome> = {
@@ -855,6 +955,9 @@ export const Welcome: MessageFns<Welcome> = {
     }
     if (message.acceptsReports !== false) {
       writer.uint32(96).bool(message.acceptsReports);
+    }
+    if (message.structureVersion !== 0) {
+      writer.uint32(80).uint32(message.structureVersion);
     }
     return writer;
   },
@@ -902,6 +1005,14 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.acceptsReports = reader.bool();
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.structureVersion = reader.uint32();
             continue;
           }
         }
@@ -1458,7 +1569,16 @@ export const Error: MessageFns<Error> = {
 };
 
 function createBaseBlock(): Block {
-  return { startSeq: 0n, startHash: 0n, endSeq: 0n, endHash: 0n, encoding: 0, plainSize: 0, data: new Uint8Array(0) };
+  return {
+    startSeq: 0n,
+    startHash: 0n,
+    endSeq: 0n,
+    endHash: 0n,
+    encoding: 0,
+    plainSize: 0,
+    data: new Uint8Array(0),
+    structuredSize: 0,
+  };
 }
 
 export const Block: MessageFns<Block> = {
@@ -1495,6 +1615,9 @@ export const Block: MessageFns<Block> = {
     }
     if (message.data.length !== 0) {
       writer.uint32(58).bytes(message.data);
+    }
+    if (message.structuredSize !== 0) {
+      writer.uint32(80).uint32(message.structuredSize);
     }
     return writer;
   },
@@ -1568,6 +1691,14 @@ export const Block: MessageFns<Block> = {
             message.data = reader.bytes();
             continue;
           }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.structuredSize = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1582,7 +1713,7 @@ export const Block: MessageFns<Block> = {
 };
 
 function createBaseFrame(): Frame {
-  return { encoding: 0, plainSize: 0, data: new Uint8Array(0) };
+  return { encoding: 0, plainSize: 0, data: new Uint8Array(0), structuredSize: 0 };
 }
 
 export const Frame: MessageFns<Frame> = {
@@ -1595,6 +1726,9 @@ export const Frame: MessageFns<Frame> = {
     }
     if (message.data.length !== 0) {
       writer.uint32(26).bytes(message.data);
+    }
+    if (message.structuredSize !== 0) {
+      writer.uint32(80).uint32(message.structuredSize);
     }
     return writer;
   },
@@ -1634,6 +1768,14 @@ export const Frame: MessageFns<Frame> = {
             }
 
             message.data = reader.bytes();
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.structuredSize = reader.uint32();
             continue;
           }
         }
