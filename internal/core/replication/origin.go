@@ -148,7 +148,11 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 // recordConfirmation notes what the sender of envelope knows of an undecided disk.
 func (o *diskOrigin) recordConfirmation(from uint64, envelope *replicationpb.Envelope) {
 	switch {
-	case o.next.Origin != originUndecided || envelope.ReceiverDiskId == 0:
+	case o.next.Origin != originUndecided:
+	case envelope.DiskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED:
+		// A node of an earlier version confirms nothing, and shows that the cluster is being upgraded.
+		o.next.Origin, o.isChanged = originAdded, true
+	case envelope.ReceiverDiskId == 0:
 	case envelope.ReceiverDiskId != o.next.DiskID:
 		o.next.Origin, o.isChanged = originAdded, true
 	case envelope.DiskOrigin == originOriginal:
