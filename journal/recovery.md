@@ -47,4 +47,4 @@ Five nodes with two terms did not finish in seven minutes. [Joint consensus](mem
 
 ## Not done
 
-A snapshot is always the whole partition, even if the replica lacks only a few seconds. With five replicas, a restarted one still waits for all four others, though the remaining majority keeps serving.
+A snapshot is always the whole partition, even if the replica lacks only a few seconds. The wait for a dead peer was [removed later](exclusion.md).
