@@ -23,6 +23,7 @@ type storeKey struct {
 type storeState struct {
 	head  headRecord
 	index memoryIndex
+	ids   idIndex
 	spans spanProgress
 }
 
@@ -104,7 +105,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	if store.isRemoved.Load() {
 		return
 	}
-	size := activeStoreSize + store.index.estimateSize()
+	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize()
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
 	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
 		store.isQueued = true
@@ -177,6 +178,13 @@ func (a *activeStores) isOverdue(options *Options) bool {
 		len(a.byAge) > 0 && a.now.Sub(a.byAge[0].activationTime) >= options.ActivePeriod+options.ActivePeriod/overdueDivisor
 }
 
+// hasRoomForCaches reports whether a store may take memory that only speeds up lookups.
+func (a *activeStores) hasRoomForCaches(options *Options) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.size < options.MaxActiveSize/2
+}
+
 // findExpired returns the oldest store if it is due for release, or nil.
 func (a *activeStores) findExpired(options *Options) *activeStore {
 	a.mutex.Lock()
@@ -195,6 +203,16 @@ func (a *activeStores) isInUse(writeTime time.Time, options *Options) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.size <= options.MaxActiveSize && a.now.Sub(writeTime) < options.ActivePeriod/2
+}
+
+// shouldRetain keeps a compacted store for as long as its leader may accept an event without a lookup.
+// Otherwise that event's Apply would need a read, for which its whole partition would wait.
+func (a *activeStores) shouldRetain(writeTime time.Time, options *Options) bool {
+	const retainedPeriodCount, sizeDivisor = 4, 4
+	isInUse := a.isInUse(writeTime, options)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return isInUse || a.size <= options.MaxActiveSize/sizeDivisor && a.now.Sub(writeTime) < retainedPeriodCount*options.ActivePeriod
 }
 
 // renewOldest starts a new active period for the result of findExpired.
@@ -226,7 +244,15 @@ func (db *DB) scheduleDirtyStores(space space) error {
 
 // isIndexDue requires s.mutex.
 func (s *activeStore) isIndexDue(options *Options) bool {
-	return s.head.Seq-s.head.indexedSeq >= uint64(options.IndexFlushEventCount)
+	return s.head.Seq-s.getIndexedSeq() >= uint64(options.IndexFlushEventCount)
+}
+
+// getIndexedSeq returns the event up to which the engine has both parts of the deduplication index.
+func (s *storeState) getIndexedSeq() uint64 {
+	if s.ids.isUsed {
+		return min(s.head.indexedSeq, s.ids.indexedSeq)
+	}
+	return s.head.indexedSeq
 }
 
 // writeHead keeps the key in tableDirty equal to isDirty. It requires s.mutex.

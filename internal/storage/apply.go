@@ -242,11 +242,14 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 	buffer, isDue := a.db.getBuffer(store.space.group), false
 	buffer.addStore(store)
 	for index := range events {
-		if event := &events[index]; event.hasCounter && event.seq > 0 {
-			store.index.addPending(event)
-		} else {
-			store.index.writeOutcome(a.batch, event)
+		switch event := &events[index]; {
+		case event.seq == 0:
+			store.index.writeTombstone(a.batch, event)
 			isDue = true
+		case event.hasCounter:
+			store.index.addPending(event)
+		default:
+			isDue = store.addPendingID(a.batch, event) || isDue
 		}
 	}
 	if isDue {
@@ -263,11 +266,12 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 func (a *application) deleteStore(store *activeStore) {
 	a.db.getBuffer(store.space.group).addStore(store)
 	a.dueGroups = append(a.dueGroups, store.space.group)
-	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark, tableConflict} {
+	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark, tableConflict, tableID} {
 		a.batch.deletePrefix(store.space.buildKey(table, store.id))
 	}
 	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty}
 	store.index, store.buffered = memoryIndex{reader: store.index.reader, storeID: store.id}, nil
+	store.ids = idIndex{}
 	store.resetCount++
 }
 

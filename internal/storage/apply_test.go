@@ -216,7 +216,7 @@ func TestReadsDuringWritesAndMaintenance(t *testing.T) {
 	for round := range 2000 {
 		confirmedSeq.Store(appendEvents(t, db, "store", 1+round%5).Seq)
 		if round%200 == 0 {
-			installChunks(t, db, testGroup, readChunks(t, db))
+			installChunks(t, db, readChunks(t, db))
 		}
 	}
 	isDone.Store(true)

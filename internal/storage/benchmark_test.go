@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/lookup"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
@@ -109,7 +111,7 @@ func measure(b *testing.B, name string, operationCount int, run func()) {
 }
 
 func (n *benchmarkNode) reportTableSizes(eventCount int) {
-	for name, tables := range map[string][]byte{"log-B/event": {tableSegment}, "index-B/event": {tableOutcome, tablePage, tableWatermark}} {
+	for name, tables := range map[string][]byte{"log-B/event": {tableSegment}, "index-B/event": {tableOutcome, tablePage, tableWatermark}, "keys-B/event": {tableConflict}} {
 		size := 0
 		for group := range n.lastIndexes {
 			for _, table := range tables {
@@ -278,4 +280,34 @@ func BenchmarkFootprint(b *testing.B) {
 			node.reportTableSizes(storeCount * eventsPerStore)
 		})
 	}
+}
+
+// BenchmarkConflictLookups checks unused keys against a depot's whole log, without and with its conflict index.
+func BenchmarkConflictLookups(b *testing.B) {
+	const eventCount = 5_000_000
+	node := newBenchmarkNode(b)
+	for blocks := range slices.Chunk(generateDepotBlocks(b, eventCount), 8) {
+		var commits []StoreCommit
+		for _, block := range blocks {
+			commits = append(commits, StoreCommit{"depot", eventlog.Commit{Block: block}})
+		}
+		node.replicate(commits)
+	}
+	measureLookups := func(name string, batchCount, queryCount int) {
+		measure(b, name, batchCount, func() {
+			for range batchCount {
+				batch := lookup.Batch{Conflicts: make([]lookup.ConflictQuery, queryCount)}
+				for index := range batch.Conflicts {
+					batch.Conflicts[index] = lookup.ConflictQuery{Keys: []string{fmt.Sprint("unused/", rand.Uint64())}, UntilSeq: eventCount}
+				}
+				require.NoError(b, node.RunLookup(0, "depot", &batch))
+				require.Zero(b, batch.Conflicts[0].ConflictSeq)
+			}
+		})
+	}
+	measureLookups("scan", 1, 1)
+	measure(b, "index", eventCount, func() { maintainFully(b, node.DB, startTime) })
+	measureLookups("1-key", 200, 1)
+	measureLookups("1000-keys", 20, 1000)
+	node.reportTableSizes(eventCount)
 }

@@ -83,9 +83,9 @@ func (db *DB) indexDueSpan(store *activeStore) (isIndexed bool, err error) {
 
 // indexSpan adds the span after start to the conflict index. It reads without holding a lock.
 func (db *DB) indexSpan(store *activeStore, start spanProgress) error {
-	end, lastSeqs := start, map[uint64]uint64{}
+	end, lastSeqs, blocks := start, map[uint64]uint64{}, blockReader{db: db, group: store.space.group, storeID: store.id}
 	for end.logSize < start.logSize+uint64(db.options.SpanSize) {
-		block, err := db.readBlock(store.space.group, store.id, end.seq)
+		block, err := blocks.readBlock(end.seq)
 		if err == nil && block.Start.Seq < end.seq {
 			block, err = block.SliceAfter(end.seq)
 		}
@@ -207,9 +207,9 @@ func (c *conflictSearch) searchPage(page []byte, endSeq uint64, hashes []uint64)
 }
 
 func (c *conflictSearch) searchLog(interval seqInterval) error {
-	writes := map[uint64][]uint64{}
+	writes, blocks := map[uint64][]uint64{}, blockReader{db: c.db, group: c.group, storeID: c.storeID}
 	for afterSeq := max(interval.afterSeq, c.afterSeq); afterSeq < min(interval.untilSeq, c.untilSeq); clear(writes) {
-		block, err := c.db.readBlock(c.group, c.storeID, afterSeq)
+		block, err := blocks.readBlock(afterSeq)
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,10 @@ import (
 )
 
 // FormatVersion is the version of the keys and values that this package writes.
-const FormatVersion = 2
+const FormatVersion = 3
+
+// minFormatVersion lacks only tables, so its data needs no migration.
+const minFormatVersion = 2
 
 // ErrUnsupportedVersion marks data that another version of the program wrote.
 var ErrUnsupportedVersion = errors.New("unsupported format version")
@@ -65,7 +68,7 @@ type Options struct {
 	// the log that a lookup reads. The default is 4 MiB.
 	SpanSize int
 	// ActivePeriod is the time from a store's first use until Maintain compacts its
-	// tail and releases its memory. A store that is still being written gets up to four
+	// tail and may release its memory. A store that is still being written gets up to four
 	// periods. The default is 30 s.
 	ActivePeriod time.Duration
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
@@ -160,13 +163,14 @@ func (db *DB) checkFormat() error {
 	if err != nil {
 		return err
 	}
-	if value == nil {
+	switch version, _ := binary.Uvarint(value); {
+	case version == FormatVersion:
+		return nil
+	case value == nil || version == minFormatVersion:
 		return db.writeSynced(key, binary.AppendUvarint(nil, FormatVersion))
+	default:
+		return fmt.Errorf("data has format version %d, expected %d to %d: %w", version, minFormatVersion, FormatVersion, ErrUnsupportedVersion)
 	}
-	if version, _ := binary.Uvarint(value); version != FormatVersion {
-		return fmt.Errorf("data has format version %d, expected %d: %w", version, FormatVersion, ErrUnsupportedVersion)
-	}
-	return nil
 }
 
 // recoverGroups loads the generations, deletes unfinished installations and

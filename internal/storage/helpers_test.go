@@ -121,8 +121,8 @@ func stageChunks(t testing.TB, db *DB, group uint64, chunks [][]byte) *Installer
 	return installer
 }
 
-func installChunks(t testing.TB, db *DB, group uint64, chunks [][]byte) {
-	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: group, Install: stageChunks(t, db, group, chunks)}}, true))
+func installChunks(t testing.TB, db *DB, chunks [][]byte) {
+	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, db, testGroup, chunks)}}, true))
 }
 
 func listKeys(t testing.TB, reader kv.Reader, prefix []byte) (keys []string) {

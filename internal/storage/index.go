@@ -59,7 +59,7 @@ func (s *source) findPending(counter uint64) (index int, isFound bool) {
 
 // memoryIndex is the deduplication index of one store. It keeps the outcomes of
 // recent events with counters in memory, because the log can restore them, and
-// writes them to pages in bulk. Other outcomes get one key each at once.
+// writes them to pages in bulk. Tombstones get one key each at once, and idIndex has the other events.
 type memoryIndex struct {
 	reader  stateReader
 	storeID string
@@ -168,7 +168,7 @@ func scanPage(page []byte, lowByte int) (seq uint64, isFound bool, err error) {
 	return seq, false, nil
 }
 
-// resolveSources loads what addPending and writeOutcome need.
+// resolveSources loads what addPending and writeTombstone need.
 func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
 	for index := range events {
 		if event := &events[index]; event.hasCounter {
@@ -184,8 +184,7 @@ func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
 	return nil
 }
 
-// writeOutcome stores a tombstone or an event whose ID has no counter.
-func (m *memoryIndex) writeOutcome(batch *batch, event *indexedEvent) {
+func (m *memoryIndex) writeTombstone(batch *batch, event *indexedEvent) {
 	batch.set(m.buildOutcomeKey(event.key), appendUints(nil, event.seq))
 	if event.hasCounter {
 		m.raiseWatermark(batch, event.source, event.counter)

@@ -36,6 +36,7 @@ const (
 	tableConfState = 'c'
 	tableDirty     = 'd' // store
 	tableHead      = 'h' // store
+	tableID        = 'i' // store; or store, node number
 	tableConflict  = 'k' // store; or store, shard, last sequence number
 	tableSegment   = 'l' // store, last sequence number
 	tableOutcome   = 'o' // store, client, event ID

@@ -26,7 +26,12 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 		return err
 	}
 	s.head, s.index = head, memoryIndex{reader: reader, storeID: storeID, isDiskEmpty: head.indexedSeq == 0 && head.TombstoneCount == 0}
-	for seq := head.indexedSeq; seq < head.Seq; {
+	if s.ids = (idIndex{}); head.Seq > 0 {
+		if s.ids, err = reader.readIDIndex(storeID); err != nil {
+			return err
+		}
+	}
+	for seq := s.getIndexedSeq(); seq < head.Seq; {
 		blocks, err := reader.readBlocks(storeID, seq, eventlog.TargetBlockSize)
 		if err != nil {
 			return err
@@ -43,9 +48,10 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 				return err
 			}
 			for _, event := range events {
-				// Apply has stored the events whose IDs have no counter.
 				if event.hasCounter && event.seq > head.indexedSeq {
 					s.index.addPending(&event)
+				} else if !event.hasCounter && s.ids.isUsed && event.seq > s.ids.indexedSeq {
+					s.ids.pending = append(s.ids.pending, idEntry{hashEventKey(event.key), event.seq})
 				}
 			}
 			seq = block.End.Seq

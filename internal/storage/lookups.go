@@ -27,18 +27,26 @@ func ignoreRemoval(err error) error {
 // progress. It also loads what Apply needs for the events, and delays no Apply while it reads.
 func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) (err error) {
 	if len(batch.Events) > 0 {
-		if err = db.findOutcomes(group, storeID, batch.Events); err == nil {
-			err = db.hashRecords(group, storeID, batch.Events)
+		var candidates []loggedQuery
+		if candidates, err = db.findOutcomes(group, storeID, batch.Events); err == nil {
+			err = db.readRecords(group, storeID, batch.Events, candidates)
 		}
 	}
 	if err == nil && len(batch.Conflicts) > 0 {
 		err = db.findConflicts(group, storeID, batch.Conflicts)
 	}
 	if err != nil {
+		// A deletion between two reads looks like damage.
+		if head, _ := db.ReadHead(group, storeID); head.IsDeleted {
+			err = errStoreRemoved
+		}
 		return wrapGroupError(group, fmt.Errorf("look up %d event IDs and %d scopes in store %q: %w", len(batch.Events), len(batch.Conflicts), storeID, err))
 	}
 	return nil
 }
+
+// queriesPerSeek is the number of absent keys that cost as much as finding that their table is empty.
+const queriesPerSeek = 256
 
 // storedQuery is a query whose answer may be under key.
 type storedQuery struct {
@@ -46,7 +54,8 @@ type storedQuery struct {
 	query *lookup.EventQuery
 }
 
-func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQuery) error {
+// findOutcomes leaves the IDs that are indexed by their hashes to readRecords.
+func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQuery) (candidates []loggedQuery, _ error) {
 	events := make([]indexedEvent, len(queries))
 	for index := range queries {
 		events[index] = newIndexedEvent(queries[index].Key, 0)
@@ -55,7 +64,7 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 	defer db.generationMutex.RUnlock()
 	store, err := db.lockLoadedStore(db.getSpace(group), storeID, events)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for index := range events {
 		if event, query := &events[index], &queries[index]; event.hasCounter {
@@ -66,13 +75,19 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 			}
 		}
 	}
+	search := store.ids.startSearch(events, queries, &db.options)
 	store.mutex.Unlock()
 	// An outcome leaves the memory only once it is in the engine.
 	keys := memoryIndex{reader: stateReader{space: store.space}, storeID: storeID}
+	hasOutcomeKeys := true
+	if prefix := store.space.buildKey(tableOutcome, storeID); len(queries) >= queriesPerSeek {
+		lastKey, _, err := db.engine.GetLast(prefix, prefixEnd(prefix))
+		hasOutcomeKeys = lastKey != nil || err != nil
+	}
 	var stored []storedQuery
 	for index := range events {
 		event, query := &events[index], &queries[index]
-		if query.IsFound || event.hasCounter && event.counter >= query.CounterLimit {
+		if query.IsFound || event.hasCounter && event.counter >= query.CounterLimit || !event.hasCounter && !hasOutcomeKeys {
 			continue
 		}
 		if stored = append(stored, storedQuery{keys.buildOutcomeKey(query.Key), query}); event.hasCounter {
@@ -80,9 +95,12 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 		}
 	}
 	if err := db.readOutcomes(stored); err != nil {
-		return err
+		return nil, err
 	}
-	return db.findRefusals(&keys, queries)
+	if err := db.findRefusals(&keys, queries); err != nil {
+		return nil, err
+	}
+	return db.finishSearch(store, search)
 }
 
 func (db *DB) readOutcomes(stored []storedQuery) error {
@@ -113,23 +131,25 @@ func (db *DB) readOutcomes(stored []storedQuery) error {
 	})
 }
 
-// hashRecords reads each block that has a duplicate once.
-func (db *DB) hashRecords(group uint64, storeID string, queries []lookup.EventQuery) error {
-	var rest []*lookup.EventQuery
+// readRecords answers the queries of candidates whose event has their key, and sets the record hashes of all queries.
+func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQuery, candidates []loggedQuery) error {
+	rest, blocks := candidates, blockReader{db: db, group: group, storeID: storeID}
 	for index := range queries {
 		if query := &queries[index]; query.NeedsRecordHash && query.Outcome.Seq > 0 {
-			rest = append(rest, query)
+			rest = append(rest, loggedQuery{query.Outcome.Seq, query})
 		}
 	}
-	slices.SortFunc(rest, func(a, b *lookup.EventQuery) int { return cmp.Compare(a.Outcome.Seq, b.Outcome.Seq) })
+	slices.SortFunc(rest, func(a, b loggedQuery) int { return cmp.Compare(a.seq, b.seq) })
 	for len(rest) > 0 {
-		block, err := db.readBlock(group, storeID, rest[0].Outcome.Seq-1)
+		block, err := blocks.readBlock(rest[0].seq - 1)
 		if err != nil {
 			return err
 		}
 		err = visitRecords(block, func(record *eventlog.Record) {
-			for ; len(rest) > 0 && rest[0].Outcome.Seq == record.Seq; rest = rest[1:] {
-				rest[0].RecordHash = xxh3.Hash128(record.Bytes)
+			for ; len(rest) > 0 && rest[0].seq == record.Seq; rest = rest[1:] {
+				if query := rest[0].query; query.Key == record.Key() {
+					query.IsFound, query.Outcome.Seq, query.RecordHash = true, record.Seq, xxh3.Hash128(record.Bytes)
+				}
 			}
 		})
 		if err != nil {
@@ -139,17 +159,39 @@ func (db *DB) hashRecords(group uint64, storeID string, queries []lookup.EventQu
 	return nil
 }
 
+// blockReader reads blocks in ascending order. It reads ahead while they are consecutive, because
+// a seek costs more than a block.
+type blockReader struct {
+	db       *DB
+	group    uint64
+	storeID  string
+	blocks   []eventlog.Block
+	readSize int
+}
+
+const maxReadAheadSize = 512 << 10
+
 // readBlock returns the block with event afterSeq+1, which must have been applied.
-func (db *DB) readBlock(group uint64, storeID string, afterSeq uint64) (eventlog.Block, error) {
-	blocks, err := db.ReadBlocks(group, storeID, afterSeq, 1)
-	if err != nil {
-		return eventlog.Block{}, err
-	} else if len(blocks) > 0 {
-		return blocks[0], nil
+func (r *blockReader) readBlock(afterSeq uint64) (_ eventlog.Block, err error) {
+	for len(r.blocks) > 1 && r.blocks[0].End.Seq <= afterSeq {
+		r.blocks = r.blocks[1:]
 	}
-	head, err := db.ReadHead(group, storeID)
+	switch {
+	case len(r.blocks) == 0 || r.blocks[0].End.Seq < afterSeq:
+		r.readSize = 1
+	case r.blocks[0].End.Seq == afterSeq:
+		r.readSize = min(4*(r.readSize+len(r.blocks[0].Data)), maxReadAheadSize)
+	default:
+		return r.blocks[0], nil
+	}
+	if r.blocks, err = r.db.ReadBlocks(r.group, r.storeID, afterSeq, r.readSize); err != nil {
+		return eventlog.Block{}, err
+	} else if len(r.blocks) > 0 {
+		return r.blocks[0], nil
+	}
+	head, err := r.db.ReadHead(r.group, r.storeID)
 	if head.Seq > afterSeq {
-		err = wrapGroupError(group, newMissingEventsError(storeID, afterSeq, head.Seq))
+		err = wrapGroupError(r.group, newMissingEventsError(r.storeID, afterSeq, head.Seq))
 	}
 	return eventlog.Block{}, cmp.Or(err, errStoreRemoved)
 }

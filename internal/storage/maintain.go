@@ -87,6 +87,9 @@ func (db *DB) maintainStore(store *activeStore) error {
 	if !isDue {
 		return nil
 	}
+	if err := db.flushIDs(store); err != nil {
+		return err
+	}
 	pages := store.prefetchPages()
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
@@ -101,7 +104,7 @@ func (s *activeStore) flushIndex(batch *batch, pages map[string][]byte, isDirty 
 }
 
 // expireStore renews a store that is in use, or seals a block or indexes a span if it can.
-// Otherwise it releases the store, or renews it if it changed during its compaction.
+// Otherwise it releases the store, or renews it if it was written recently.
 func (db *DB) expireStore(store *activeStore) error {
 	db.stateMutex.Lock()
 	// Releasing and loading a store reads and writes about twenty keys, whatever it received meanwhile.
@@ -124,6 +127,9 @@ func (db *DB) expireStore(store *activeStore) error {
 	if (isSealed || isIndexed) && err == nil {
 		return nil
 	}
+	if err == nil {
+		err = db.flushIDs(store)
+	}
 	pages := store.prefetchPages()
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
@@ -136,7 +142,7 @@ func (db *DB) expireStore(store *activeStore) error {
 		isClean = store.head.Seq == compactedSeq
 		return store.flushIndex(batch, pages, !isClean)
 	}))
-	if (isClean || err != nil) && !store.isBuffered {
+	if (isClean && !db.active.shouldRetain(store.writeTime, &db.options) || err != nil) && !store.isBuffered {
 		// The mutex waits for lookups, which could otherwise read a half-applied deletion.
 		store.mutex.Lock()
 		db.active.remove(store)

@@ -183,7 +183,7 @@ func (m *model) run() Digest {
 		case action < 98:
 			m.restart()
 		default:
-			installChunks(m.t, m.db, testGroup, readChunks(m.t, m.db))
+			installChunks(m.t, m.db, readChunks(m.t, m.db))
 		}
 		m.checkStore(modelStoreIDs[m.random.IntN(len(modelStoreIDs))])
 	}

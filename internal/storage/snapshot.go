@@ -67,7 +67,14 @@ func (s *Snapshot) Next() ([]byte, error) {
 	if s.nextKey == nil {
 		return nil, io.EOF
 	}
-	chunk := appendUints(nil, FormatVersion, s.Applied.Index, s.Applied.Term, s.previousChecksum)
+	// A node of the older version can install every state without an ID trie. With one, it would miss duplicates.
+	prefix, version := s.reader.space.buildKey(tableID), uint64(FormatVersion)
+	if key, _, err := s.view.GetLast(prefix, prefixEnd(prefix)); err != nil {
+		return nil, s.wrapError(err)
+	} else if key == nil {
+		version = minFormatVersion
+	}
+	chunk := appendUints(nil, version, s.Applied.Index, s.Applied.Term, s.previousChecksum)
 	headerSize := len(chunk)
 	var nextKey []byte
 	err := scanValues(s.view, s.nextKey, prefixEnd(s.reader.space.buildPrefix(0)), func(key, value []byte) (bool, error) {
@@ -204,7 +211,7 @@ func decodeChunk(chunk []byte, space space, batch *batch) (header chunkHeader, c
 		return header, 0, false, fmt.Errorf("chunk of %d bytes has a wrong checksum: %w", len(chunk), eventlog.ErrCorrupt)
 	}
 	decoder := decoder{data: payload}
-	if version := decoder.readUint(); version != FormatVersion {
+	if version := decoder.readUint(); version < minFormatVersion || version > FormatVersion {
 		return header, 0, false, fmt.Errorf("chunk has format version %d, expected %d: %w", version, FormatVersion, ErrUnsupportedVersion)
 	}
 	header = chunkHeader{EntryID{decoder.readUint(), decoder.readUint()}, decoder.readUint()}

@@ -118,6 +118,10 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 	if err != nil {
 		return err
 	}
+	ids, err := firstSnapshot.reader.readIDIndex(storeID)
+	if err != nil {
+		return err
+	}
 	var index memoryIndex
 	for indexSnapshot := (*Snapshot)(nil); actual.Seq < head.Seq; {
 		reader := v.snapshot.reader
@@ -139,7 +143,7 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 			if block.Start != actual.Cursor {
 				return fmt.Errorf("block starts at %+v, expected %+v: %w", block.Start, actual.Cursor, eventlog.ErrCorrupt)
 			}
-			if err := verifyIndex(&index, block, head.indexedSeq); err != nil {
+			if err := verifyIndex(&index, block, head.indexedSeq, &ids); err != nil {
 				return err
 			}
 			actual.Cursor, actual.LogSize = block.End, actual.LogSize+uint64(block.PlainSize)
@@ -191,12 +195,26 @@ func (r cachedReader) Get(key []byte) ([]byte, bool, error) {
 	return value, isFound, err
 }
 
-func verifyIndex(index *memoryIndex, block eventlog.Block, indexedSeq uint64) error {
+func verifyIndex(index *memoryIndex, block eventlog.Block, indexedSeq uint64, ids *idIndex) error {
 	events, err := appendIndexedEvents(nil, block)
 	if err != nil {
 		return err
 	}
+	var hashes []uint64
 	for _, event := range events {
+		if !event.hasCounter && event.seq <= ids.indexedSeq {
+			hashes = append(hashes, hashEventKey(event.key))
+		}
+	}
+	slices.Sort(hashes)
+	isInTrie := map[idEntry]bool{}
+	if err := (idTrie{index.reader, index.storeID}).findEntries(hashes, func(entry idEntry) { isInTrie[entry] = true }); err != nil {
+		return err
+	}
+	for _, event := range events {
+		if !event.hasCounter && ids.isUsed && (event.seq > ids.indexedSeq || isInTrie[idEntry{hashEventKey(event.key), event.seq}]) {
+			continue
+		}
 		if event.hasCounter && event.seq > indexedSeq {
 			continue
 		}

@@ -143,7 +143,7 @@ func TestPacedVerifyReportsOnlyDamage(t *testing.T) {
 		"replaced replica": {change: func(t *testing.T, db *DB, _ kv.Engine) {
 			source := openDB(t, kv.NewMemory(), smallOptions)
 			appendEvents(t, source, "a", 10)
-			installChunks(t, db, testGroup, readChunks(t, source))
+			installChunks(t, db, readChunks(t, source))
 		}},
 		"lost segment": {expectedErr: eventlog.ErrCorrupt, change: func(t *testing.T, db *DB, engine kv.Engine) {
 			var batch kv.Batch

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -40,11 +41,14 @@ func BenchmarkEventIDs(b *testing.B) {
 				for index := range writerCount {
 					writers.Go(func() {
 						event := eventlog.Event{ClientID: fmt.Sprint("device-", index), Type: "noted", ConflictKeys: eventlog.Scope{}}
+						// An event has about the plain and the compressed size of a depot's.
+						random, serial := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, index, endCounter))), [100]byte{}
 						for lastCounter.Load() < endCounter {
 							var records []byte
 							for counter := lastCounter.Add(pushEventCount) - pushEventCount; len(records) == 0 || counter%pushEventCount != 0; counter++ {
 								event.ID = formatID(counter)
-								event.Data = fmt.Appendf(event.Data[:0], `{"job":%d,"serial":"%x","note":%200q}`, rand.IntN(20_000), rand.Uint64(), "text")
+								_, _ = random.Read(serial[:]) // It never fails.
+								event.Data = fmt.Appendf(event.Data[:0], `{"serial":"%x","note":%150q}`, serial[:], "text")
 								records = eventlog.AppendRecord(records, &event)
 							}
 							result, err := leader.StartAppend(b.Context(), testStoreID, sequencer.AppendRequest{Records: records})()

@@ -31,7 +31,7 @@ func newMetrics(n *Node) *metrics {
 			Name: "lineal_loop_turn_seconds", Help: "Duration of the node loop's turns. The rate of the sum is the loop's utilization.", Buckets: buckets,
 		}),
 		diskTaskDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "lineal_disk_task_seconds", Help: "Duration of replication's disk tasks, including fsync, by lane.", Buckets: buckets,
+			Name: "lineal_disk_task_seconds", Help: "Duration of disk tasks, including fsync, by lane.", Buckets: buckets,
 		}, []string{"lane"}),
 		damageCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lineal_damaged_reads_total", Help: "Reads that found damaged data on this node's disk.",

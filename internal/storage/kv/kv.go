@@ -36,6 +36,9 @@ type Reader interface {
 	// consistent state, until visit returns false or an error. The arguments of
 	// visit are valid only during the call, and visit must not use the engine.
 	Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error
+	// GetSorted calls visit, as Scan does, for each of keys that exists. They must be in ascending
+	// order and not transient. It is much faster than Get for keys that are absent.
+	GetSorted(keys [][]byte, visit func(index int, value []byte) error) error
 	// GetLast returns a copy of the greatest key in [start, end) and its value, or a nil key.
 	GetLast(start, end []byte) (key, value []byte, err error)
 }
@@ -49,9 +52,6 @@ type View interface {
 // Engine is an ordered key-value store.
 type Engine interface {
 	View
-	// GetSorted calls visit, as Scan does, for each of keys that exists. They must be in ascending
-	// order and not transient. It is much faster than Get for keys that are absent.
-	GetSorted(keys [][]byte, visit func(index int, value []byte) error) error
 	// NewView returns the current state.
 	NewView() (View, error)
 	// Write applies batch. If shouldSync, it and every earlier batch are durable on return.

@@ -113,7 +113,7 @@ func (m *Memory) Get(key []byte) ([]byte, bool, error) {
 	return slices.Clone(found.value), isFound, nil
 }
 
-// GetSorted implements Engine.
+// GetSorted implements Reader.
 func (m *Memory) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
 	for index, key := range keys {
 		if value, isFound, _ := m.Get(key); isFound {

@@ -115,6 +115,11 @@ func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	return p.stored.Get(key)
 }
 
+// GetSorted implements kv.Reader.
+func (p *Pebble) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
+	return p.stored.GetSorted(keys, visit)
+}
+
 // Scan implements kv.Reader.
 func (p *Pebble) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
 	if err := p.spillRange(start, end); err != nil {

@@ -67,13 +67,13 @@ func (r pebbleReader) GetLast(start, end []byte) (key, value []byte, err error) 
 	return key, value, err
 }
 
-// GetSorted implements kv.Engine. Unlike Get, it opens each table once and uses the Bloom filters of the last level.
-func (p *Pebble) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
+// GetSorted implements kv.Reader. Unlike Get, it opens each table once and uses the Bloom filters of the last level.
+func (r pebbleReader) GetSorted(keys [][]byte, visit func(index int, value []byte) error) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	options := pebble.IterOptions{LowerBound: keys[0], UpperBound: buildSuccessor(keys[len(keys)-1]), UseL6Filters: true}
-	return p.stored.iterate(options, func(iterator *pebble.Iterator) error {
+	return r.iterate(options, func(iterator *pebble.Iterator) error {
 		for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
 			if !iterator.SeekPrefixGE(keys[index]) {
 				continue
