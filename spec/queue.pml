@@ -129,11 +129,22 @@ inline checkBlocked(e, end) {
 	}
 }
 
-inline admit(e) {
-	isCurrent = !isSpeculative[e] && baseSeq[e] >= horizonSeq;
-	for (i : baseSeq[e] .. logLength - 1) {
+/* Sets isCurrent if e depends on nothing from log[start] to before log[end]. */
+inline checkLog(e, start, end) {
+	isCurrent = 1;
+	for (i : start .. end - 1) {
 		isCurrent = isCurrent && ((version[log[i]] & DROPPED) || !dependsOn(scope[e], scopeOf(version[log[i]])))
 	}
+}
+
+/* The leader remembers the scopes after horizonSeq. A lookup advances baseSeq over older ones. */
+inline admit(e) {
+	position = (baseSeq[e] > horizonSeq -> baseSeq[e] : horizonSeq);
+	checkLog(e, position, logLength);
+	isCurrent = isCurrent && !isSpeculative[e];
+#ifndef IGNORE_HORIZON
+	isCurrent = isCurrent && baseSeq[e] >= horizonSeq;
+#endif
 	isCurrent = isCurrent || scope[e] == EMPTY;
 	checkBlocked(e, queueLength);
 	if
@@ -193,6 +204,7 @@ proctype device(byte e) {
 end:
 	do
 	:: d_step { state[e] == UNSENT -> push(e) }
+	:: d_step { state[e] == PUSHED && baseSeq[e] < horizonSeq -> checkLog(e, baseSeq[e], head); baseSeq[e] = (isCurrent -> head : baseSeq[e]) }
 	:: d_step { state[e] == PUSHED -> state[e] = WAITING; admit(e) }
 	:: d_step { state[e] == WAITING && !hasReplay[e] -> admit(e) }
 	:: atomic {
@@ -257,6 +269,8 @@ init {
 	}
 	do
 	:: d_step { head < logLength -> state[log[head]] = CONFIRMED; removeFromQueue(log[head]); head++ }
+	/* The memory limit makes the leader forget scopes, also after a lookup. */
+	:: d_step { horizonSeq < logLength && (state[0] == PUSHED || state[1] == PUSHED || state[2] == PUSHED) -> horizonSeq = logLength }
 	/* A leader change keeps any prefix of the proposals and loses the soft state. */
 	:: atomic {
 		failoverCount == 0 && head < N -> failoverCount++;

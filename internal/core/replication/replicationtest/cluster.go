@@ -69,6 +69,8 @@ type Node struct {
 	DB        *storage.DB
 	// SyncDelay is the mean duration of a synced write.
 	SyncDelay time.Duration
+	// LoadDelay is added to the mean duration of the next task of a load lane.
+	LoadDelay time.Duration
 	// ClockOffset is added to the time that the node sees.
 	ClockOffset time.Duration
 	// ExpectedError, if set, stops the node when its Host reports it. Any other error fails the test.
@@ -289,6 +291,8 @@ func (n *Node) flush() {
 		delay := 200 * time.Microsecond
 		if task.ShouldSync {
 			delay = n.SyncDelay
+		} else if task.Lane >= replication.FirstLoadLane {
+			delay, n.LoadDelay = delay+n.LoadDelay, 0
 		}
 		n.scheduleTimer(delay/2+c.DrawDuration(delay), func() {
 			n.disk.Run(task)
