@@ -443,6 +443,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Heartbeat
 	//	*ServerMessage_Error
 	//	*ServerMessage_TokenAccepted
+	//	*ServerMessage_Acknowledgement
 	//	*ServerMessage_Marks
 	//	*ServerMessage_Move
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
@@ -568,6 +569,15 @@ func (x *ServerMessage) GetTokenAccepted() *TokenAccepted {
 	return nil
 }
 
+func (x *ServerMessage) GetAcknowledgement() *Acknowledgement {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Acknowledgement); ok {
+			return x.Acknowledgement
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetMarks() *Marks {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_Marks); ok {
@@ -626,6 +636,10 @@ type ServerMessage_TokenAccepted struct {
 	TokenAccepted *TokenAccepted `protobuf:"bytes,9,opt,name=token_accepted,json=tokenAccepted,proto3,oneof"`
 }
 
+type ServerMessage_Acknowledgement struct {
+	Acknowledgement *Acknowledgement `protobuf:"bytes,11,opt,name=acknowledgement,proto3,oneof"`
+}
+
 type ServerMessage_Marks struct {
 	Marks *Marks `protobuf:"bytes,14,opt,name=marks,proto3,oneof"`
 }
@@ -651,6 +665,8 @@ func (*ServerMessage_Heartbeat) isServerMessage_Body() {}
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_TokenAccepted) isServerMessage_Body() {}
+
+func (*ServerMessage_Acknowledgement) isServerMessage_Body() {}
 
 func (*ServerMessage_Marks) isServerMessage_Body() {}
 
@@ -1848,6 +1864,9 @@ type Push struct {
 	Versions []*Version `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Whether a replay also saw a queued event of another chain in its scope.
 	IsSpeculative bool `protobuf:"varint,4,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
+	// Whether the connection is not in step. The chain then gets an Acknowledgement for
+	// its outcomes, and offers with term 0. A Push without versions only sets this.
+	IsLagging     bool `protobuf:"varint,5,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1910,23 +1929,85 @@ func (x *Push) GetIsSpeculative() bool {
 	return false
 }
 
+func (x *Push) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+// Reports that the log has the chain's versions before end_index. They no longer count
+// against the chain's limits, and the chain continues on top of them.
+type Acknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	EndIndex      uint64                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Acknowledgement) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 // Asks the device to replay its chain from first_index, once it has reached
 // min_seq in the log and min_revision in the queue of this term.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	MinSeq        uint64                 `protobuf:"varint,5,opt,name=min_seq,json=minSeq,proto3" json:"min_seq,omitempty"`
-	MinRevision   uint64                 `protobuf:"varint,6,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// 0 asks for a replay on the log alone, without the queue.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	FirstIndex    uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	MinSeq        uint64 `protobuf:"varint,5,opt,name=min_seq,json=minSeq,proto3" json:"min_seq,omitempty"`
+	MinRevision   uint64 `protobuf:"varint,6,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2019,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2032,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2007,14 +2088,16 @@ type Replay struct {
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Only the versions that differ from those sent last, with the rest of their
 	// atomic groups, by ascending index.
-	Versions      []*Version `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*Version `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
+	// As in Push.
+	IsLagging     bool `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2109,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2122,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2084,6 +2167,13 @@ func (x *Replay) GetVersions() []*Version {
 	return nil
 }
 
+func (x *Replay) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
 // Ends a chain. The device starts a new one with all its pending events, after
 // it has reached min_seq and retry_after_ms has passed.
 type Restart struct {
@@ -2102,7 +2192,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2204,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2217,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2182,7 +2272,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2284,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2297,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2237,7 +2327,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2339,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2352,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2307,7 +2397,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	" \x01(\v2\x15.lineal.v1.StructuredH\x00R\n" +
 	"structured\x12+\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x99\x04\n" +
+	"\x04body\"\xe1\x04\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -2317,7 +2407,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\adropped\x18\x06 \x01(\v2\x12.lineal.v1.DroppedH\x00R\adropped\x124\n" +
 	"\theartbeat\x18\a \x01(\v2\x14.lineal.v1.HeartbeatH\x00R\theartbeat\x12(\n" +
 	"\x05error\x18\b \x01(\v2\x10.lineal.v1.ErrorH\x00R\x05error\x12A\n" +
-	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12(\n" +
+	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12F\n" +
+	"\x0facknowledgement\x18\v \x01(\v2\x1a.lineal.v1.AcknowledgementH\x00R\x0facknowledgement\x12(\n" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04moveB\x06\n" +
 	"\x04body\"?\n" +
@@ -2414,12 +2505,17 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\x8e\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\xad\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
 	"\bversions\x18\x03 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12%\n" +
-	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\"\xa6\x01\n" +
+	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x05 \x01(\bR\tisLagging\"D\n" +
+	"\x0fAcknowledgement\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xa6\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2427,14 +2523,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x12\x17\n" +
 	"\amin_seq\x18\x05 \x01(\x04R\x06minSeq\x12!\n" +
-	"\fmin_revision\x18\x06 \x01(\x04R\vminRevision\"\xbc\x01\n" +
+	"\fmin_revision\x18\x06 \x01(\x04R\vminRevision\"\xdb\x01\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\foffer_number\x18\x03 \x01(\x04R\vofferNumber\x12\x19\n" +
 	"\bbase_seq\x18\x04 \x01(\x04R\abaseSeq\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12.\n" +
-	"\bversions\x18\x06 \x03(\v2\x12.lineal.v1.VersionR\bversions\"\xc2\x01\n" +
+	"\bversions\x18\x06 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\a \x01(\bR\tisLagging\"\xc2\x01\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x17\n" +
 	"\amin_seq\x18\x02 \x01(\x04R\x06minSeq\x12$\n" +
@@ -2482,45 +2580,46 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_lineal_v1_sync_proto_goTypes = []any{
-	(Encoding)(0),          // 0: lineal.v1.Encoding
-	(ChangeKind)(0),        // 1: lineal.v1.ChangeKind
-	(*ClientEnvelope)(nil), // 2: lineal.v1.ClientEnvelope
-	(*ServerEnvelope)(nil), // 3: lineal.v1.ServerEnvelope
-	(*ClientMessage)(nil),  // 4: lineal.v1.ClientMessage
-	(*ServerMessage)(nil),  // 5: lineal.v1.ServerMessage
-	(*Structured)(nil),     // 6: lineal.v1.Structured
-	(*Hello)(nil),          // 7: lineal.v1.Hello
-	(*Welcome)(nil),        // 8: lineal.v1.Welcome
-	(*Report)(nil),         // 9: lineal.v1.Report
-	(*Marks)(nil),          // 10: lineal.v1.Marks
-	(*RefreshToken)(nil),   // 11: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),  // 12: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),      // 13: lineal.v1.Heartbeat
-	(*Pong)(nil),           // 14: lineal.v1.Pong
-	(*Progress)(nil),       // 15: lineal.v1.Progress
-	(*Move)(nil),           // 16: lineal.v1.Move
-	(*Error)(nil),          // 17: lineal.v1.Error
-	(*Block)(nil),          // 18: lineal.v1.Block
-	(*Frame)(nil),          // 19: lineal.v1.Frame
-	(*Update)(nil),         // 20: lineal.v1.Update
-	(*Change)(nil),         // 21: lineal.v1.Change
-	(*Scope)(nil),          // 22: lineal.v1.Scope
-	(*Version)(nil),        // 23: lineal.v1.Version
-	(*Push)(nil),           // 24: lineal.v1.Push
-	(*Offer)(nil),          // 25: lineal.v1.Offer
-	(*Replay)(nil),         // 26: lineal.v1.Replay
-	(*Restart)(nil),        // 27: lineal.v1.Restart
-	(*Duplicate)(nil),      // 28: lineal.v1.Duplicate
-	(*Dropped)(nil),        // 29: lineal.v1.Dropped
+	(Encoding)(0),           // 0: lineal.v1.Encoding
+	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
+	(*ClientEnvelope)(nil),  // 2: lineal.v1.ClientEnvelope
+	(*ServerEnvelope)(nil),  // 3: lineal.v1.ServerEnvelope
+	(*ClientMessage)(nil),   // 4: lineal.v1.ClientMessage
+	(*ServerMessage)(nil),   // 5: lineal.v1.ServerMessage
+	(*Structured)(nil),      // 6: lineal.v1.Structured
+	(*Hello)(nil),           // 7: lineal.v1.Hello
+	(*Welcome)(nil),         // 8: lineal.v1.Welcome
+	(*Report)(nil),          // 9: lineal.v1.Report
+	(*Marks)(nil),           // 10: lineal.v1.Marks
+	(*RefreshToken)(nil),    // 11: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),   // 12: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),       // 13: lineal.v1.Heartbeat
+	(*Pong)(nil),            // 14: lineal.v1.Pong
+	(*Progress)(nil),        // 15: lineal.v1.Progress
+	(*Move)(nil),            // 16: lineal.v1.Move
+	(*Error)(nil),           // 17: lineal.v1.Error
+	(*Block)(nil),           // 18: lineal.v1.Block
+	(*Frame)(nil),           // 19: lineal.v1.Frame
+	(*Update)(nil),          // 20: lineal.v1.Update
+	(*Change)(nil),          // 21: lineal.v1.Change
+	(*Scope)(nil),           // 22: lineal.v1.Scope
+	(*Version)(nil),         // 23: lineal.v1.Version
+	(*Push)(nil),            // 24: lineal.v1.Push
+	(*Acknowledgement)(nil), // 25: lineal.v1.Acknowledgement
+	(*Offer)(nil),           // 26: lineal.v1.Offer
+	(*Replay)(nil),          // 27: lineal.v1.Replay
+	(*Restart)(nil),         // 28: lineal.v1.Restart
+	(*Duplicate)(nil),       // 29: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 30: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
 	24, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	26, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	27, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
 	14, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
 	11, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
 	15, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
@@ -2529,28 +2628,29 @@ var file_lineal_v1_sync_proto_depIdxs = []int32{
 	8,  // 10: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
 	19, // 11: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
 	18, // 12: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	25, // 13: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	27, // 14: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	29, // 15: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	26, // 13: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	28, // 14: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	30, // 15: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
 	13, // 16: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
 	17, // 17: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
 	12, // 18: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	10, // 19: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	16, // 20: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	9,  // 21: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	0,  // 22: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 23: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	21, // 24: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 25: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	22, // 26: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	23, // 27: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	23, // 28: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	28, // 29: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	25, // 19: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	10, // 20: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	16, // 21: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	9,  // 22: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	0,  // 23: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 24: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	21, // 25: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 26: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	22, // 27: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	23, // 28: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	23, // 29: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	29, // 30: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2578,6 +2678,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Heartbeat)(nil),
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_TokenAccepted)(nil),
+		(*ServerMessage_Acknowledgement)(nil),
 		(*ServerMessage_Marks)(nil),
 		(*ServerMessage_Move)(nil),
 	}
@@ -2587,7 +2688,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,7 +168,15 @@ export class Chain {
     const { term, revision } = queue;
     this.#context.send({
       $case: "replay",
-      value: { chain: this.#number, term, offerNumber: offer.number, baseSeq: BigInt(cursorSeq), revision, versions },
+      value: {
+        chain: this.#number,
+        term,
+        offerNumber: offer.number,
+        baseSeq: BigInt(cursorSeq),
+        revision,
+        versions,
+        isLagging: false,
+      },
     });
     return hasUnsent;
   }
@@ -228,7 +236,7 @@ export class Chain {
     if (versions.length === 0) return;
     this.#context.send({
       $case: "push",
-      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative },
+      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative, isLagging: false },
     });
   }
 

@@ -93,6 +93,7 @@ export interface ServerMessage {
     | { $case: "heartbeat"; value: Heartbeat }
     | { $case: "error"; value: Error }
     | { $case: "tokenAccepted"; value: TokenAccepted }
+    | { $case: "acknowledgement"; value: Acknowledgement }
     | { $case: "marks"; value: Marks }
     | { $case: "move"; value: Move }
     | undefined;
@@ -292,6 +293,20 @@ export interface Push {
   versions: Version[];
   /** Whether a replay also saw a queued event of another chain in its scope. */
   isSpeculative: boolean;
+  /**
+   * Whether the connection is not in step. The chain then gets an Acknowledgement for
+   * its outcomes, and offers with term 0. A Push without versions only sets this.
+   */
+  isLagging: boolean;
+}
+
+/**
+ * Reports that the log has the chain's versions before end_index. They no longer count
+ * against the chain's limits, and the chain continues on top of them.
+ */
+export interface Acknowledgement {
+  chain: bigint;
+  endIndex: bigint;
 }
 
 /**
@@ -300,6 +315,7 @@ export interface Push {
  */
 export interface Offer {
   chain: bigint;
+  /** 0 asks for a replay on the log alone, without the queue. */
   term: bigint;
   number: bigint;
   firstIndex: bigint;
@@ -320,6 +336,8 @@ export interface Replay {
    * atomic groups, by ascending index.
    */
   versions: Version[];
+  /** As in Push. */
+  isLagging: boolean;
 }
 
 /**
@@ -601,6 +619,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
       case "tokenAccepted":
         TokenAccepted.encode(message.body.value, writer.uint32(74).fork()).join();
         break;
+      case "acknowledgement":
+        Acknowledgement.encode(message.body.value, writer.uint32(90).fork()).join();
+        break;
       case "marks":
         Marks.encode(message.body.value, writer.uint32(114).fork()).join();
         break;
@@ -694,6 +715,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.body = { $case: "tokenAccepted", value: TokenAccepted.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 11: {
+            if (tag !== 90) {
+              break;
+            }
+
+            message.body = { $case: "acknowledgement", value: Acknowledgement.decode(reader, reader.uint32()) };
             continue;
           }
           case 14: {
@@ -2129,7 +2158,7 @@ export const Version: MessageFns<Version> = {
 };
 
 function createBasePush(): Push {
-  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false };
+  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false };
 }
 
 export const Push: MessageFns<Push> = {
@@ -2151,6 +2180,9 @@ export const Push: MessageFns<Push> = {
     }
     if (message.isSpeculative !== false) {
       writer.uint32(32).bool(message.isSpeculative);
+    }
+    if (message.isLagging !== false) {
+      writer.uint32(40).bool(message.isLagging);
     }
     return writer;
   },
@@ -2198,6 +2230,77 @@ export const Push: MessageFns<Push> = {
             }
 
             message.isSpeculative = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isLagging = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseAcknowledgement(): Acknowledgement {
+  return { chain: 0n, endIndex: 0n };
+}
+
+export const Acknowledgement: MessageFns<Acknowledgement> = {
+  encode(message: Acknowledgement, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.chain !== 0n) {
+      if (BigInt.asUintN(64, message.chain) !== message.chain) {
+        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.chain);
+    }
+    if (message.endIndex !== 0n) {
+      if (BigInt.asUintN(64, message.endIndex) !== message.endIndex) {
+        throw new globalThis.Error("value provided for field message.endIndex of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.endIndex);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Acknowledgement {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseAcknowledgement();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.chain = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.endIndex = reader.uint64() as bigint;
             continue;
           }
         }
@@ -2333,7 +2436,7 @@ export const Offer: MessageFns<Offer> = {
 };
 
 function createBaseReplay(): Replay {
-  return { chain: 0n, term: 0n, offerNumber: 0n, baseSeq: 0n, revision: 0n, versions: [] };
+  return { chain: 0n, term: 0n, offerNumber: 0n, baseSeq: 0n, revision: 0n, versions: [], isLagging: false };
 }
 
 export const Replay: MessageFns<Replay> = {
@@ -2370,6 +2473,9 @@ export const Replay: MessageFns<Replay> = {
     }
     for (const v of message.versions) {
       Version.encode(v!, writer.uint32(50).fork()).join();
+    }
+    if (message.isLagging !== false) {
+      writer.uint32(56).bool(message.isLagging);
     }
     return writer;
   },
@@ -2433,6 +2539,14 @@ export const Replay: MessageFns<Replay> = {
             }
 
             message.versions.push(Version.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.isLagging = reader.bool();
             continue;
           }
         }
