@@ -80,7 +80,9 @@ func (s *Store) rebuildFromRetained() {
 	if err = s.endRebuild(err); err != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
+		if !s.recordReducerError(err) {
+			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
+		}
 	}
 }
 

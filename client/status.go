@@ -34,7 +34,8 @@ const (
 	// StateStale means that the node has no contact with a majority of the replicas.
 	StateStale ConnectionState = "stale"
 	// StateStopped means that sync has ended for good. LastError is ErrClosed,
-	// ErrStorage, ErrHistoryMismatch, a *ReducerError or a deleted store's *ServerError.
+	// ErrStorage, ErrHistoryMismatch or a deleted store's *ServerError. It may also be
+	// a *ReducerError; sync then resumes if an operator marks that event.
 	StateStopped ConnectionState = "stopped"
 )
 
@@ -65,6 +66,8 @@ type Status struct {
 	// UnrecoverableCount is the number of this client's confirmed events that the server
 	// has lost and RecoverySnapshot lacked. It is 0 until the Store has first been live.
 	UnrecoverableCount int
+	// PassedEventCount is the length of Store.PassedEvents.
+	PassedEventCount int
 	// LastError is the latest obstacle to sync, or nil once that is overcome.
 	LastError error
 }
@@ -81,7 +84,8 @@ func (s *Store) getStatus() Status {
 	status := Status{
 		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
-		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.callbackErr, s.connectionErr, core.PushError),
+		PassedEventCount: len(s.passedEvents),
+		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError),
 	}
 	if status.IsViewOutdated {
 		status.CatchUpProgress = progress.computeShare(s.header.RebuildCursor.Seq)
@@ -92,7 +96,7 @@ func (s *Store) getStatus() Status {
 		status.URL = s.connection.url
 	}
 	switch {
-	case s.ctx.Err() != nil:
+	case s.halted.Err() != nil:
 		status.State = StateStopped
 	case s.isOffline:
 		status.State = StateOffline
@@ -174,6 +178,7 @@ func (s *Store) getChangeSignal() <-chan struct{} {
 }
 
 func (s *Store) notifyChange() {
+	s.reportStatus()
 	if s.changed != nil {
 		close(s.changed)
 		s.changed = nil
@@ -182,12 +187,15 @@ func (s *Store) notifyChange() {
 
 // waitForSignal fails if ctx ends or sync stops before signal is closed.
 func (s *Store) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	s.mutex.Lock()
+	halted := s.halted
+	s.mutex.Unlock()
 	select {
 	case <-signal:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
+	case <-halted.Done():
+		return context.Cause(halted)
 	}
 }

@@ -72,6 +72,8 @@ type Store struct {
 	fetched retainedLog
 
 	rebuildState
+	markState
+	reportState
 	saveState
 	syncState
 }
@@ -111,6 +113,7 @@ func openStore(options Options) (*Store, error) {
 		drops: state.drops, retained: state.retained, formerClientID: state.origin.FormerClientID,
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.halted, s.halt = context.WithCancelCause(s.ctx)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	s.savedSeq, state.HeadSeq = state.Cursor.Seq, state.header.HeadSeq
 	s.isStoreDeleted, s.isDeletionSaved = state.isStoreDeleted, state.isStoreDeleted
@@ -126,7 +129,7 @@ func openStore(options Options) (*Store, error) {
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
 		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
-		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: options.SkipEvent, DecodeCache: options.decodeCache,
+		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.loadOwnEvents(state.own)

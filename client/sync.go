@@ -108,11 +108,11 @@ func stopTimer(timer **time.Timer) {
 }
 
 func (s *Store) runSync() {
-	if s.rebuildView != nil {
-		s.rebuildFromRetained()
-	}
 	redialer := &redialer{urls: s.endpoint.urls}
 	for s.ctx.Err() == nil {
+		if s.rebuildView != nil && s.reducerErr == nil {
+			s.rebuildFromRetained()
+		}
 		ctx := s.beginAttempt()
 		if ctx == nil {
 			s.waitForRetry(nil, s.wakeup)
@@ -153,7 +153,9 @@ func (s *Store) beginAttempt() (ctx context.Context) {
 	case <-s.wakeup:
 	default:
 	}
-	if !s.isOffline {
+	if s.isOffline {
+		s.haltIfFailed()
+	} else {
 		ctx, s.interrupt = context.WithCancelCause(s.ctx)
 	}
 	return ctx
@@ -165,12 +167,12 @@ func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
 	s.disconnect()
 	s.deliverEffects()
 	code := getErrorCode(err)
-	_, isReducerErr := errors.AsType[*ReducerError](err)
 	if code == wire.CodeStoreDeleted {
 		s.setStoreDeleted(true)
 	}
 	switch {
-	case isReducerErr || code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
+	case s.recordReducerError(err):
+	case code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
 		s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
 	case !isInterrupted && code != wire.CodeRedirect:
 		s.connectionErr = fmt.Errorf("sync with %s: %w", target.url, err)
@@ -183,6 +185,9 @@ func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
 
 // runConnection returns how long the connection lasted after its Welcome, and why it ended.
 func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
+	if s.reducerErr != nil {
+		return s.waitForMark(ctx, target)
+	}
 	if s.rebuildView != nil {
 		if uptime, err := s.rebuildFromServer(ctx); err != nil {
 			return uptime, err
@@ -253,6 +258,7 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr = nil
 		s.setStoreDeleted(false)
+		s.startReports(connection, body.Welcome)
 		connection.setHeartbeatInterval(time.Duration(body.Welcome.GetHeartbeatIntervalMs()) * time.Millisecond)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:

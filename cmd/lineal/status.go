@@ -21,13 +21,13 @@ import (
 
 type statusCommand struct {
 	Client clientFlags `embed:"" set:"retry_timeout=3s"`
-	Store  string      `arg:"" optional:"" help:"Show this store's leader, replicas and rebase queue instead of the cluster."`
+	Store  string      `arg:"" optional:"" help:"Show this store's leader, replicas, rebase queue and devices instead of the cluster."`
 	JSON   bool        `name:"json" env:"-" help:"Print JSON."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	if c.Store != "" {
-		return printStatus(ctx, c, "stores/"+apiclient.EscapeStoreID(c.Store), printStoreStatus)
+		return printStatus(ctx, c, "stores/"+apiclient.EscapeStoreID(c.Store), printStoreDetails)
 	}
 	return printStatus(ctx, c, "cluster", printClusterStatus)
 }

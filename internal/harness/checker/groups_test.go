@@ -25,7 +25,18 @@ func (s *scenario) dropGroup(keys eventlog.Scope, noteKind string, seen ...*even
 	s.devices["a"].RecordOutcome(2*time.Second, history.Dropped, claim)
 }
 
+func (s *scenario) refuseGroup() {
+	note, claim := s.commitGroup(noKeys)
+	s.devices["a"].RecordOutcome(2*time.Second, history.Forbidden, note)
+	s.devices["a"].RecordOutcome(2*time.Second, history.Forbidden, claim)
+}
+
 var groupCases = []testCase{
+	{name: "group refused for its last event", build: func(s *scenario) {
+		s.refuseGroup()
+		s.devices["a"].RecordForbidden("2")
+	}},
+	{name: "permitted group refused", rule: checker.Rights, message: "although its token", build: (*scenario).refuseGroup},
 	{name: "group confirmed", build: func(s *scenario) {
 		note, claim := s.commitGroup(noKeys)
 		s.acknowledge(s.append(note))

@@ -46,6 +46,7 @@ func (c *connection) startCatchUp(cursor eventlog.Cursor) {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
 	c.catchUp.Store(started)
+	c.device.appliedSeq.Store(cursor.Seq)
 	metrics, start := c.gateway.metrics, time.Now()
 	metrics.catchUps.Inc()
 	go func() {
@@ -71,6 +72,7 @@ func (c *connection) wakeCatchUp() {
 }
 
 func (c *connection) recordProgress(now time.Time, seq uint64) {
+	c.device.appliedSeq.Store(seq)
 	if current := c.catchUp.Load(); current != nil {
 		current.mutex.Lock()
 		current.window.RecordProgress(now, seq)

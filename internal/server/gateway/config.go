@@ -34,6 +34,8 @@ type Config struct {
 	Authenticator *auth.Authenticator
 	// Steering redirects devices. By default none is redirected.
 	Steering Steering
+	// ReadMarks serves the devices whose reducer has failed. By default no event is marked.
+	ReadMarks MarkReader
 	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
 	// must not block. Without it, catch-up yields only to the demand for processors.
 	GetNetworkDelay func() time.Duration

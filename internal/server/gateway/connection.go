@@ -56,6 +56,7 @@ type connection struct {
 	backlogEndSeq uint64
 	// isSteerable means that the device may be redirected.
 	isSteerable bool
+	device      deviceState
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error
@@ -172,6 +173,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		c.recordPong(now, body.Pong.GetPingId())
 	case *wire.ClientMessage_Progress:
 		c.recordProgress(now, body.Progress.GetSeq())
+	case *wire.ClientMessage_Report:
+		c.device.recordReport(body.Report)
 	case *wire.ClientMessage_RefreshToken:
 		c.throttle(now, tokenMessageCount)
 		return c.refreshToken(body.RefreshToken.GetToken())

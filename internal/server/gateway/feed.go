@@ -31,6 +31,8 @@ type feed struct {
 	// interval is the latest choice of policy, in nanoseconds.
 	interval atomic.Int64
 
+	marks markCache
+
 	// inbox has its own mutex, so that the backend never waits for a flush.
 	inbox struct {
 		mutex sync.Mutex

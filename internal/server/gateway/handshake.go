@@ -92,10 +92,17 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err := g.log.Verify(ctx, storeID, cursor, head); err != nil {
 		return err
 	}
-	return c.joinFeed(cursor, tokenLifetime)
+	failedSeq := hello.GetReport().GetFailedSeq()
+	c.device.recordReport(hello.GetReport())
+	if err := c.joinFeed(cursor, tokenLifetime, failedSeq != 0); err != nil || failedSeq == 0 {
+		return err
+	}
+	c.sendMarks(failedSeq, 0)
+	return nil
 }
 
-func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duration) error {
+// joinFeed sends no events to a device that isStopped by its reducer.
+func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duration, isStopped bool) error {
 	f := c.feed
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -106,9 +113,12 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
 		c.backlogEndSeq = headSeq
 	}
-	if cursor == f.state.Head() {
+	switch {
+	case isStopped:
+		c.device.appliedSeq.Store(cursor.Seq)
+	case cursor == f.state.Head():
 		f.state.Resume(c.id, cursor)
-	} else {
+	default:
 		c.startCatchUp(cursor)
 	}
 	return nil

@@ -65,6 +65,7 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
 	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return n.AssertDisksAreCurrent(request.Context()) })
 	route(http.MethodPost, "accept-data-loss", n.serveLossAcceptance)
+	route(http.MethodPost, "mark-event", n.serveEventMark)
 	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
 	route(http.MethodGet, "backup", n.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))
@@ -91,7 +92,7 @@ func (n *Node) serveStoreStatus(request *http.Request) (any, error) {
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return nil, err
 	}
-	return n.DescribeStore(request.Context(), storeID), nil
+	return n.InspectStore(request.Context(), storeID), nil
 }
 
 func (n *Node) serveNodeAddition(request *http.Request) (any, error) {

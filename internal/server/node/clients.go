@@ -46,6 +46,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, n.logger
 	config.Gateway.Registerer, config.Gateway.Memory = n.metrics.registry, n.memory
 	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
+	config.Gateway.ReadMarks = n.readMarks
 	config.Gateway.GetPeerCount = func() int { return int(n.membership.nodeCount.Load()) }
 	// A node answers its peers' steering whether or not it steers itself.
 	if deviceSteering := newSteering(n); config.SteersDevices {

@@ -75,12 +75,16 @@ type operations struct {
 	assertDisk      procedure[struct{}, int]
 	surveyNode      procedure[struct{}, nodeSurvey]
 	resetGroups     procedure[outage.Order, int]
+	listMarks       procedure[string, []uint64]
+	listDevices     procedure[string, DeviceList]
 	evictStore      procedure[string, struct{}]
 }
 
 func registerOperations(n *Node) operations {
 	n.procedures[backupPageProcedure] = n.serveBackupPageCall
 	return operations{
+		listMarks:       registerProcedure(n, "list_marks", n.listOwnMarks),
+		listDevices:     registerProcedure(n, "list_devices", n.listOwnDevices),
 		evictStore:      registerProcedure(n, "evict_store", n.evictStore),
 		describeNode:    registerProcedure(n, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return n.DescribeNode(ctx) }),
 		surveyNode:      registerProcedure(n, "survey_node", n.surveyNode),

@@ -174,8 +174,17 @@ export type ConnectionState =
   | "forbidden"
   /** The node has no contact with a majority of the replicas. */
   | "stale"
-  /** Sync has ended for good: `closed`, `storage`, `reducer`, `newer_version`, `history_mismatch` or `store_deleted`. */
+  /**
+   * Sync has ended for good: `closed`, `storage`, `newer_version`, `history_mismatch` or `store_deleted`.
+   * After `reducer`, it resumes if an operator marks the event.
+   */
   | "stopped";
+
+/** A marked event that had no effect on the view, and the error of the reducer. */
+export interface PassedEvent {
+  readonly seq: number;
+  readonly message: string;
+}
 
 /** The progress of sync. A store returns the same object until a field changes. */
 export interface Status {
@@ -200,6 +209,8 @@ export interface Status {
   readonly pendingCount: number;
   /** How many of this client's confirmed events both the server and the recovery snapshot lack. It is 0 until first live. */
   readonly unrecoverableCount: number;
+  /** The marked events that the reducer has failed on since the store was opened. */
+  readonly passedEvents: readonly PassedEvent[];
   /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
   readonly isOwner: boolean;
   /** The latest obstacle to sync, until it is overcome. */

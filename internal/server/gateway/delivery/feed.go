@@ -135,7 +135,7 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 	heartbeat.PingId = encodePingID(now)
 	welcome := &wire.Welcome{
 		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
-		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()),
+		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true,
 	}
 	sink.Send(AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}), appendHeartbeat(nil, heartbeat))
 }

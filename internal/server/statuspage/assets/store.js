@@ -1,6 +1,7 @@
 // Shows the replicas, the rebase queue and the newest events of one store.
 
 import { fetchJson, formatStorePath, poll } from "./api.js";
+import { renderDevices } from "./devices.js";
 import {
   createBadge,
   createElement,
@@ -82,6 +83,7 @@ function renderStatus(status) {
   renderText("store-summary", isDeleted ? "This store was deleted." : facts.join(" · "));
   getElement("store").hidden = isDeleted;
   renderTable("replicas", REPLICA_COLUMNS, status.copies, "");
+  renderDevices(status);
   const queue = leader?.queue;
   getElement("queue-summary").textContent = queue
     ? `${formatNumber(queue.queued_event_count)} in the window, ${formatNumber(queue.waiting_event_count)} behind it`

@@ -2,6 +2,8 @@
 package lookuptest
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -23,7 +25,7 @@ func (l *Log) ApplyCommit(commit eventlog.Commit) error {
 		l.addOutcome(record.Key(), eventlog.Outcome{Seq: record.Seq})
 	}
 	for _, key := range commit.Tombstones {
-		l.addOutcome(key, eventlog.Outcome{})
+		l.addOutcome(key, eventlog.Outcome{IsRefused: slices.Contains(commit.Tombstones, eventlog.NewRefusalKey(key))})
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
 import { adoptIdentity, createRandomId } from "./identity.js";
+import { EventMarks } from "./marks.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
@@ -31,7 +32,7 @@ export async function openStore<Events = Untyped, Values = Untyped>(
 }
 
 async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
-  const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase, skipEvent } = options;
+  const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase } = options;
   const reducerVersion = validateVersion("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   const endpoint = new Endpoint(storeId, options.server);
   const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
@@ -48,11 +49,14 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
     const identity = await adoptIdentity(database, rows.identity, options, isOwner);
     const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
+    const marks = new EventMarks();
+    const skipEvent: StoreOptions["skipEvent"] = (event, error) =>
+      options.skipEvent?.(event, error) || marks.passEvent(event.seq, error);
     const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
-    const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, state, isOwner ? term : undefined);
+    const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
     if (database.tabs && (rows.claimedVersion ?? DEFAULT_REDUCER_VERSION) !== reducerVersion)
       runtime.saver.claimVersion();
     return runtime;

@@ -10,6 +10,7 @@ import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { CallbackQueue } from "./callbacks.js";
+import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
@@ -20,7 +21,7 @@ import { Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
 const CALLBACK_GRACE_MS = 1000;
-const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0 };
+const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0, passedEvents: [] };
 
 function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
   return { kind, event: record.event, isReplaced, reason };
@@ -38,6 +39,9 @@ export class DeviceRuntime {
   readonly saver: Saver;
   readonly #outcomeListeners = new Map<string, (result: Outcome | LinealError) => void>();
   readonly #stopController = new AbortController();
+  #haltController = new AbortController();
+  /** The position at which this tab last gave up the ownership because its reducer failed. */
+  #yieldedSeq: number | undefined;
   readonly #tabs: Tabs;
   #syncer: Syncer | undefined;
   /** Belongs to the latest term as the owner. */
@@ -59,6 +63,7 @@ export class DeviceRuntime {
     readonly endpoint: Endpoint,
     readonly replica: Replica,
     readonly rebuilder: Rebuilder,
+    readonly marks: EventMarks,
     state: SavedState,
     ownedTerm: AbortController | undefined,
   ) {
@@ -78,7 +83,13 @@ export class DeviceRuntime {
         this.#term?.abort();
       },
       onStorageChanged: () => this.saver.refresh(),
-      onTabJoined: () => this.#syncer && this.saver.saveCheckpoint().then(() => this.#shareLinkState(true)),
+      onTabJoined: () =>
+        this.#syncer &&
+        this.saver.saveCheckpoint().then(() => {
+          this.#shareLinkState(true);
+          this.#yieldedSeq = undefined;
+          this.#yieldAfterReducerError();
+        }),
       onLinkState: (link) => this.#followOwner(link),
       onOfflineChanged: (isOffline) => this.#applyOffline(isOffline),
       onNetworkAvailable: this.#onOnline,
@@ -91,6 +102,11 @@ export class DeviceRuntime {
   /** Aborts when sync has ended for good, with the reason. */
   get stopSignal(): AbortSignal {
     return this.#stopController.signal;
+  }
+
+  /** Aborts when the state becomes stopped. A new signal follows if sync resumes. */
+  get haltSignal(): AbortSignal {
+    return this.#haltController.signal;
   }
 
   get isClosed(): boolean {
@@ -132,6 +148,8 @@ export class DeviceRuntime {
     this.#callbacks = callbacks;
     const host = {
       callbacks,
+      marks: this.marks,
+      identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
       prepareConnection: (attemptSignal: AbortSignal) => this.#delayFormerEvents(attemptSignal),
       onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects, callbacks),
       onFatalError: (error: LinealError) => {
@@ -197,6 +215,15 @@ export class DeviceRuntime {
     this.#saveIfDisconnected();
     this.#shareLinkState(false);
     if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
+    this.#yieldAfterReducerError();
+  }
+
+  /** Another tab may have a reducer that accepts the event. */
+  #yieldAfterReducerError(): void {
+    const [{ state, seq }, term] = [this.#status, this.#term];
+    if (state !== "stopped" || this.stopSignal.aborted || !this.#tabs.hasPeers || seq === this.#yieldedSeq) return;
+    this.#yieldedSeq = seq;
+    this.saver.saveCheckpoint().then(() => term?.abort());
   }
 
   /** Without a connection, a reload could not fetch the unsaved events on which the next commits are made. */
@@ -265,6 +292,8 @@ export class DeviceRuntime {
     const status = this.#computeStatus();
     if (areValuesEqual(status, this.#status)) return false;
     this.#status = status;
+    if (status.state === "stopped") this.#haltController.abort(status.lastError);
+    else if (this.haltSignal.aborted) this.#haltController = new AbortController();
     return true;
   }
 
@@ -274,7 +303,7 @@ export class DeviceRuntime {
     const { progress, rebuild, isViewOutdated } = this.replica;
     const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
-    if (this.stopSignal.aborted) state = "stopped";
+    if (this.stopSignal.aborted || state === "stopped") state = "stopped";
     else if (this.#isOffline) state = "offline";
     else if (state === "offline") state = "connecting";
     else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
@@ -292,6 +321,7 @@ export class DeviceRuntime {
       isViewOutdated,
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
+      passedEvents: link.passedEvents,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.state.database.quotaError,
     };

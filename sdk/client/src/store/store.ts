@@ -1,5 +1,5 @@
 import type { Receipt, Store } from "../api.js";
-import { raceSignal, throwIfAborted } from "../async.js";
+import { deriveController, raceSignal, throwIfAborted } from "../async.js";
 import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
@@ -90,7 +90,10 @@ export class LocalStore implements Store {
   #createReceipt(id: string): Receipt {
     const resolved = this.#runtime.waitForOutcome(id);
     const wait = async ({ signal }: WaitOptions = {}) => {
-      const result = await raceSignal(resolved, signal);
+      // The event stays pending during a stop, so a later call can still get its outcome.
+      const controller = deriveController(this.#runtime.haltSignal);
+      const settled = Promise.race([resolved, raceSignal(resolved, controller.signal)]);
+      const result = await raceSignal(settled, signal).finally(() => controller.abort());
       if (result instanceof LinealError) throw result;
       return result;
     };

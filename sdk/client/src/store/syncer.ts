@@ -9,14 +9,16 @@ import {
   throwIfAborted,
   yieldToEventLoop,
 } from "../async.js";
-import { hasCode, LinealError, wrapError } from "../errors.js";
-import type { ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { hasCode, LinealError, ReducerError, wrapError } from "../errors.js";
+import { getHash } from "../eventlog/cursor.js";
+import type { Report, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { Effects, Machine } from "../syncstate/machine.js";
 import { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { type DialTarget, getBackoffMs, Redialer } from "../transport/redial.js";
-import type { ConnectionState } from "../types.js";
+import type { ConnectionState, PassedEvent } from "../types.js";
 import type { CallbackQueue } from "./callbacks.js";
+import type { EventMarks } from "./marks.js";
 import type { Rebuilder } from "./rebuilder.js";
 
 /** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
@@ -28,6 +30,7 @@ const MIN_REFRESH_DELAY_MS = 100;
 /** A socket cannot be paused, so it is closed when the callbacks have held up sync for this long. */
 const CALLBACK_TIMEOUT_MS = 5000;
 const MAX_MARGIN_FACTOR = 256;
+const MAX_REPORTED_ERROR_LENGTH = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
 export interface LinkState {
@@ -36,11 +39,14 @@ export interface LinkState {
   readonly headSeq: number;
   /** The cursor at which the connection became live. */
   readonly liveSeq: number;
+  readonly passedEvents: readonly PassedEvent[];
   readonly error?: LinealError | undefined;
 }
 
 export interface SyncerHost {
   readonly callbacks: CallbackQueue;
+  readonly marks: EventMarks;
+  readonly identity: { readonly clientId: string; readonly reducerVersion: number };
   /** Runs before each dial. A failure counts as that of the connection. */
   prepareConnection(signal: AbortSignal): Promise<void>;
   /** Receives the result of every flush. The link state may have changed too. */
@@ -59,6 +65,13 @@ export class Syncer {
   #connection: Connection | undefined;
   #url: string | undefined;
   #error: LinealError | undefined;
+  /** Lasts until its event is known to be marked. It counts as a stop once isUnmarked, or while offline. */
+  #reducerError: ReducerError | undefined;
+  #isUnmarked = false;
+  /** What operators see. It stays after the error is overcome. */
+  #reportedError = "";
+  #reportedPassCount = 0;
+  #acceptsReports = false;
   #welcomeTime: number | undefined;
   #liveSeq: number | undefined;
   #marginFactor = 1;
@@ -82,7 +95,8 @@ export class Syncer {
   getLinkState(): LinkState {
     const { machine } = this;
     let state: ConnectionState = this.#staleTimer ? "stale" : "catching_up";
-    if (this.#isOffline) state = "offline";
+    if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
+    else if (this.#isOffline) state = "offline";
     else if (!machine.isWelcomed && !this.rebuilder.isReading)
       state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
     else if (machine.isLive) state = "live";
@@ -91,7 +105,8 @@ export class Syncer {
       url: this.#url,
       headSeq: machine.headSeq,
       liveSeq: this.#liveSeq ?? 0,
-      error: this.host.callbacks.error ?? this.#error ?? machine.pushError,
+      passedEvents: this.host.marks.passedEvents,
+      error: this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
     };
   }
 
@@ -116,6 +131,7 @@ export class Syncer {
     for (const timer of [this.#flushTimer, this.#staleTimer, this.#refreshTimer]) clearTimeout(timer);
     this.#connection = this.#url = this.#staleTimer = undefined;
     this.#flushTime = Infinity;
+    this.#acceptsReports = false;
     this.machine.disconnect();
     this.flush();
   }
@@ -141,7 +157,37 @@ export class Syncer {
         Math.min(Math.ceil(this.#flushTime - now), MAX_TIMEOUT_MS),
       );
     }
+    this.#updateReport();
     this.host.onEffects(effects);
+  }
+
+  #updateReport(): void {
+    const { error, passedEvents } = this.getLinkState();
+    const passed = passedEvents.length > this.#reportedPassCount ? passedEvents.at(-1) : undefined;
+    const message = error?.message ?? (passed && `passed marked event seq ${passed.seq}: ${passed.message}`);
+    this.#reportedPassCount = passedEvents.length;
+    if (!message || message === this.#reportedError) return;
+    this.#reportedError = message;
+    this.#sendReport();
+  }
+
+  #sendReport(): void {
+    if (this.#acceptsReports) this.#connection?.send([{ $case: "report", value: this.#createReport() }]);
+  }
+
+  #createReport(): Report {
+    return {
+      reducerVersion: BigInt(this.host.identity.reducerVersion),
+      lastError: this.#reportedError.slice(0, MAX_REPORTED_ERROR_LENGTH),
+      failedSeq: BigInt(this.#reducerError?.seq ?? 0),
+    };
+  }
+
+  #handleFailure(error: LinealError): void {
+    if (error instanceof ReducerError) {
+      this.#reducerError = error;
+      this.flush();
+    } else this.host.onFatalError(error);
   }
 
   /** Syncs until stopSignal aborts. */
@@ -151,11 +197,11 @@ export class Syncer {
     this.flush();
     while (!this.stopSignal.aborted) {
       const version = this.#wakeup.version;
-      if (this.rebuilder.canRunOffline) {
+      if (this.rebuilder.canRunOffline && !this.#reducerError) {
         // Only the reducer, a cursor of another history or the end of sync can make it fail.
         await this.rebuilder
           .run(this.stopSignal, () => this.flush())
-          .catch((error) => this.stopSignal.aborted || this.host.onFatalError(error));
+          .catch((error) => this.stopSignal.aborted || this.#handleFailure(error));
         continue;
       }
       if (this.#isOffline) {
@@ -172,7 +218,7 @@ export class Syncer {
       if (!isInterrupted && error.code !== "redirect") this.#error = error;
       this.endpoint.recordError(error);
       this.#disconnect();
-      if (hasCode(error, "reducer", "history_mismatch", "store_deleted")) this.host.onFatalError(error);
+      if (hasCode(error, "reducer", "history_mismatch", "store_deleted")) this.#handleFailure(error);
       if (!isInterrupted) await this.#waitForRetry(redialer.recordEnd(target, uptimeMs, error), version);
       if (version !== this.#wakeup.version) redialer.failureCount = 0;
     }
@@ -202,7 +248,7 @@ export class Syncer {
     const attempt = deriveController(this.stopSignal);
     this.#attempt = attempt;
     this.#welcomeTime = undefined;
-    if (this.rebuilder.isNeeded) {
+    if (this.rebuilder.isNeeded && !this.#reducerError) {
       await this.rebuilder.run(attempt.signal, () => {
         this.#error = undefined;
         // Progress resets the backoff, as a lasting connection does.
@@ -218,6 +264,7 @@ export class Syncer {
     const connection = await Connection.dial(this.endpoint.server, target, this.#marginFactor, attempt);
     throwIfAborted(attempt.signal);
     this.#connection = connection;
+    if (this.#reducerError) await this.#waitForMark(connection, token);
     this.#url = target.url;
     this.machine.connect(token, target.acceptsRedirect);
     for (;;) {
@@ -239,10 +286,31 @@ export class Syncer {
     }
   }
 
+  /** Ends the attempt once the event is marked, so that the next one starts without a backoff. */
+  async #waitForMark(connection: Connection, token: string): Promise<never> {
+    const { cursor } = this.machine;
+    const position = { storeId: this.endpoint.storeId, cursorSeq: BigInt(cursor.seq), cursorHash: getHash(cursor) };
+    const { clientId } = this.host.identity;
+    const hello = { ...position, clientId, token, report: this.#createReport() };
+    await this.host.marks.waitForMark(connection, hello, () => {
+      this.#isUnmarked = true;
+      this.#welcomeTime = performance.now();
+      this.flush();
+    });
+    this.#reducerError = this.#error = undefined;
+    this.#isUnmarked = false;
+    this.#interrupt();
+    throw new LinealError("network", "the failed event is marked");
+  }
+
   /** Maintains the timers that the machine leaves to its caller. */
   #observeMessage(connection: Connection, { body }: ServerMessage, signal: AbortSignal): void {
     if (!body) return;
-    if (body.$case === "welcome") this.#welcomeTime = performance.now();
+    if (body.$case === "welcome") {
+      this.#welcomeTime = performance.now();
+      this.#acceptsReports = body.value.acceptsReports;
+      this.#sendReport();
+    }
     if (body.$case === "welcome" || body.$case === "heartbeat")
       connection.setHeartbeatInterval(body.value.heartbeatIntervalMs);
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {

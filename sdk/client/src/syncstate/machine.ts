@@ -191,7 +191,16 @@ export class Machine {
     const position = { cursorSeq: BigInt(this.cursor.seq), cursorHash: getHash(this.cursor) };
     this.#send({
       $case: "hello",
-      value: { storeId, clientId, ...position, token, acceptsRedirect, report: undefined },
+      value: {
+        storeId,
+        clientId,
+        ...position,
+        token,
+        acceptsRedirect,
+        report: undefined,
+        acceptsMove: false,
+        structureVersion: 0,
+      },
     });
   }
 

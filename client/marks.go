@@ -1,0 +1,135 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+var errMarksUnsupported = errors.New("the node is too old to know marked events")
+
+// markState lets a Store pass the events that an operator has marked. The Store's mutex guards it.
+type markState struct {
+	// markedSeqs is a node's latest list. The Store asks for it only after a failure of Reduce.
+	markedSeqs   []uint64
+	passedEvents []ReducerError
+	// reducerErr wraps the *ReducerError for failedSeq, until that event is known to be marked.
+	reducerErr error
+	failedSeq  uint64
+	// halted ends with reducerErr once a node has no mark for the event, or none can be asked.
+	halted context.Context
+	halt   context.CancelCauseFunc
+}
+
+// PassedEvents returns the failures of Reduce on the marked events that the Store has passed since Open.
+func (s *Store) PassedEvents() []ReducerError {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.passedEvents)
+}
+
+// skipEvent is the machine's SkipEvent.
+func (s *Store) skipEvent(event *Event, err error) bool {
+	if s.options.SkipEvent != nil && s.options.SkipEvent(event, err) {
+		return true
+	}
+	if !slices.Contains(s.markedSeqs, event.Seq) {
+		return false
+	}
+	// A later failure in the same batch makes the reducer run again.
+	if !slices.ContainsFunc(s.passedEvents, func(passed ReducerError) bool { return passed.Seq == event.Seq }) {
+		s.passedEvents = append(s.passedEvents, ReducerError{Seq: event.Seq, Err: err})
+		s.reportError(fmt.Errorf("passed marked event seq %d: %w", event.Seq, err))
+	}
+	return true
+}
+
+// recordReducerError reports whether err is a failure of Reduce, which the next attempts try to pass.
+func (s *Store) recordReducerError(err error) bool {
+	failure, isReducerErr := errors.AsType[*ReducerError](err)
+	if isReducerErr {
+		s.reducerErr, s.failedSeq = fmt.Errorf("sync store %q: %w", s.options.StoreID, err), failure.Seq
+		s.reportError(failure)
+		s.notifyChange()
+	}
+	return isReducerErr
+}
+
+// haltIfFailed shows a failure of Reduce as StateStopped.
+func (s *Store) haltIfFailed() {
+	if s.reducerErr != nil {
+		s.halt(s.reducerErr)
+		s.notifyChange()
+	}
+}
+
+// waitForMark replaces runConnection after a failure of Reduce. Its connection gets no
+// events, and shows the failure to operators.
+func (s *Store) waitForMark(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
+	token, err := s.endpoint.getToken(ctx)
+	if err != nil {
+		return 0, err
+	}
+	connection, err := dialConnection(ctx, s.endpoint, target)
+	if err != nil {
+		return 0, err
+	}
+	defer connection.fail(errInterrupted)
+	s.mutex.Lock()
+	cursor := s.machineStatus.Cursor
+	connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
+		StoreId: s.options.StoreID, ClientId: s.options.ClientID, CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token, Report: s.newReport(),
+	}}})
+	s.mutex.Unlock()
+	for isWelcomed := false; err == nil; {
+		var messages []*wire.ServerMessage
+		messages, err = connection.receive(nil)
+		for index := 0; index < len(messages) && err == nil; index++ {
+			isWelcomed = isWelcomed || messages[index].GetWelcome() != nil
+			err = s.handleMarkMessage(connection, messages[index])
+		}
+		if isWelcomed {
+			uptime = time.Since(connection.dialTime)
+		}
+	}
+	return uptime, cmp.Or(context.Cause(connection.ctx), err)
+}
+
+func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMessage) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch body := message.GetBody().(type) {
+	case *wire.ServerMessage_Welcome:
+		if s.connectionErr = nil; !body.Welcome.GetAcceptsReports() {
+			s.haltIfFailed()
+			return errMarksUnsupported
+		}
+	case *wire.ServerMessage_Heartbeat:
+		if !body.Heartbeat.GetIsCurrent() {
+			return errNodeStale
+		}
+		connection.setHeartbeatInterval(time.Duration(body.Heartbeat.GetHeartbeatIntervalMs()) * time.Millisecond)
+		if id := body.Heartbeat.GetPingId(); id != 0 {
+			connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})
+		}
+	case *wire.ServerMessage_Marks:
+		if s.markedSeqs = body.Marks.GetSeqs(); !slices.Contains(s.markedSeqs, s.failedSeq) {
+			s.haltIfFailed()
+			return nil
+		}
+		if s.reducerErr, s.failedSeq = nil, 0; s.halted.Err() != nil {
+			s.halted, s.halt = context.WithCancelCause(s.ctx)
+		}
+		s.disconnect() // The next attempt starts without a backoff.
+		return errInterrupted
+	case *wire.ServerMessage_Error:
+		failure := body.Error
+		return &ServerError{Code: failure.GetCode(), Message: failure.GetMessage(), RetryAfterMs: failure.GetRetryAfterMs(), RedirectURL: failure.GetRedirectUrl()}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// reportState is what a Store tells operators through its node. The Store's mutex guards it.
+type reportState struct {
+	// reportedError stays after the error is overcome.
+	reportedError string
+	// reportConnection is the latest connection whose node accepts reports.
+	reportConnection *connection
+}
+
+func (s *Store) newReport() *wire.Report {
+	return &wire.Report{ReducerVersion: uint64(s.options.ReducerVersion), LastError: s.reportedError, FailedSeq: s.failedSeq}
+}
+
+func (s *Store) startReports(connection *connection, welcome *wire.Welcome) {
+	if welcome.GetAcceptsReports() {
+		s.reportConnection = connection
+		s.sendReport()
+	}
+}
+
+func (s *Store) sendReport() {
+	if s.reportConnection != nil && s.reportConnection.ctx.Err() == nil {
+		s.reportConnection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Report{Report: s.newReport()}})
+	}
+}
+
+// reportStatus follows every change of the status. No other error hides a failure of Reduce.
+func (s *Store) reportStatus() {
+	if err := cmp.Or(s.callbackErr, s.connectionErr, s.machineStatus.PushError); err != nil && s.reducerErr == nil {
+		s.reportError(err)
+	}
+}
+
+func (s *Store) reportError(err error) {
+	if text := strings.ToValidUTF8(fmt.Sprintf("%.256s", err), "?"); text != s.reportedError {
+		s.reportedError = text
+		s.sendReport()
+	}
+}

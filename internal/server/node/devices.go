@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/gateway"
+)
+
+const maxListedDeviceCount = 1000
+
+// StoreDetails adds what only operators need to a StoreStatus.
+type StoreDetails struct {
+	StoreStatus
+	DeviceList
+	MarkedSeqs []uint64 `json:"marked_seqs,omitempty"`
+}
+
+// DeviceList describes the connected devices of a store.
+type DeviceList struct {
+	DeviceCount int `json:"device_count"`
+	// Devices lists at most maxListedDeviceCount: the stopped ones first, and then by descending lag.
+	Devices []gateway.Device `json:"devices"`
+	// UnlistedNodes have not answered, so their devices are missing.
+	UnlistedNodes []uint64 `json:"unlisted_nodes,omitempty"`
+}
+
+func (l *DeviceList) sortAndTruncate() {
+	slices.SortFunc(l.Devices, func(a, b gateway.Device) int {
+		return cmp.Or(cmp.Compare(b.FailedSeq, a.FailedSeq), cmp.Compare(b.Lag, a.Lag), cmp.Compare(a.ClientID, b.ClientID), cmp.Compare(a.NodeID, b.NodeID))
+	})
+	l.Devices = l.Devices[:min(len(l.Devices), maxListedDeviceCount)]
+}
+
+func (n *Node) listOwnDevices(_ context.Context, storeID string) (DeviceList, error) {
+	devices := n.clients.gateway.ListDevices(storeID)
+	for index := range devices {
+		devices[index].NodeID = n.config.NodeID
+	}
+	list := DeviceList{DeviceCount: len(devices), Devices: devices}
+	list.sortAndTruncate()
+	return list, nil
+}
+
+// listDevices asks every node, because any node accepts any device.
+func (n *Node) listDevices(ctx context.Context, storeID string) DeviceList {
+	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
+	defer cancel()
+	list := DeviceList{Devices: []gateway.Device{}}
+	for _, part := range mapConcurrently(n.placement.Load().Nodes(), func(member placement.Node) DeviceList {
+		part, err := n.operations.listDevices(ctx, member.ID, storeID)
+		if err != nil {
+			return DeviceList{UnlistedNodes: []uint64{member.ID}}
+		}
+		return part
+	}) {
+		list.DeviceCount += part.DeviceCount
+		list.Devices, list.UnlistedNodes = append(list.Devices, part.Devices...), append(list.UnlistedNodes, part.UnlistedNodes...)
+	}
+	list.sortAndTruncate()
+	return list
+}
+
+// InspectStore describes the replicas, the connected devices and the marked events of a store.
+func (n *Node) InspectStore(ctx context.Context, storeID string) (details StoreDetails) {
+	var queries sync.WaitGroup
+	queries.Go(func() { details.DeviceList = n.listDevices(ctx, storeID) })
+	queries.Go(func() { details.MarkedSeqs, _ = n.readMarks(ctx, storeID, true) }) // Copies names the replicas that fail.
+	details.StoreStatus = n.DescribeStore(ctx, storeID)
+	queries.Wait()
+	return details
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// markTimeout covers a leader election.
+const markTimeout = 5 * time.Second
+
+// EventMark names an event that a device passes if its reducer fails on it.
+type EventMark struct {
+	StoreID string `json:"store_id"`
+	Seq     uint64 `json:"seq"`
+}
+
+func (n *Node) serveEventMark(request *http.Request) (any, error) {
+	var mark EventMark
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&mark); err != nil {
+		return nil, fmt.Errorf("decode the mark (%w): %w", err, eventlog.ErrInvalid)
+	}
+	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
+		return nil, err
+	}
+	return mark, n.MarkEvent(request.Context(), mark)
+}
+
+// MarkEvent returns once mark is durable on a majority. It is idempotent.
+func (n *Node) MarkEvent(ctx context.Context, mark EventMark) error {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	head, err := n.ReadHead(ctx, mark.StoreID)
+	if err != nil {
+		return err
+	}
+	if mark.Seq == 0 || mark.Seq > head.Seq {
+		return newNotFoundError("store %q has no event with seq %d; its head is %d", mark.StoreID, mark.Seq, head.Seq)
+	}
+	seqs, err := n.readMarks(ctx, mark.StoreID, true)
+	if err != nil || slices.Contains(seqs, mark.Seq) {
+		return err
+	}
+	if len(seqs) >= eventlog.MaxMarkCount {
+		return fmt.Errorf("store %q has %d marked events, the maximum: %w", mark.StoreID, len(seqs), eventlog.ErrTooLarge)
+	}
+	result, err := n.StartAppend(ctx, mark.StoreID, sequencer.AppendRequest{Records: eventlog.AppendTombstone(nil, eventlog.NewMarkKey(mark.Seq))})()
+	if err != nil {
+		return err
+	}
+	if result.Status != sequencer.AppendCommitted && result.Status != sequencer.AppendDuplicate {
+		return fmt.Errorf("mark seq %d of store %q: %s: %w", mark.Seq, mark.StoreID, result.Message, backend.ErrUnavailable)
+	}
+	n.logger.Warn("an operator marked an event as malformed", "store_id", mark.StoreID, "seq", mark.Seq)
+	return nil
+}
+
+func (n *Node) listOwnMarks(_ context.Context, storeID string) ([]uint64, error) {
+	partition := n.placement.Load().FindPartition(storeID)
+	seqs, err := n.db.ListMarks(partition, storeID)
+	if err != nil {
+		return nil, n.convertReadError(partition, err)
+	}
+	return seqs, nil
+}
+
+// readMarks is a gateway.MarkReader. Any replica may answer, because a mark is permanent.
+func (n *Node) readMarks(ctx context.Context, storeID string, isFresh bool) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
+	defer cancel()
+	current := n.placement.Load()
+	nodeIDs := current.Replicas(current.FindPartition(storeID))
+	if !isFresh && slices.Contains(nodeIDs, n.config.NodeID) {
+		nodeIDs = []uint64{n.config.NodeID}
+	}
+	type answer struct {
+		seqs []uint64
+		err  error
+	}
+	var seqs []uint64
+	var failures []error
+	for _, received := range mapConcurrently(nodeIDs, func(nodeID uint64) answer {
+		seqs, err := n.operations.listMarks(ctx, nodeID, storeID)
+		return answer{seqs, err}
+	}) {
+		if seqs = append(seqs, received.seqs...); received.err != nil {
+			failures = append(failures, received.err)
+		}
+	}
+	if len(failures) == len(nodeIDs) {
+		return nil, fmt.Errorf("read the marks of store %q (%w): %w", storeID, errors.Join(failures...), backend.ErrUnavailable)
+	}
+	slices.Sort(seqs)
+	return slices.Compact(seqs), nil
+}

@@ -1,0 +1,51 @@
+import { getMessage, LinealError, ServerError } from "../errors.js";
+import { Hello } from "../generated/lineal/v1/sync_pb.js";
+import type { Connection } from "../transport/connection.js";
+import type { PassedEvent } from "../types.js";
+
+/** Lets a store pass the events that an operator has marked. */
+export class EventMarks {
+  passedEvents: readonly PassedEvent[] = [];
+  /** A node's latest list. The store asks for it only after a failure of the reducer. */
+  #seqs = new Set<number>();
+
+  /** Reports whether the event on which the reducer has failed is marked. */
+  passEvent(seq: number, error: unknown): boolean {
+    if (!this.#seqs.has(seq)) return false;
+    // A later failure in the same batch makes the reducer run again.
+    if (!this.passedEvents.some((passed) => passed.seq === seq))
+      this.passedEvents = [...this.passedEvents, { seq, message: getMessage(error) }];
+    return true;
+  }
+
+  /**
+   * Resolves once the failed event of hello is marked. The connection gets no events, and shows
+   * the failure to operators. It calls onUnmarked if the node has no mark yet.
+   */
+  async waitForMark(connection: Connection, hello: Partial<Hello>, onUnmarked: () => void): Promise<void> {
+    const defaults = Hello.decode(new Uint8Array());
+    connection.send([{ $case: "hello", value: { ...defaults, ...hello } }]);
+    for (;;) {
+      await connection.waitForMessages();
+      const body = connection.takeMessage()?.body;
+      switch (body?.$case) {
+        case "welcome":
+          if (body.value.acceptsReports) break;
+          onUnmarked();
+          throw new LinealError("network", "the node is too old to know marked events");
+        case "heartbeat":
+          if (!body.value.isCurrent) throw new LinealError("network", "the node's marks may be outdated");
+          connection.setHeartbeatInterval(body.value.heartbeatIntervalMs);
+          if (body.value.pingId !== 0n) connection.send([{ $case: "pong", value: { pingId: body.value.pingId } }]);
+          break;
+        case "marks":
+          this.#seqs = new Set(body.value.seqs.map(Number));
+          if (this.#seqs.has(Number(hello.report?.failedSeq))) return;
+          onUnmarked();
+          break;
+        case "error":
+          throw new ServerError(body.value);
+      }
+    }
+  }
+}

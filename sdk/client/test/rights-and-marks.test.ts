@@ -1,0 +1,70 @@
+import { execFileSync } from "node:child_process";
+import { expect, test } from "vitest";
+import { memoryStorage, ReducerError } from "../src/index.js";
+import { openDevice, readServerLog, startOwnNode } from "./support/fixture.js";
+import { createNotes, jobsApp } from "./support/jobs.js";
+import { LINEAL_PATH } from "./support/server.js";
+
+const POLL_OPTIONS = { timeout: 30_000 };
+
+function runCommand(...commandArguments: string[]): string {
+  return execFileSync(LINEAL_PATH, commandArguments, { encoding: "utf8" }).trim();
+}
+
+test("a forbidden type is refused, and later events are rebased without it", async () => {
+  const secretFlag = `--jwt-secret=${"s".repeat(32)}`;
+  const { url } = await startOwnNode(secretFlag);
+  const token = runCommand("token", secretFlag, "--right=write", "--store=crew", "--all-clients", "--event-type=note");
+  const store = await openDevice("crew", url, {
+    server: { urls: [url], getToken: async () => token },
+    rebase: (view, event) =>
+      event.type === "note"
+        ? { kind: "replace", replacement: { type: "note", data: { index: view.get("count") ?? 0 } } }
+        : { kind: "keep" },
+  });
+  const claim = { type: "claim", data: { job: "1", by: "ann" } } as const;
+  const receipts = [
+    ...(await store.commitAll([claim, ...createNotes(1)])),
+    ...(await store.commitAtomic([...createNotes(1), claim])),
+  ];
+  const refused = { kind: "refused", reason: 'token has no right to write events of type "claim"' };
+  const confirmed = { kind: "confirmed", event: { seq: 1, data: { index: 0 } } };
+  const outcomes = await Promise.all(receipts.map((receipt) => receipt.wait()));
+  expect(outcomes).toMatchObject([refused, confirmed, refused, refused]);
+  expect(store.query((view) => view.get("count"))).toBe(1);
+});
+
+test("stopped, new and rebuilding stores pass a marked event", async () => {
+  const { url } = await startOwnNode();
+  const writer = await openDevice("crew", url);
+  await writer.commitAll(createNotes(3));
+  await writer.waitUntilSynced();
+  await writer.close();
+  const reduce: typeof jobsApp.reduce = (transaction, event) => {
+    jobsApp.reduce?.(transaction, event);
+    if (event.seq === 2) throw new Error("malformed");
+  };
+  const storage = memoryStorage();
+  const stopped = await openDevice("crew", url, { reduce, storage, reducerVersion: 3 });
+  await expect(stopped.waitUntilSynced()).rejects.toBeInstanceOf(ReducerError);
+  const receipt = await stopped.commit({ type: "note", data: { index: 9 } });
+  await expect(receipt.wait()).rejects.toBeInstanceOf(ReducerError);
+  const listDevices = () => JSON.parse(runCommand("status", "crew", "--json", "--url", url)).devices;
+  expect(listDevices()).toMatchObject([
+    { state: "stopped", lag: 2, reducer_version: 3, last_error: "reduce event seq 2: malformed" },
+  ]);
+
+  runCommand("admin", "mark-event", "crew", "2", "--yes", "--url", url);
+  await expect.poll(() => stopped.getStatus().state, POLL_OPTIONS).toBe("live");
+  expect(await receipt.wait()).toMatchObject({ kind: "confirmed", event: { seq: 4 } });
+  expect(listDevices()).toMatchObject([{ state: "live", last_error: "passed marked event seq 2: malformed" }]);
+  await stopped.close();
+  expect(await receipt.wait()).toMatchObject({ kind: "confirmed" });
+  for (const options of [{ reduce }, { reduce, storage, reducerVersion: 4 }]) {
+    const store = await openDevice("crew", url, options);
+    await store.waitUntilSynced();
+    expect(store.getStatus().passedEvents).toEqual([{ seq: 2, message: "malformed" }]);
+    expect(store.query((view) => view.get("count"))).toBe(3);
+  }
+  expect(await readServerLog("crew", url)).toHaveLength(4);
+});
