@@ -37,6 +37,8 @@ type activeStore struct {
 	mutex    sync.Mutex
 	isLoaded bool
 	storeState
+	openSpan     *openSpan
+	openSpanSize int64
 	// resetCount counts the times that a part of storeState may have left the memory.
 	resetCount int
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
@@ -105,7 +107,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	if store.isRemoved.Load() {
 		return
 	}
-	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize()
+	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
 	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
 		store.isQueued = true

@@ -47,7 +47,7 @@ func TestBitFlipInAnyValueIsDetectedAndRepairedBySnapshot(t *testing.T) {
 			}
 		}
 
-		require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Remove: true, Install: stageChunks(t, db, testGroup, chunks)}}, true))
+		require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Remove: true, Install: stageChunks(t, db, chunks)}}, true))
 		require.NoError(t, db.Verify(t.Context(), testGroup))
 	}
 }

@@ -110,8 +110,8 @@ func readChunks(t testing.TB, db *DB) (chunks [][]byte) {
 	}
 }
 
-func stageChunks(t testing.TB, db *DB, group uint64, chunks [][]byte) *Installer {
-	installer, err := db.BeginInstall(group)
+func stageChunks(t testing.TB, db *DB, chunks [][]byte) *Installer {
+	installer, err := db.BeginInstall(testGroup)
 	require.NoError(t, err)
 	for index, chunk := range chunks {
 		isComplete, err := installer.Write(chunk)
@@ -122,7 +122,7 @@ func stageChunks(t testing.TB, db *DB, group uint64, chunks [][]byte) *Installer
 }
 
 func installChunks(t testing.TB, db *DB, chunks [][]byte) {
-	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, db, testGroup, chunks)}}, true))
+	require.NoError(t, db.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, db, chunks)}}, true))
 }
 
 func listKeys(t testing.TB, reader kv.Reader, prefix []byte) (keys []string) {

@@ -208,6 +208,9 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 		}
 	}
 	merged, err := mergeSegments(segments, run.isComplete)
+	if err == nil && run.isComplete {
+		err = store.collectKeys(segments, &db.options)
+	}
 	if err != nil {
 		return 0, false, err
 	}

@@ -64,7 +64,7 @@ func TestCrashDuringInstallLeavesOldOrNewState(t *testing.T) {
 	require.NoError(t, target.Sync())
 	oldDigest, chunks := computeDigest(t, target), readChunks(t, source)
 	require.Greater(t, len(chunks), 2)
-	require.NoError(t, target.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, target, testGroup, chunks)}}, false))
+	require.NoError(t, target.WriteRaft([]RaftUpdate{{Group: testGroup, Install: stageChunks(t, target, chunks)}}, false))
 	for keptCount := range engine.UnsyncedWriteCount() + 1 {
 		recovered, expected := openDB(t, engine.Crash(keptCount), smallOptions), oldDigest
 		if keptCount == engine.UnsyncedWriteCount() {
@@ -79,7 +79,7 @@ func TestInstallerRefusesWrongChunks(t *testing.T) {
 	source, _ := newPopulatedDB(t)
 	chunks := readChunks(t, source)
 	target := openDB(t, kv.NewMemory(), smallOptions)
-	superseded := stageChunks(t, target, testGroup, chunks)
+	superseded := stageChunks(t, target, chunks)
 	installer, err := target.BeginInstall(testGroup)
 	require.NoError(t, err)
 	_, err = installer.Write(chunks[1])

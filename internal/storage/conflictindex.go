@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// The conflict index divides a log into spans of about Options.SpanSize bytes. For each span it
+// has the last event with each conflict key, in one page for each shard of the keys' hashes. A
+// shard's pages are adjacent, so one scan answers for any base. Maintain derives the index from
+// the log, and queries read the log where it is missing. journal/conflict-index.md compares designs.
+const (
+	// A hash is a shard number and a fingerprint.
+	shardBitCount, fingerprintBitCount = 6, 32
+	// A page is the span's event count, and then entries in ascending order: a fingerprint,
+	// and the distance of its event from the span's end.
+	distanceBitCount = 24
+	pageEntrySize    = (fingerprintBitCount + distanceBitCount) / 8
+)
+
+// wholeStoreScope is how the index sees the scope of the whole store. No valid key is empty.
+var wholeStoreScope = eventlog.Scope{""}
+
+func hashConflictKey(key string) uint64 {
+	return xxh3.HashString(key) >> (64 - shardBitCount - fingerprintBitCount)
+}
+
+// spanProgress is the end of the last indexed span, as a seq and as a Head.LogSize.
+type spanProgress struct{ seq, logSize uint64 }
+
+func (r stateReader) readSpanProgress(storeID string) (spanProgress, error) {
+	value, err := readValue(r, r.space.buildKey(tableConflict, storeID))
+	if value == nil {
+		return spanProgress{}, err
+	}
+	decoder := decoder{data: value}
+	progress := spanProgress{decoder.readUint(), decoder.readUint()}
+	return progress, decoder.finish("progress of the conflict index")
+}
+
+func (s space) buildShardKey(storeID string, shard, endSeq uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(s.buildKey(tableConflict, storeID), byte(shard)), endSeq)
+}
+
+// visitWrites passes the hash of each conflict key of the records of block to visit.
+func visitWrites(block eventlog.Block, visit func(hash, seq uint64)) error {
+	return visitRecords(block, func(record *eventlog.Record) {
+		keys := record.ConflictKeys
+		if keys.IsWholeStore() {
+			keys = wholeStoreScope
+		}
+		for _, key := range keys {
+			visit(hashConflictKey(key), record.Seq)
+		}
+	})
+}
+
+// spanEntrySize estimates the memory of a key in openSpan.lastSeqs, in bytes.
+const spanEntrySize = 40
+
+// openSpan holds the keys of the sealed blocks from start to end. Only maintenance uses it.
+type openSpan struct {
+	start, end spanProgress
+	lastSeqs   map[uint64]uint64
+}
+
+func (o *openSpan) isFull(options *Options) bool {
+	return o.end.logSize >= o.start.logSize+uint64(options.SpanSize)
+}
+
+func (o *openSpan) addBlock(block eventlog.Block) error {
+	err := visitWrites(block, func(hash, seq uint64) { o.lastSeqs[hash] = seq })
+	if err == nil {
+		o.end = spanProgress{block.End.Seq, o.end.logSize + uint64(block.PlainSize)}
+	}
+	return err
+}
+
+// getOpenSpan returns the span that follows the index.
+func (s *activeStore) getOpenSpan() *openSpan {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.openSpan == nil || s.openSpan.start != s.spans {
+		s.openSpan = &openSpan{s.spans, s.spans, map[uint64]uint64{}}
+	}
+	return s.openSpan
+}
+
+// collectKeys takes the keys of segments that are being sealed. Reading them again would cost six times as much.
+func (s *activeStore) collectKeys(segments []segment, options *Options) error {
+	span := s.getOpenSpan()
+	if span.isFull(options) {
+		return nil
+	}
+	for index := 0; index < len(segments) && segments[index].Start.Seq == span.end.seq; index++ {
+		if err := span.addBlock(segments[index].Block); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.openSpanSize = int64(len(span.lastSeqs)) * spanEntrySize
+	return nil
+}
+
+// isSpanDue requires s.mutex.
+func (s *activeStore) isSpanDue(options *Options) bool {
+	return s.head.LogSize-s.head.tailSize >= s.spans.logSize+uint64(options.SpanSize)
+}
+
+func (db *DB) indexDueSpan(store *activeStore) (isIndexed bool, err error) {
+	store.mutex.Lock()
+	isDue := store.isLoaded && !store.isRemoved.Load() && store.isSpanDue(&db.options)
+	store.mutex.Unlock()
+	if isDue {
+		db.mergedSize += db.options.SpanSize
+		err = db.indexSpan(store, store.getOpenSpan())
+	}
+	return isDue && err == nil, ignoreRemoval(err)
+}
+
+// indexSpan completes span from the log, without holding a lock, and adds it to the conflict index.
+func (db *DB) indexSpan(store *activeStore, span *openSpan) error {
+	blocks := blockReader{db: db, group: store.space.group, storeID: store.id}
+	for !span.isFull(&db.options) {
+		block, err := blocks.readBlock(span.end.seq)
+		if err == nil && block.Start.Seq < span.end.seq {
+			block, err = block.SliceAfter(span.end.seq)
+		}
+		if err == nil {
+			err = span.addBlock(block)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	start, end, lastSeqs := span.start, span.end, span.lastSeqs
+	var pages [1 << shardBitCount][]byte
+	for _, hash := range slices.Sorted(maps.Keys(lastSeqs)) {
+		page := &pages[hash>>fingerprintBitCount]
+		if *page == nil {
+			*page = appendUints(nil, end.seq-start.seq)
+		}
+		distance := end.seq - lastSeqs[hash]
+		*page = append(binary.BigEndian.AppendUint32(*page, uint32(hash)), byte(distance>>16), byte(distance>>8), byte(distance))
+	}
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return db.changeStore(store, func(batch *batch) error {
+		if store.head.IsDeleted {
+			return nil
+		}
+		for shard, page := range pages {
+			if page != nil {
+				batch.set(store.space.buildShardKey(store.id, uint64(shard), end.seq), page)
+			}
+		}
+		batch.set(store.space.buildKey(tableConflict, store.id), appendUints(nil, end.seq, end.logSize))
+		store.spans, store.openSpan, store.openSpanSize = end, nil, 0
+		return nil
+	})
+}
