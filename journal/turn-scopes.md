@@ -25,3 +25,7 @@ Three nodes on one machine, 60 s, one run each. One client loops on `wait_for_tu
 | Whole store (option 4 acts) | new | 5,616 | 90 | 0 | 176 | 995 |
 
 The first unused whole-store turn of each client ID still costs the others 1 s.
+
+## A starved holder
+
+Simulator seed 20022764 (at commit 35a3865) starved a client without any fault. The events that waited behind its turn filled the store's limit, so its push was refused for overload. The turn then expired as a miss, and the penalty doubled each time. A push with a turn is now exempt from that limit, and a refusal ends a turn without a penalty.

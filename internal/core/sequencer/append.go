@@ -111,22 +111,24 @@ func (s *Sequencer) appendPush(now time.Time, pending *pendingAppend) {
 		s.reply(from, AppendResult{Status: AppendBaseUnknown})
 		return
 	}
-	if !s.reserveSize(len(request.Records)) {
-		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
-		return
-	}
 	link, items := s.links.getLink(now, records[0].ClientID), make([]*item, len(records))
-	for index, record := range records {
-		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq, refusal: request.Refusal}
-	}
-	conflictSeq, _ := s.findConflict(scope, request.BaseSeq, nil, &pending.check)
-	isStale := conflictSeq > 0
 	held, turnScope := s.redeemTurn(now, request.Turn, link), scope
 	if held != nil && !held.scopes.covers(scope) {
 		// The replay chose other keys and may do so each time, so only the whole store ensures progress.
 		s.removeTurn(held)
 		held, turnScope = nil, nil
 	}
+	// The events that fill the store may be waiting for this turn. MaxProposedSize bounds the excess.
+	if (held == nil || !s.canPropose()) && !s.reserveSize(len(request.Records)) {
+		s.removeTurn(held) // or its expiry would count against the client
+		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+		return
+	}
+	for index, record := range records {
+		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq, refusal: request.Refusal}
+	}
+	conflictSeq, _ := s.findConflict(scope, request.BaseSeq, nil, &pending.check)
+	isStale := conflictSeq > 0
 	isBlocked, isDependent := false, false
 	if held == nil {
 		isBlocked, isDependent = s.findQueueConflicts(scope, nil)
