@@ -15,9 +15,14 @@ const commitNote = () => versionedTab.store.commit({ type: "note", data: { index
 
 describeBrowsers(
   ({ loadPage }) => {
-    async function openTab(storeId: string, version: number): Promise<TestPage> {
+    async function openTab(storeId: string, version: number, failedSeq = -1): Promise<TestPage> {
       const page = await loadPage();
-      await page.evaluate((parameters) => versionedTab.open(...parameters), [storeId, getNode().url, version] as const);
+      await page.evaluate((parameters) => versionedTab.open(...parameters), [
+        storeId,
+        getNode().url,
+        version,
+        failedSeq,
+      ] as const);
       return page;
     }
 
@@ -55,6 +60,15 @@ describeBrowsers(
       await waitForSummary(await openTab(storeId, 2), { state: "live", isOwner: false, count: 10 });
       const listSeqs = () => Promise.all([owner, newer].map((page) => page.evaluate(() => versionedTab.confirmedSeqs)));
       await expect.poll(async () => (await listSeqs()).flat()).toEqual([1, 2, 3, 4, 5]);
+    });
+
+    test("a tab with a corrected reducer takes over from stopped ones", async () => {
+      const storeId = createStoreId();
+      await getNode().seed(storeId, 2);
+      const stoppedTabs = [await openTab(storeId, 1, 1), await openTab(storeId, 1, 1)];
+      for (const page of stoppedTabs) await waitForSummary(page, { state: "stopped", errorCode: "reducer" });
+      await waitForOwner(await openTab(storeId, 1), 2);
+      for (const page of stoppedTabs) await waitForSummary(page, { state: "live", count: 2 });
     });
 
     test("an older version downgrades the view only once no newer tab is open", async () => {

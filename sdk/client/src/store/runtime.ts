@@ -83,13 +83,15 @@ export class DeviceRuntime {
         this.#term?.abort();
       },
       onStorageChanged: () => this.saver.refresh(),
-      onTabJoined: () =>
-        this.#syncer &&
+      onTabJoined: () => {
+        // Each failed tab ahead of the new one must yield again.
+        this.#yieldedSeq = undefined;
+        if (!this.#syncer) return;
         this.saver.saveCheckpoint().then(() => {
           this.#shareLinkState(true);
-          this.#yieldedSeq = undefined;
           this.#yieldAfterReducerError();
-        }),
+        });
+      },
       onLinkState: (link) => this.#followOwner(link),
       onOfflineChanged: (isOffline) => this.#applyOffline(isOffline),
       onNetworkAvailable: this.#onOnline,

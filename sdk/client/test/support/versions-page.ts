@@ -7,12 +7,17 @@ class VersionedTab {
   store!: Store<Events, Values>;
   readonly confirmedSeqs: number[] = [];
 
-  async open(storeId: string, url: string, reducerVersion: number): Promise<void> {
+  async open(storeId: string, url: string, reducerVersion: number, failedSeq: number): Promise<void> {
+    const app = createApp(reducerVersion);
     this.store = await openStore({
       storeId,
       storage: indexedDbStorage(storeId),
       server: { urls: [url] },
-      ...createApp(reducerVersion),
+      ...app,
+      reduce(transaction, event) {
+        if (event.seq === failedSeq) throw new Error("malformed");
+        app.reduce?.(transaction, event);
+      },
       // A rebuild must download the log.
       retainedSize: 0,
       onConfirmed: (events) => void this.confirmedSeqs.push(...events.map((event) => event.seq)),
