@@ -16,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 func readCPUTime(b *testing.B) time.Duration {
@@ -33,7 +34,7 @@ func BenchmarkEventIDs(b *testing.B) {
 		"uuid":    func(int64) string { return fmt.Sprintf("%016x-%016x-000", rand.Uint64(), rand.Uint64()) },
 	} {
 		b.Run(name, func(b *testing.B) {
-			c := testcluster.Start(b, testcluster.Options{})
+			c := testcluster.Start(b, testcluster.Options{Configure: func(config *node.Config) { config.MemoryBudget = node.ChooseMemoryBudget(0) }})
 			leader := c.Node(c.FindLeader(testStoreID))
 			var lastCounter, committedCount atomic.Int64
 			startWriters := func(endCounter int64) (writers *sync.WaitGroup) {
