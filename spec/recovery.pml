@@ -16,6 +16,7 @@
  * are left to the seeded tests of the implementation.
  *
  * WITHOUT_BACKUPS leaves only the empty disk, which makes the search about ten times smaller.
+ * FIRST_LEADER starts it with that leader and with the joint configuration applied, for five nodes.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
 #ifndef N
@@ -268,7 +269,13 @@ inline confirmLearner(n, l) {
 		logFloor[p] = (logFloor[p] > log[p] -> logFloor[p] : 0); \
 		acknowledged[n * N + p] = log[n] }
 
-active [N] proctype Replica() {
+#ifdef FIRST_LEADER
+#define hasStarted (electedTerms != 0)
+#else
+#define hasStarted true
+#endif
+
+active [N] proctype Replica() provided (hasStarted) {
 #define n _pid
 end:
 	do
@@ -323,3 +330,15 @@ end:
 		fi }
 	od
 }
+
+#ifdef FIRST_LEADER
+active proctype Start() {
+	d_step {
+		jointStarts = entry(1, 1); committed = entry(1, 0) | jointStarts; moverCommitted = committed;
+		for (i : 0 .. N - 1) { term[i] = 1; hasVoted[i] = 1; log[i] = committed; stage[i] = JOINT };
+		role[FIRST_LEADER] = LEADER; electedTerms = 1 << 1
+	};
+end:
+	false
+}
+#endif
