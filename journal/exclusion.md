@@ -32,6 +32,11 @@ run the smaller ones without it.
 | 3 nodes, 5 entries, 2 restarts, empty disk only | 64.7 million | 0 |
 | 3 nodes, 3 entries, 2 restarts, any old disk | 206 million | 0 |
 | 5 nodes, 1 term of 5 entries, empty disk only | 108 million | 0 |
+| 5 nodes, 3 entries, empty disk only, starting in the joint configuration; the leader loses its disk | 42.0 million | 0 |
+| The same; a follower loses its disk | 57.0 million | 0 |
+
+Five nodes with two terms from the very start reached the memory limit at 261 million states, without an error. The later
+start (`FIRST_LEADER`) still finds the known violation with four nodes and `IGNORE_DEMOTION`.
 
 | Variant | Violation |
 |---|---|

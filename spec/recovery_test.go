@@ -35,6 +35,6 @@ func TestRecoveryModel(t *testing.T) {
 	}
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
-		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "IGNORE_DEMOTION")
+		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "FIRST_LEADER=1", "IGNORE_DEMOTION")
 	})
 }

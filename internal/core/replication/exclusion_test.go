@@ -107,3 +107,19 @@ func TestReturningReplicaIsReadyOnlyOnceItCanReplaceAnotherVoter(t *testing.T) {
 	waitForConvergence(t, c, 0)
 	require.Zero(t, returning.Host.Counters().SnapshotCount)
 }
+
+// Of two dead nodes among five, only one can be excluded.
+func TestRestartedReplicaDoesNotWaitForARemovedVoter(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	for _, n := range c.Nodes[:2] {
+		n.Crash(true)
+		c.Run(exclusionTime)
+	}
+	restarted := c.GetNode(3)
+	restartNode(restarted)
+	c.Run(time.Minute)
+	require.Equal(t, []uint64{2}, getGroupStatus(restarted, 0).AwaitedNodes)
+	restarted.Host.SetRemovedNodes([]uint64{1, 2})
+	waitForConvergence(t, c, 0)
+}

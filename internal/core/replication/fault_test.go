@@ -92,7 +92,7 @@ func getGroupStatus(n *replicationtest.Node, group uint64) replication.GroupStat
 }
 
 // runRandomFaults writes, reads and moves replicas under random faults, and returns the trace hash.
-func runRandomFaults(t *testing.T, seed uint64) uint64 {
+func runRandomFaults(t *testing.T, seed uint64, tuning replication.Tuning) uint64 {
 	const groupCount = 3
 	replicaCount := []int{3, 3, 3, 5}[seed%4]
 	nodeCount := replicaCount + int(seed/4%4)
@@ -100,7 +100,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	for group := range targets {
 		targets[group] = listRange(uint64(1), replicaCount)
 	}
-	c := startCluster(t, nodeCount, replicaCount, groupCount, replicationtest.Options{Seed: seed, Tuning: smallTuning, CreateExtension: createTargetSetter(targets)})
+	c := startCluster(t, nodeCount, replicaCount, groupCount, replicationtest.Options{Seed: seed, Tuning: tuning, CreateExtension: createTargetSetter(targets)})
 	// Reads send heartbeats, which would hide a missing retransmission.
 	c.ReadRate *= float64(seed % 3)
 	backups := map[uint64][]*kv.Memory{}
@@ -140,11 +140,14 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runRandomFaults(t, seed, smallTuning)
+			frequentExclusions := smallTuning
+			frequentExclusions.ExclusionDelay = 100 * time.Millisecond
+			runRandomFaults(t, seed, frequentExclusions)
 		})
 	}
 }
 
 func TestSeedReproducesTrace(t *testing.T) {
-	require.Equal(t, runRandomFaults(t, 9), runRandomFaults(t, 9))
+	require.Equal(t, runRandomFaults(t, 9, smallTuning), runRandomFaults(t, 9, smallTuning))
 }
