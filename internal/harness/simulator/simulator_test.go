@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -66,7 +67,8 @@ func TestLeaderWithDamagedIndexIsRepaired(t *testing.T) {
 
 	leader := w.findLeader(store)
 	keys, values := w.listValues(leader)
-	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Contains(key, []byte(event.ID)) })
+	rootSuffix := binary.BigEndian.AppendUint64([]byte("i"+store.id+"\x00"), 1) // of the ID trie
+	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, rootSuffix) })
 	w.damageValue(leader, keys[index], values[index])
 	require.Equal(t, sequencer.AppendUnavailable, push())
 	require.Equal(t, sequencer.AppendDuplicate, push())
