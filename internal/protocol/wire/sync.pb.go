@@ -264,6 +264,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Progress
 	//	*ClientMessage_Structured
 	//	*ClientMessage_Report
+	//	*ClientMessage_Ping
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,6 +379,15 @@ func (x *ClientMessage) GetReport() *Report {
 	return nil
 }
 
+func (x *ClientMessage) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -414,6 +424,10 @@ type ClientMessage_Report struct {
 	Report *Report `protobuf:"bytes,12,opt,name=report,proto3,oneof"`
 }
 
+type ClientMessage_Ping struct {
+	Ping *Ping `protobuf:"bytes,13,opt,name=ping,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Push) isClientMessage_Body() {}
@@ -429,6 +443,8 @@ func (*ClientMessage_Progress) isClientMessage_Body() {}
 func (*ClientMessage_Structured) isClientMessage_Body() {}
 
 func (*ClientMessage_Report) isClientMessage_Body() {}
+
+func (*ClientMessage_Ping) isClientMessage_Body() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -742,7 +758,8 @@ type Hello struct {
 	AcceptsMove bool    `protobuf:"varint,20,opt,name=accepts_move,json=acceptsMove,proto3" json:"accepts_move,omitempty"`
 	Report      *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
 	// The highest version of the structured encoding that the device decodes, or 0.
-	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
+	StructureVersion uint32           `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
+	Order            *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -840,6 +857,69 @@ func (x *Hello) GetStructureVersion() uint32 {
 	return 0
 }
 
+func (x *Hello) GetOrder() *ConnectionOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+// Orders the connections of a running device, so that a delayed push of an earlier
+// connection cannot end the chain of a later one.
+type ConnectionOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and never stored, so that clones of a device differ.
+	InstanceId uint32 `protobuf:"fixed32,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// Higher for each connection of the instance.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectionOrder) Reset() {
+	*x = ConnectionOrder{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectionOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectionOrder) ProtoMessage() {}
+
+func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectionOrder.ProtoReflect.Descriptor instead.
+func (*ConnectionOrder) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConnectionOrder) GetInstanceId() uint32 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *ConnectionOrder) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Accepts a Hello: the cursor belongs to this store's history.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -850,6 +930,8 @@ type Welcome struct {
 	TokenLifetimeMs uint64 `protobuf:"varint,3,opt,name=token_lifetime_ms,json=tokenLifetimeMs,proto3" json:"token_lifetime_ms,omitempty"`
 	// Whether the node knows Report. One that does not would close the connection.
 	AcceptsReports bool `protobuf:"varint,12,opt,name=accepts_reports,json=acceptsReports,proto3" json:"accepts_reports,omitempty"`
+	// The same for Ping.
+	AcceptsPing bool `protobuf:"varint,13,opt,name=accepts_ping,json=acceptsPing,proto3" json:"accepts_ping,omitempty"`
 	// The version of the structured encoding that both sides may send, or 0.
 	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -858,7 +940,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +952,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +965,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -914,6 +996,13 @@ func (x *Welcome) GetAcceptsReports() bool {
 	return false
 }
 
+func (x *Welcome) GetAcceptsPing() bool {
+	if x != nil {
+		return x.AcceptsPing
+	}
+	return false
+}
+
 func (x *Welcome) GetStructureVersion() uint32 {
 	if x != nil {
 		return x.StructureVersion
@@ -936,7 +1025,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1037,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1050,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -995,7 +1084,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1096,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1109,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -1039,7 +1128,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1140,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1153,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1083,7 +1172,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1184,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1197,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1133,7 +1222,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1234,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1247,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1189,6 +1278,43 @@ func (x *Heartbeat) GetHeartbeatIntervalMs() uint32 {
 	return 0
 }
 
+// Asks for an empty envelope, which tells a slow leader from a dead connection.
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+}
+
 type Pong struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PingId        uint64                 `protobuf:"varint,1,opt,name=ping_id,json=pingId,proto3" json:"ping_id,omitempty"`
@@ -1198,7 +1324,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1336,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1349,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1243,7 +1369,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1381,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1394,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1291,7 +1417,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1429,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1442,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -1340,7 +1466,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1478,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1491,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Error) GetCode() string {
@@ -1415,7 +1541,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1553,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1566,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1514,7 +1640,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1652,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1665,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -1587,7 +1713,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1725,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1738,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -1663,7 +1789,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1801,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1814,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1736,7 +1862,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1874,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1887,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -1797,7 +1923,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1935,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1948,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -1866,14 +1992,16 @@ type Push struct {
 	IsSpeculative bool `protobuf:"varint,4,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
 	// Whether the connection is not in step. The chain then gets an Acknowledgement for
 	// its outcomes, and offers with term 0. A Push without versions only sets this.
-	IsLagging     bool `protobuf:"varint,5,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	IsLagging bool `protobuf:"varint,5,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// Between nodes only: Hello.order.
+	Order         *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2013,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2026,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -1936,6 +2064,13 @@ func (x *Push) GetIsLagging() bool {
 	return false
 }
 
+func (x *Push) GetOrder() *ConnectionOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 // Reports that the log has the chain's versions before end_index. They no longer count
 // against the chain's limits, and the chain continues on top of them.
 type Acknowledgement struct {
@@ -1948,7 +2083,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2095,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2108,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -2007,7 +2142,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2154,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2167,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2097,7 +2232,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2244,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2257,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2192,7 +2327,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2339,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2352,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2272,7 +2407,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2419,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2432,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2327,7 +2462,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2474,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2487,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2384,7 +2519,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\x95\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xbc\x03\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
@@ -2396,7 +2531,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"structured\x18\n" +
 	" \x01(\v2\x15.lineal.v1.StructuredH\x00R\n" +
 	"structured\x12+\n" +
-	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06reportB\x06\n" +
+	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06report\x12%\n" +
+	"\x04ping\x18\r \x01(\v2\x0f.lineal.v1.PingH\x00R\x04pingB\x06\n" +
 	"\x04body\"\xe1\x04\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
@@ -2416,7 +2552,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbb\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xed\x02\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2429,12 +2565,18 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\faccepts_move\x18\x14 \x01(\bR\vacceptsMove\x12)\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\x12+\n" +
 	"\x11structure_version\x18\n" +
-	" \x01(\rR\x10structureVersion\"\xda\x01\n" +
+	" \x01(\rR\x10structureVersion\x120\n" +
+	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"J\n" +
+	"\x0fConnectionOrder\x12\x1f\n" +
+	"\vinstance_id\x18\x01 \x01(\aR\n" +
+	"instanceId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xfd\x01\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11token_lifetime_ms\x18\x03 \x01(\x04R\x0ftokenLifetimeMs\x12'\n" +
-	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\x12+\n" +
+	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\x12!\n" +
+	"\faccepts_ping\x18\r \x01(\bR\vacceptsPing\x12+\n" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\"o\n" +
 	"\x06Report\x12'\n" +
@@ -2454,7 +2596,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x12\x17\n" +
 	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\"\x1f\n" +
+	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\"\x06\n" +
+	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +
 	"\bProgress\x12\x10\n" +
@@ -2505,14 +2648,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\xad\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\xdf\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
 	"\bversions\x18\x03 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12%\n" +
 	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x05 \x01(\bR\tisLagging\"D\n" +
+	"is_lagging\x18\x05 \x01(\bR\tisLagging\x120\n" +
+	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"D\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xa6\x01\n" +
@@ -2580,7 +2724,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -2590,67 +2734,72 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*ServerMessage)(nil),   // 5: lineal.v1.ServerMessage
 	(*Structured)(nil),      // 6: lineal.v1.Structured
 	(*Hello)(nil),           // 7: lineal.v1.Hello
-	(*Welcome)(nil),         // 8: lineal.v1.Welcome
-	(*Report)(nil),          // 9: lineal.v1.Report
-	(*Marks)(nil),           // 10: lineal.v1.Marks
-	(*RefreshToken)(nil),    // 11: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),   // 12: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),       // 13: lineal.v1.Heartbeat
-	(*Pong)(nil),            // 14: lineal.v1.Pong
-	(*Progress)(nil),        // 15: lineal.v1.Progress
-	(*Move)(nil),            // 16: lineal.v1.Move
-	(*Error)(nil),           // 17: lineal.v1.Error
-	(*Block)(nil),           // 18: lineal.v1.Block
-	(*Frame)(nil),           // 19: lineal.v1.Frame
-	(*Update)(nil),          // 20: lineal.v1.Update
-	(*Change)(nil),          // 21: lineal.v1.Change
-	(*Scope)(nil),           // 22: lineal.v1.Scope
-	(*Version)(nil),         // 23: lineal.v1.Version
-	(*Push)(nil),            // 24: lineal.v1.Push
-	(*Acknowledgement)(nil), // 25: lineal.v1.Acknowledgement
-	(*Offer)(nil),           // 26: lineal.v1.Offer
-	(*Replay)(nil),          // 27: lineal.v1.Replay
-	(*Restart)(nil),         // 28: lineal.v1.Restart
-	(*Duplicate)(nil),       // 29: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 30: lineal.v1.Dropped
+	(*ConnectionOrder)(nil), // 8: lineal.v1.ConnectionOrder
+	(*Welcome)(nil),         // 9: lineal.v1.Welcome
+	(*Report)(nil),          // 10: lineal.v1.Report
+	(*Marks)(nil),           // 11: lineal.v1.Marks
+	(*RefreshToken)(nil),    // 12: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),   // 13: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),       // 14: lineal.v1.Heartbeat
+	(*Ping)(nil),            // 15: lineal.v1.Ping
+	(*Pong)(nil),            // 16: lineal.v1.Pong
+	(*Progress)(nil),        // 17: lineal.v1.Progress
+	(*Move)(nil),            // 18: lineal.v1.Move
+	(*Error)(nil),           // 19: lineal.v1.Error
+	(*Block)(nil),           // 20: lineal.v1.Block
+	(*Frame)(nil),           // 21: lineal.v1.Frame
+	(*Update)(nil),          // 22: lineal.v1.Update
+	(*Change)(nil),          // 23: lineal.v1.Change
+	(*Scope)(nil),           // 24: lineal.v1.Scope
+	(*Version)(nil),         // 25: lineal.v1.Version
+	(*Push)(nil),            // 26: lineal.v1.Push
+	(*Acknowledgement)(nil), // 27: lineal.v1.Acknowledgement
+	(*Offer)(nil),           // 28: lineal.v1.Offer
+	(*Replay)(nil),          // 29: lineal.v1.Replay
+	(*Restart)(nil),         // 30: lineal.v1.Restart
+	(*Duplicate)(nil),       // 31: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 32: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	24, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	27, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	14, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	11, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	15, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	26, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	29, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	16, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	12, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	17, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
-	9,  // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	8,  // 10: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	19, // 11: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	18, // 12: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	26, // 13: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	28, // 14: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	30, // 15: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	13, // 16: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	17, // 17: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	12, // 18: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	25, // 19: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	10, // 20: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	16, // 21: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	9,  // 22: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	0,  // 23: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 24: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	21, // 25: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 26: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	22, // 27: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	23, // 28: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	23, // 29: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	29, // 30: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	15, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	9,  // 11: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	21, // 12: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	20, // 13: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	28, // 14: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	30, // 15: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	32, // 16: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	14, // 17: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	19, // 18: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	13, // 19: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	27, // 20: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	11, // 21: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	18, // 22: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	10, // 23: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	8,  // 24: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	0,  // 25: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 26: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	23, // 27: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 28: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	24, // 29: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	25, // 30: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	8,  // 31: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	25, // 32: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	31, // 33: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2667,6 +2816,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Progress)(nil),
 		(*ClientMessage_Structured)(nil),
 		(*ClientMessage_Report)(nil),
+		(*ClientMessage_Ping)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -2688,7 +2838,7 @@ func file_lineal_v1_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

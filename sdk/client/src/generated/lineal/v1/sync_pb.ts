@@ -79,6 +79,7 @@ export interface ClientMessage {
     | { $case: "progress"; value: Progress }
     | { $case: "structured"; value: Structured }
     | { $case: "report"; value: Report }
+    | { $case: "ping"; value: Ping }
     | undefined;
 }
 
@@ -128,6 +129,18 @@ export interface Hello {
     | undefined;
   /** The highest version of the structured encoding that the device decodes, or 0. */
   structureVersion: number;
+  order: ConnectionOrder | undefined;
+}
+
+/**
+ * Orders the connections of a running device, so that a delayed push of an earlier
+ * connection cannot end the chain of a later one.
+ */
+export interface ConnectionOrder {
+  /** Random and never stored, so that clones of a device differ. */
+  instanceId: number;
+  /** Higher for each connection of the instance. */
+  number: number;
 }
 
 /** Accepts a Hello: the cursor belongs to this store's history. */
@@ -139,6 +152,8 @@ export interface Welcome {
   tokenLifetimeMs: bigint;
   /** Whether the node knows Report. One that does not would close the connection. */
   acceptsReports: boolean;
+  /** The same for Ping. */
+  acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
 }
@@ -176,6 +191,10 @@ export interface Heartbeat {
   pingId: bigint;
   /** Replaces Welcome.heartbeat_interval_ms: short while the store is busy. */
   heartbeatIntervalMs: number;
+}
+
+/** Asks for an empty envelope, which tells a slow leader from a dead connection. */
+export interface Ping {
 }
 
 export interface Pong {
@@ -298,6 +317,8 @@ export interface Push {
    * its outcomes, and offers with term 0. A Push without versions only sets this.
    */
   isLagging: boolean;
+  /** Between nodes only: Hello.order. */
+  order: ConnectionOrder | undefined;
 }
 
 /**
@@ -491,6 +512,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "report":
         Report.encode(message.body.value, writer.uint32(98).fork()).join();
         break;
+      case "ping":
+        Ping.encode(message.body.value, writer.uint32(106).fork()).join();
+        break;
     }
     return writer;
   },
@@ -570,6 +594,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             }
 
             message.body = { $case: "report", value: Report.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.body = { $case: "ping", value: Ping.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -822,6 +854,7 @@ function createBaseHello(): Hello {
     acceptsMove: false,
     report: undefined,
     structureVersion: 0,
+    order: undefined,
   };
 }
 
@@ -859,6 +892,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.structureVersion !== 0) {
       writer.uint32(80).uint32(message.structureVersion);
+    }
+    if (message.order !== undefined) {
+      ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
     }
     return writer;
   },
@@ -948,6 +984,71 @@ export const Hello: MessageFns<Hello> = {
             message.structureVersion = reader.uint32();
             continue;
           }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.order = ConnectionOrder.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseConnectionOrder(): ConnectionOrder {
+  return { instanceId: 0, number: 0 };
+}
+
+export const ConnectionOrder: MessageFns<ConnectionOrder> = {
+  encode(message: ConnectionOrder, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.instanceId !== 0) {
+      writer.uint32(13).fixed32(message.instanceId);
+    }
+    if (message.number !== 0) {
+      writer.uint32(16).uint32(message.number);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ConnectionOrder {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseConnectionOrder();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 13) {
+              break;
+            }
+
+            message.instanceId = reader.fixed32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.number = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -962,7 +1063,14 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseWelcome(): Welcome {
-  return { headSeq: 0n, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false, structureVersion: 0 };
+  return {
+    headSeq: 0n,
+    heartbeatIntervalMs: 0,
+    tokenLifetimeMs: 0n,
+    acceptsReports: false,
+    acceptsPing: false,
+    structureVersion: 0,
+  };
 }
 
 export const Welcome: MessageFns<Welcome> = {
@@ -984,6 +1092,9 @@ export const Welcome: MessageFns<Welcome> = {
     }
     if (message.acceptsReports !== false) {
       writer.uint32(96).bool(message.acceptsReports);
+    }
+    if (message.acceptsPing !== false) {
+      writer.uint32(104).bool(message.acceptsPing);
     }
     if (message.structureVersion !== 0) {
       writer.uint32(80).uint32(message.structureVersion);
@@ -1034,6 +1145,14 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.acceptsReports = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.acceptsPing = reader.bool();
             continue;
           }
           case 10: {
@@ -1361,6 +1480,41 @@ export const Heartbeat: MessageFns<Heartbeat> = {
             message.heartbeatIntervalMs = reader.uint32();
             continue;
           }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePing(): Ping {
+  return {};
+}
+
+export const Ping: MessageFns<Ping> = {
+  encode(_: Ping, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Ping {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePing();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2158,7 +2312,7 @@ export const Version: MessageFns<Version> = {
 };
 
 function createBasePush(): Push {
-  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false };
+  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false, order: undefined };
 }
 
 export const Push: MessageFns<Push> = {
@@ -2183,6 +2337,9 @@ export const Push: MessageFns<Push> = {
     }
     if (message.isLagging !== false) {
       writer.uint32(40).bool(message.isLagging);
+    }
+    if (message.order !== undefined) {
+      ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
     }
     return writer;
   },
@@ -2238,6 +2395,14 @@ export const Push: MessageFns<Push> = {
             }
 
             message.isLagging = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.order = ConnectionOrder.decode(reader, reader.uint32());
             continue;
           }
         }
