@@ -71,11 +71,11 @@ func (c *Cache) DecodeEnvelope(data []byte) ([]*wire.ServerMessage, error) {
 }
 
 func (c *Cache) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
-	var isCompressed uint64
+	var encoding uint64
 	if block.IsCompressed {
-		isCompressed = 1
+		encoding = 1 + uint64(block.StructuredSize)
 	}
-	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), isCompressed)
+	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), encoding)
 	return c.blocks.getOrCompute(key, estimateSize(block.PlainSize), func() ([]eventlog.Record, error) {
 		records, err := decodeBlock(block)
 		internClientIDs(records)
@@ -130,7 +130,7 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 	} else if isStart {
 		size += wire.MaxStreamWindowSize
 	}
-	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()))
+	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()), uint64(frame.GetStructuredSize()))
 	decoded, err := c.frames.getOrCompute(key, size, func() (decodedFrame, error) {
 		decoder := previous.takeDecoder()
 		update, err := decoder.Decode(frame)

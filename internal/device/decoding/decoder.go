@@ -20,8 +20,13 @@ type Decoder struct {
 	// Cache may be nil.
 	Cache  *Cache
 	frames wire.FrameDecoder
-	// position replaces frames if there is a Cache. It is nil until a stream starts.
+	// position replaces frames, except for blocks, if there is a Cache. It is nil until a stream starts.
 	position *streamPosition
+}
+
+// ConvertBlock must be called for every block, because the next may continue its stream.
+func (d *Decoder) ConvertBlock(message *wire.Block) (eventlog.Block, error) {
+	return d.frames.DecodeBlock(message)
 }
 
 // DecodeBlock returns the records of block, verified against its end hash.
@@ -41,6 +46,7 @@ func decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
 // DecodeFrame returns the update in frame.
 func (d *Decoder) DecodeFrame(frame *wire.Frame) (Update, error) {
 	if d.Cache != nil {
+		d.frames = wire.FrameDecoder{} // A stream of blocks has ended.
 		return d.Cache.decodeFrame(&d.position, frame)
 	}
 	update, err := d.frames.Decode(frame)

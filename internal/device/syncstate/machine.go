@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -101,6 +102,7 @@ func (m *Machine) Connect(_ time.Time, token string) {
 	m.connection.decoder.Cache = m.config.DecodeCache
 	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
 		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: m.cursor.Seq, CursorHash: m.cursor.Hash, Token: token,
+		StructureVersion: structure.Version,
 	}}})
 }
 

@@ -28,7 +28,11 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		m.connection.isWelcomed, m.connection.isCurrent = true, true
 		m.headSeq = max(m.cursor.Seq, body.Welcome.GetHeadSeq())
 	case *wire.ServerMessage_Block:
-		return m.receiveBlock(body.Block.Decode())
+		block, err := m.connection.decoder.ConvertBlock(body.Block)
+		if err != nil {
+			return err
+		}
+		return m.receiveBlock(block)
 	case *wire.ServerMessage_Frame:
 		return m.receiveFrame(body.Frame)
 	case *wire.ServerMessage_Offer:

@@ -145,6 +145,9 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 	}
 }
 
+// AcceptsStructure implements delivery.Sink. Half of the connections stand for a released SDK.
+func (c *connection) AcceptsStructure() bool { return c.id%2 == 0 }
+
 func (c *connection) handleHello(hello *wire.Hello) {
 	c.drawToken()
 	c.id, c.feed = c.world.newID(), c.node.acquireFeed(c.device.store)

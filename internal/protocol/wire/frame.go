@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 
@@ -9,16 +10,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 )
 
 // MaxStreamWindowSize bounds the zstd window of a stream of frames, in bytes.
 const MaxStreamWindowSize = 1 << 20
 
-// FrameDecoder decodes the frames of one connection, in order. The zero value is
+// FrameDecoder decodes the frames and blocks of one connection, in order. The zero value is
 // ready for use and allocates a zstd stream only when a frame starts one.
 type FrameDecoder struct {
 	stream *zstd.Decoder
 	input  streamInput
+	// structure is nil until a frame of a stream is structured.
+	structure *structure.Decoder
 }
 
 // streamInput hides the methods of bytes.Reader for which zstd would decode the
@@ -40,13 +44,33 @@ func (d *FrameDecoder) Decode(frame *Frame) (*Update, error) {
 	return update, nil
 }
 
+// DecodeBlock converts message. It decompresses the data only if that is part of a stream.
+func (d *FrameDecoder) DecodeBlock(message *Block) (block eventlog.Block, err error) {
+	if !message.GetEncoding().IsStream() {
+		return message.DecodeStructured(), nil
+	}
+	block = message.Decode()
+	block.Data, err = d.decompress(&Frame{
+		Encoding: message.GetEncoding(), PlainSize: message.GetPlainSize(), StructuredSize: message.GetStructuredSize(), Data: message.GetData(),
+	})
+	if err != nil {
+		return eventlog.Block{}, fmt.Errorf("decode block after seq %d with %v: %w", block.Start.Seq, message.GetEncoding(), err)
+	}
+	return block, nil
+}
+
+// IsStream reports whether data in this encoding starts or continues a stream.
+func (e Encoding) IsStream() bool {
+	return e == Encoding_ENCODING_ZSTD_STREAM_START || e == Encoding_ENCODING_ZSTD_STREAM_NEXT
+}
+
 func (d *FrameDecoder) decompress(frame *Frame) ([]byte, error) {
-	plainSize := int(frame.GetPlainSize())
+	plainSize, structuredSize := int(frame.GetPlainSize()), int(frame.GetStructuredSize())
 	switch frame.GetEncoding() {
 	case Encoding_ENCODING_UNSPECIFIED:
 		return frame.GetData(), nil
 	case Encoding_ENCODING_ZSTD:
-		return eventlog.Decompress(frame.GetData(), plainSize)
+		return eventlog.DecompressStructure(frame.GetData(), structuredSize, plainSize)
 	case Encoding_ENCODING_ZSTD_STREAM_START:
 		if d.stream == nil {
 			// The constructor fails only for invalid options.
@@ -56,6 +80,9 @@ func (d *FrameDecoder) decompress(frame *Frame) ([]byte, error) {
 		if err := d.stream.Reset(&d.input); err != nil {
 			return nil, err
 		}
+		if d.structure != nil {
+			d.structure.Reset()
+		}
 	case Encoding_ENCODING_ZSTD_STREAM_NEXT:
 		if d.stream == nil {
 			return nil, fmt.Errorf("no stream was started: %w", eventlog.ErrInvalid)
@@ -63,11 +90,16 @@ func (d *FrameDecoder) decompress(frame *Frame) ([]byte, error) {
 	default:
 		return nil, fmt.Errorf("unknown encoding: %w", eventlog.ErrInvalid)
 	}
-	if plainSize > eventlog.MaxPlainSize {
-		return nil, fmt.Errorf("plain_size is %d, maximum %d: %w", plainSize, eventlog.MaxPlainSize, eventlog.ErrTooLarge)
+	if max(plainSize, structuredSize) > eventlog.MaxPlainSize {
+		return nil, fmt.Errorf("plain_size is %d and structured_size %d, maximum %d: %w", plainSize, structuredSize, eventlog.MaxPlainSize, eventlog.ErrTooLarge)
 	}
 	d.input.reader.Reset(frame.GetData())
-	plain := make([]byte, plainSize)
-	_, err := io.ReadFull(d.stream, plain)
-	return plain, err
+	decompressed := make([]byte, cmp.Or(structuredSize, plainSize))
+	if _, err := io.ReadFull(d.stream, decompressed); err != nil || structuredSize == 0 {
+		return decompressed, err
+	}
+	if d.structure == nil {
+		d.structure = structure.NewDecoder()
+	}
+	return d.structure.Decode(decompressed, plainSize)
 }

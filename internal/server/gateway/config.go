@@ -82,6 +82,10 @@ type Tuning struct {
 	// DisableStreams compresses every frame by itself, which saves the memory of
 	// encoders and decoders but sends more bytes.
 	DisableStreams bool
+	// DisableStructure sends zstd alone to every device. It saves 2 µs per event and node, and
+	// is off because busy stores then need almost twice the bandwidth. It suits only
+	// devices on a LAN: journal/structured-encoding.md.
+	DisableStructure bool
 	// FlushInterval replaces the adaptive flush policy.
 	FlushInterval time.Duration
 }

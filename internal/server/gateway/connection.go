@@ -55,8 +55,9 @@ type connection struct {
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
 	// isSteerable means that the device may be redirected.
-	isSteerable bool
-	device      deviceState
+	isSteerable      bool
+	device           deviceState
+	acceptsStructure bool
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error
@@ -81,6 +82,9 @@ func (c *connection) Send(prefix, suffix []byte) {
 	c.gateway.metrics.sentEnvelopes.Inc()
 	c.gateway.metrics.sentBytes.Add(float64(len(prefix) + len(suffix)))
 }
+
+// AcceptsStructure implements delivery.Sink.
+func (c *connection) AcceptsStructure() bool { return c.acceptsStructure }
 
 // IsCongested implements delivery.Sink.
 func (c *connection) IsCongested() bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 )
@@ -59,6 +60,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	}
 
 	c.clientID = hello.GetClientId()
+	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
 		return err

@@ -4,10 +4,10 @@ import (
 	"sync"
 
 	"github.com/wistera/lineal/internal/base/memory"
-	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// The memory of an idle connection, an HTTP request and a delivery.Stream, in bytes.
+// The memory of an idle connection, an HTTP request and a wire.FrameStream without its tables, in bytes.
 const (
 	connectionSize = 16 << 10
 	RequestSize    = 48 << 10
@@ -51,33 +51,35 @@ func (f *feed) reserveTail() {
 	f.tailMemory.Resize(queueSize + f.state.GetTailSize())
 }
 
-// streamPool implements delivery.StreamPool. A store holds at most one stream.
+// streamPool implements delivery.StreamPool.
 type streamPool struct {
 	use  *memory.Use
 	idle sync.Pool
-
-	mutex        sync.Mutex
-	reservations []*memory.Reservation
+	// reservations maps each acquired stream to its *memory.Reservation.
+	reservations sync.Map
 }
 
-func (p *streamPool) Acquire() *delivery.Stream {
+func (p *streamPool) Acquire() *wire.FrameStream {
 	reservation := p.use.NewReservation(unknownStoreID)
 	if reservation.GrowTo(streamSize) != nil {
 		return nil
 	}
-	p.mutex.Lock()
-	p.reservations = append(p.reservations, &reservation)
-	p.mutex.Unlock()
-	if stream, isFound := p.idle.Get().(*delivery.Stream); isFound {
-		return stream
+	stream, isFound := p.idle.Get().(*wire.FrameStream)
+	if !isFound {
+		stream = wire.NewFrameStream()
 	}
-	return delivery.NewStream()
+	p.reservations.Store(stream, &reservation)
+	return stream
 }
 
-func (p *streamPool) Release(stream *delivery.Stream) {
+func (p *streamPool) ReserveTables(stream *wire.FrameStream) bool {
+	reservation, _ := p.reservations.Load(stream)
+	return reservation.(*memory.Reservation).GrowTo(streamSize+stream.GetTableSize()) == nil
+}
+
+func (p *streamPool) Release(stream *wire.FrameStream) {
+	reservation, _ := p.reservations.LoadAndDelete(stream)
+	reservation.(*memory.Reservation).Release()
+	stream.Reset(false)
 	p.idle.Put(stream)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.reservations[0].Release()
-	p.reservations = p.reservations[1:]
 }

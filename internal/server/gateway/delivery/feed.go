@@ -40,6 +40,8 @@ type Sink interface {
 	Send(prefix, suffix []byte)
 	// IsCongested reports whether the connection has too much unsent data for a frame.
 	IsCongested() bool
+	// AcceptsStructure reports whether the device decodes the structured encoding.
+	AcceptsStructure() bool
 	// OnLag reports that the session stopped being live after it was sent the log up to cursor.
 	OnLag(cursor eventlog.Cursor)
 }
@@ -61,9 +63,10 @@ type Input struct {
 }
 
 type session struct {
-	sink   Sink
-	index  int // in Feed.sessions
-	isLive bool
+	sink    Sink
+	index   int // in Feed.sessions
+	isLive  bool
+	encoder *frameEncoder
 	// direct holds the messages for this session alone during a flush.
 	direct []byte
 }
@@ -74,18 +77,19 @@ type Feed struct {
 	isStale   bool
 	tail      tail
 	heartbeat heartbeatSchedule
-	encoder   frameEncoder
+	// encoders serves the sessions without the structured encoding, and those with it.
+	encoders [2]frameEncoder
 
 	sessions      []*session
 	sessionsByID  map[uint64]*session
-	liveCount     int
 	followerCount int
 }
 
 // NewFeed returns a feed that waits for its first reset. streams may be nil, in
 // which case every frame is compressed by itself.
 func NewFeed(now time.Time, streams StreamPool) *Feed {
-	return &Feed{heartbeat: newHeartbeatSchedule(now), encoder: frameEncoder{pool: streams}, sessionsByID: map[uint64]*session{}}
+	encoders := [2]frameEncoder{{pool: streams}, {pool: streams, isStructured: true}}
+	return &Feed{heartbeat: newHeartbeatSchedule(now), encoders: encoders, sessionsByID: map[uint64]*session{}}
 }
 
 // IsReady reports whether the feed has a head.
@@ -98,7 +102,7 @@ func (f *Feed) IsStale() bool { return f.isStale }
 func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
 
 // LiveCount returns the number of live sessions.
-func (f *Feed) LiveCount() int { return f.liveCount }
+func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].liveCount }
 
 // GetQueueSize returns the memory of the copy of the rebase queue, in bytes.
 func (f *Feed) GetQueueSize() int { return f.queue.EstimateSize() }
@@ -114,12 +118,15 @@ func (f *Feed) Deadline() time.Time { return f.heartbeat.getDeadline() }
 
 // Close releases the feed's compression stream and removes all sessions. It returns their sinks.
 func (f *Feed) Close() []Sink {
-	f.encoder.releaseStream()
+	for index := range f.encoders {
+		f.encoders[index].releaseStream()
+		f.encoders[index].liveCount = 0
+	}
 	sinks := make([]Sink, len(f.sessions))
 	for index, removed := range f.sessions {
 		sinks[index] = removed.sink
 	}
-	f.sessions, f.liveCount = nil, 0
+	f.sessions = nil
 	clear(f.sessionsByID)
 	return sinks
 }
@@ -127,7 +134,10 @@ func (f *Feed) Close() []Sink {
 // Add sends Welcome to a connection whose cursor has been verified, and makes it
 // a lagging session. The feed must be ready.
 func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, tokenLifetime time.Duration) {
-	added := &session{sink: sink, index: len(f.sessions)}
+	added := &session{sink: sink, index: len(f.sessions), encoder: &f.encoders[0]}
+	if sink.AcceptsStructure() {
+		added.encoder = &f.encoders[1]
+	}
 	f.sessions = append(f.sessions, added)
 	f.sessionsByID[connectionID] = added
 
@@ -153,7 +163,7 @@ func (f *Feed) Remove(connectionID uint64) {
 	f.sessions[lastIndex] = nil
 	f.sessions = f.sessions[:lastIndex]
 	if removed.isLive {
-		f.liveCount--
+		removed.encoder.liveCount--
 	}
 }
 
@@ -205,17 +215,16 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 	case cursor.Seq != f.queue.Head.Seq:
 		return action, block
 	}
-	resumed.sink.Send(envelope, appendFrame(nil, encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
+	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
 	resumed.isLive = true
-	f.liveCount++
-	f.encoder.restartStream()
+	resumed.encoder.liveCount++
+	resumed.encoder.restartStream()
 	return ActionLive, eventlog.Block{}
 }
 
 // Flush applies input and sends each session at most one envelope. After an
 // error, the feed must be discarded together with its sessions.
 func (f *Feed) Flush(now time.Time, input Input) error {
-	var frames []byte
 	liveHead, isDeliverable, hasReset := f.queue.Head, true, false
 	for updates := input.Updates; len(updates) > 0; {
 		var update *wire.Update
@@ -229,11 +238,13 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			// A reset that moves the head skips events, which only the log holds.
 			isDeliverable = isDeliverable && f.queue.Head == previousHead
 		}
-		if isDeliverable && f.liveCount > 0 {
+		if isDeliverable && f.LiveCount() > 0 {
 			buffer := updateBuffers.Get().(*[updateBufferSize]byte)
 			plain := marshalUpdate(buffer[:], update)
 			if isDeliverable = len(plain) <= eventlog.MaxPlainSize; isDeliverable {
-				frames = appendFrame(frames, f.encoder.encode(now, plain, f.liveCount))
+				for index := range f.encoders {
+					f.encoders[index].addFrame(now, plain, f.LiveCount())
+				}
 			}
 			updateBuffers.Put(buffer)
 		}
@@ -253,9 +264,11 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
 		heartbeat.PingId = f.heartbeat.takePingID(now)
 		notices = appendHeartbeat(notices, heartbeat)
-		f.encoder.releaseIdleStream(now)
+		for index := range f.encoders {
+			f.encoders[index].releaseIdleStream(now)
+		}
 	}
-	f.fanOut(frames, notices, liveHead, isDeliverable)
+	f.fanOut(notices, liveHead, isDeliverable)
 	f.tail.trim(now)
 	return nil
 }
@@ -266,7 +279,7 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	switch {
 	case err != nil:
 		return err
-	case update.GetResetTerm() != 0 && f.queue.Head != start, f.followerCount == 0 && f.liveCount == len(f.sessions):
+	case update.GetResetTerm() != 0 && f.queue.Head != start, f.followerCount == 0 && f.LiveCount() == len(f.sessions):
 		f.tail = tail{}
 	case len(confirmed) > 0:
 		f.tail.add(now, start, f.queue.Head, confirmed)
@@ -274,24 +287,28 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	return nil
 }
 
-// fanOut sends frames to the live sessions, which are at liveHead, and notices to all.
-func (f *Feed) fanOut(frames, notices []byte, liveHead eventlog.Cursor, isDeliverable bool) {
-	liveEnvelope := append(frames, notices...)
+// fanOut sends the encoders' frames to the live sessions, which are at liveHead, and notices to all.
+func (f *Feed) fanOut(notices []byte, liveHead eventlog.Cursor, isDeliverable bool) {
+	hasFrames := len(f.encoders[0].envelope)+len(f.encoders[1].envelope) > 0
+	for index := range f.encoders {
+		f.encoders[index].envelope = append(f.encoders[index].envelope, notices...)
+	}
 	for _, recipient := range f.sessions {
-		if recipient.isLive && (!isDeliverable || len(frames) > 0 && recipient.sink.IsCongested()) {
+		if recipient.isLive && (!isDeliverable || hasFrames && recipient.sink.IsCongested()) {
 			recipient.isLive = false
-			f.liveCount--
+			recipient.encoder.liveCount--
 			recipient.sink.OnLag(liveHead)
 		}
 		shared := notices
 		if recipient.isLive {
-			shared = liveEnvelope
+			shared = recipient.encoder.envelope
 		}
 		if len(shared)+len(recipient.direct) > 0 {
 			recipient.sink.Send(shared, recipient.direct)
 			recipient.direct = nil
 		}
 	}
+	f.encoders[0].envelope, f.encoders[1].envelope = nil, nil
 }
 
 // mergeUpdates merges a prefix of updates, without modifying them. A reset is

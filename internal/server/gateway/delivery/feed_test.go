@@ -99,6 +99,7 @@ type testDevice struct {
 	heartbeats                                []*wire.Heartbeat
 }
 
+func (d *testDevice) AcceptsStructure() bool       { return d.id%2 == 0 }
 func (d *testDevice) IsCongested() bool            { return d.isCongested }
 func (d *testDevice) OnLag(cursor eventlog.Cursor) { d.lagCursor = &cursor }
 
@@ -159,8 +160,11 @@ func (d *testDevice) catchUp(feed *Feed, leader *testLeader) {
 
 type testStreamPool struct{ acquiredCount int }
 
-func (p *testStreamPool) Acquire() *Stream { p.acquiredCount++; return NewStream() }
-func (p *testStreamPool) Release(*Stream)  { p.acquiredCount-- }
+func (p *testStreamPool) Acquire() *wire.FrameStream { p.acquiredCount++; return wire.NewFrameStream() }
+func (p *testStreamPool) ReserveTables(stream *wire.FrameStream) bool {
+	return stream.GetTableSize() < 64<<10
+}
+func (p *testStreamPool) Release(*wire.FrameStream) { p.acquiredCount-- }
 
 func startFeed(t *testing.T, leader *testLeader, streams StreamPool) *Feed {
 	feed := NewFeed(startTime, streams)
@@ -239,7 +243,7 @@ func TestFlushRejectsGap(t *testing.T) {
 func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	leader := newTestLeader(1)
 	feed, streams := NewFeed(startTime, nil), &testStreamPool{}
-	feed.encoder.pool = streams
+	feed.encoders[0].pool = streams
 	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{leader.reset(t, 0)}}))
 	device := addDevice(t, feed, 1, feed.Head())
 	getInterval := func() time.Duration {

@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
+)
+
+const (
+	// streamWindowSize is also what each device allocates for its decoder.
+	streamWindowSize = 256 << 10
+	// MaxStreamInputSize bounds the buffers of a stream. It exceeds the size of most blocks.
+	MaxStreamInputSize = eventlog.TargetBlockSize * 3 / 2
+	// minStreamStartSize keeps the first chunk longer than a maximal zstd frame
+	// header, which the decoder reads at once.
+	minStreamStartSize = 64
+	minFirstChunkSize  = 18
+)
+
+// updateRecordsPath holds the field numbers of Update.changes and Change.records.
+var updateRecordsPath = []protowire.Number{2, 5}
+
+// encodeStructure encodes the protobuf message plain, whose records are in the nested fields of path.
+func encodeStructure(encoder *structure.Encoder, plain []byte, path []protowire.Number) structure.Message {
+	encodedSize := 0
+	visitPath(plain, 0, path, func(startOffset, endOffset int) {
+		encoder.AddBytes(plain[encodedSize:startOffset])
+		encoder.AddRecords(plain[startOffset:endOffset])
+		encodedSize = endOffset
+	})
+	encoder.AddBytes(plain[encodedSize:])
+	return encoder.Finish()
+}
+
+// visitPath calls visit with the bounds of each value of path in the message data[offset:].
+func visitPath(data []byte, offset int, path []protowire.Number, visit func(startOffset, endOffset int)) {
+	if len(path) == 0 {
+		visit(offset, len(data))
+		return
+	}
+	for offset < len(data) {
+		field, wireType, size := protowire.ConsumeField(data[offset:])
+		if size < 0 {
+			return
+		}
+		if field == path[0] && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(data[offset:])
+			value, _ := protowire.ConsumeBytes(data[offset+tagSize:])
+			visitPath(data[:offset+size], offset+size-len(value), path[1:], visit)
+		}
+		offset += size
+	}
+}
+
+// CompressUpdate returns a frame that depends on no other, for the encoded Update plain.
+func CompressUpdate(plain []byte, isStructured bool) *Frame {
+	if !isStructured {
+		return compressMessage(plain, nil)
+	}
+	return compressMessage(plain, updateRecordsPath)
+}
+
+// compressMessage uses the structured encoding unless path is nil.
+func compressMessage(plain []byte, path []protowire.Number) *Frame {
+	var data []byte
+	var structuredSize int
+	if path == nil {
+		data = eventlog.Compress(plain)
+	} else {
+		data, structuredSize = eventlog.CompressStructure(plain, func(encoder *structure.Encoder) structure.Message {
+			return encodeStructure(encoder, plain, path)
+		})
+	}
+	if len(data) >= len(plain) {
+		return &Frame{Data: plain}
+	}
+	return &Frame{Encoding: Encoding_ENCODING_ZSTD, PlainSize: uint32(len(plain)), StructuredSize: uint32(structuredSize), Data: data}
+}
+
+// FrameStream compresses consecutive frames against each other.
+type FrameStream struct {
+	compressor *zstd.Encoder
+	// structure is nil if the stream uses zstd alone.
+	structure *structure.Encoder
+	output    bytes.Buffer
+	isStarted bool
+}
+
+// NewFrameStream allocates a stream that uses zstd alone.
+func NewFrameStream() *FrameStream {
+	// The constructor fails only for invalid options.
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(streamWindowSize), zstd.WithLowerEncoderMem(true),
+		zstd.WithAllLitEntropyCompression(true))
+	return &FrameStream{compressor: compressor}
+}
+
+// Reset restarts the stream, frees its tables, and selects whether it is structured.
+func (s *FrameStream) Reset(isStructured bool) {
+	s.isStarted, s.structure = false, nil
+	if isStructured {
+		s.structure = structure.NewEncoder()
+	}
+}
+
+// GetTableSize returns the memory that the structured encoding holds, in bytes.
+func (s *FrameStream) GetTableSize() int {
+	if s.structure == nil {
+		return 0
+	}
+	return s.structure.GetSize()
+}
+
+// Restart makes the next frame independent of the earlier ones.
+func (s *FrameStream) Restart() { s.isStarted = false }
+
+// EncodeUpdate returns the frame for the encoded Update plain, or nil if plain is too small
+// or too large for the stream. The frame's data is valid until the next call.
+func (s *FrameStream) EncodeUpdate(plain []byte) *Frame { return s.encode(plain, updateRecordsPath) }
+
+// EncodeBlock is like EncodeUpdate, for an uncompressed block.
+func (s *FrameStream) EncodeBlock(block eventlog.Block) *Block {
+	frame := s.encode(block.Data, nil)
+	if frame == nil {
+		return nil
+	}
+	message := EncodeBlock(block)
+	message.Encoding, message.StructuredSize, message.Data = frame.GetEncoding(), frame.GetStructuredSize(), frame.GetData()
+	return message
+}
+
+func (s *FrameStream) encode(plain []byte, recordsPath []protowire.Number) *Frame {
+	if len(plain) < minStreamStartSize || len(plain) > MaxStreamInputSize {
+		return nil
+	}
+	frame := &Frame{Encoding: Encoding_ENCODING_ZSTD_STREAM_NEXT, PlainSize: uint32(len(plain))}
+	s.output.Reset()
+	if s.structure != nil && (!s.isStarted || s.structure.IsFull()) {
+		s.isStarted = false
+		s.structure.Reset()
+	}
+	if !s.isStarted {
+		frame.Encoding = Encoding_ENCODING_ZSTD_STREAM_START
+		s.compressor.Reset(&s.output)
+	}
+	if s.structure == nil {
+		s.writeBlocks(plain)
+	} else {
+		message := encodeStructure(s.structure, plain, recordsPath)
+		frame.StructuredSize = uint32(len(message.Data))
+		s.writeBlocks(message.Parts[:]...)
+	}
+	if !s.isStarted && s.output.Len() < minFirstChunkSize {
+		return nil
+	}
+	s.isStarted, frame.Data = true, s.output.Bytes()
+	return frame
+}
+
+// writeBlocks ends a zstd block after each part.
+func (s *FrameStream) writeBlocks(parts ...[]byte) {
+	for _, part := range parts {
+		if len(part) > 0 {
+			// Writes to a bytes.Buffer cannot fail.
+			_, _ = s.compressor.Write(part)
+			_ = s.compressor.Flush()
+		}
+	}
+}
