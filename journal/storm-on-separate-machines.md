@@ -112,3 +112,22 @@ On one machine, with single depots of `fleet.json` (`--groups depot --generator-
 The old build fails only after something has delayed the reader. On the separate machines that was presumably the
 generators' lag. The full fleet was not run again, so the fix is confirmed only by this reproduction. At scale 0.02 on one machine,
 the whole workload then passed in both scopes, and store scope took 4.6 cores against 4.0.
+
+## A slice at the density of 192 cores
+A process may hold 20,000 descriptors there, so the slice was four two-core machines with `fleet.json` at scale 0.04: 14,500
+connections each. Commit 4a471a4, key scope, steering on, 44 partitions, shortened preloads, 170 s with the storm at 50 s, one run.
+
+| For each machine, before the storm | |
+|---|---|
+| Socket writes to devices | 12,000 to 13,000 a second |
+| The node | 0.66 to 0.69 cores |
+| The tunnel and the kernel | about 0.78 |
+| Taken by the host | 0.35 to 0.38 |
+| Depots' excess p99 by window | 0.9 to 1.1 s |
+
+The machines were saturated at a third of the 35,000 writes a second that a four-core machine had sustained with a bare
+writer. The flush budget had already cut the writes to 60% of what a 50 ms interval would send, and about half of them are
+the crews' events, which no interval merges. So a node-wide interval cannot by itself bring two-core machines to this
+density. In the storm the lanes served 3 to 12 MB/s, and the returning devices did not drain. The nodes' profile: flushes 28%
+(sends 18%), the loop 15%, readers 10%, maintenance 10% (7% merges the tails of idle stores), disk lanes 9%, compactions 5%.
+The next slice should use larger machines with two nodes each, and measure the bare writer on them first.
