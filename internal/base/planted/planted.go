@@ -24,5 +24,9 @@ const (
 	OmitRollback                 Bug = "omit_rollback"
 	StarveSlowWriter             Bug = "starve_slow_writer"
 	ContinueAfterRefusal         Bug = "continue_after_refusal"
+	SkipChangedDuplicate         Bug = "skip_changed_duplicate"
+	SkipDroppedDuplicate         Bug = "skip_dropped_duplicate"
+	TrustLastWriter              Bug = "trust_last_writer"
+	TrustLogReplay               Bug = "trust_log_replay"
 	SplitAtomicGroup             Bug = "split_atomic_group"
 )

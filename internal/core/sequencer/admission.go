@@ -21,10 +21,13 @@ func (s *Sequencer) markWaiting(c *chain) {
 func (s *Sequencer) admitWaitingChains(now time.Time) {
 	var slowChains, admitted []*chain
 	for index, c := range s.waiting {
+		if c.hasLogOffer() {
+			continue
+		}
 		s.proposeUnblockedItems(c)
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
-		case s.awaitLogCheck(c) || s.rejectChain(c):
+		case s.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
 		case c.isEvicted || (now.Before(c.link.admissionTime) && !c.isAppend):
 			s.deferChain(now, c)
 		case s.isSlow(now, c):
@@ -62,10 +65,7 @@ func (s *Sequencer) proposeUnblockedItems(c *chain) {
 // rejectChain gives c a plain rejection if it is not to be queued.
 func (s *Sequencer) rejectChain(c *chain) bool {
 	first, policy := c.items[c.queuedCount], s.config.Policy
-	conflictSeq, _ := s.findItemConflict(first)
-	if conflictSeq == 0 || conflictSeq > s.proposedHead.Seq {
-		conflictSeq = s.proposedHead.Seq // The conflict is with the queue.
-	}
+	conflictSeq := s.findRequiredSeq(first)
 	// An offer would make the device pull up to the head. Only an offer ensures progress, though.
 	isOldConflict := s.proposedHead.Seq-conflictSeq > s.config.OldConflictEventCount && !c.link.wasRejected
 	isFarBehind := (isOldConflict || s.head.Seq-first.baseSeq > s.config.MaxLagEventCount) && c.lastOfferNumber == 0 && c.queuedCount == 0

@@ -68,7 +68,12 @@ type chain struct {
 	queuedCount                  int
 	size, queuedSize, stagedSize int
 	// ownSeqs holds the chain's events in the log. Its later events were replayed on them.
-	ownSeqs lookup.SeqSet
+	ownSeqs    lookup.SeqSet
+	lastOwnSeq uint64
+
+	// See lagging.go. needsAcknowledgement is membership of Sequencer.unacknowledged.
+	isLagging, isFarBehind, needsAcknowledgement bool
+	acknowledgedIndex                            uint64
 
 	offers          []offer // outstanding, oldest first
 	lastOfferNumber uint64
@@ -158,9 +163,10 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 		size += len(pushed.record.Bytes)
 	}
 	// Look for duplicates before checking the base: a retry has a stale base.
-	if s.rejectDuplicates(c, items) {
+	if items = s.resolveDuplicates(c, items); c.isEnded {
 		return
 	}
+	s.recordLag(c, push.GetIsLagging(), push.GetBaseSeq())
 	switch {
 	case push.GetBaseSeq() > s.head.Seq:
 		s.breakChain(c, "base_seq %d is beyond this leader's head %d", push.GetBaseSeq(), s.head.Seq)
@@ -183,35 +189,6 @@ func (s *Sequencer) reserveSize(size int) bool {
 		s.config.Counters.RefusalCount++
 	}
 	return hasRoom
-}
-
-// rejectDuplicates restarts c if any of items has an outcome or was proposed. The
-// items after it were replayed on a version that the log may not have.
-func (s *Sequencer) rejectDuplicates(c *chain, items []*item) bool {
-	var duplicates []*wire.Duplicate
-	var drops dropList
-	duplicateCount := 0
-	for _, pushed := range items {
-		outcome, isFound, err := s.findOutcome(pushed.record.Key())
-		switch {
-		case err != nil:
-			s.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
-			return true
-		case !isFound:
-		case outcome.IsDropped():
-			drops.addDuplicate(pushed, outcome)
-			duplicateCount++
-		default:
-			duplicates = append(duplicates, &wire.Duplicate{EventId: pushed.record.ID, Seq: outcome.Seq})
-		}
-	}
-	if duplicateCount += len(duplicates); duplicateCount == 0 {
-		return false
-	}
-	s.config.Counters.DuplicateEventCount += uint64(duplicateCount)
-	s.reportDropped(c.origin, drops)
-	s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: s.proposedHead.Seq, Duplicates: duplicates})
-	return true
 }
 
 func (s *Sequencer) addItems(c *chain, items []*item) {

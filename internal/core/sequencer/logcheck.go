@@ -52,6 +52,8 @@ func (s *Sequencer) findConflict(scope eventlog.Scope, baseSeq uint64, own *chai
 	switch {
 	case seq > afterSeq && !ownSeqs.Contains(seq):
 		return seq, true
+	case seq > afterSeq && planted.IsActive(planted.TrustLastWriter):
+		return 0, true
 	case check.conflictSeq > baseSeq:
 		return check.conflictSeq, true
 	case requiredSeq <= afterSeq || planted.IsActive(planted.IgnoreForgottenKeys):
@@ -134,4 +136,5 @@ func (c *chain) addOwnSeq(seq, baseSeq uint64) {
 	}
 	c.ownSeqs = kept[max(len(kept)+1-maxOwnRangeCount, 0):]
 	c.ownSeqs.Add(seq)
+	c.lastOwnSeq = seq
 }

@@ -63,12 +63,13 @@ func (s *Sequencer) sendOffer(now time.Time, c *chain) {
 	if c.isDeferred {
 		s.stageItems(c)
 	}
+	s.addOffer(now, c, &wire.Offer{Term: s.term, FirstIndex: c.firstIndex + uint64(offset), MinSeq: s.reorderedSeq, MinRevision: s.revision})
+}
+
+func (s *Sequencer) addOffer(now time.Time, c *chain, message *wire.Offer) {
 	c.lastOfferNumber++
 	c.lastOfferTime = now
-	message := &wire.Offer{
-		Chain: c.number, Term: s.term, Number: c.lastOfferNumber, FirstIndex: c.firstIndex + uint64(offset),
-		MinSeq: s.reorderedSeq, MinRevision: s.revision,
-	}
+	message.Chain, message.Number = c.number, c.lastOfferNumber
 	c.offers = append(c.offers, offer{message: message, sendTime: now})
 	s.config.Counters.OfferCount++
 	s.effects.Messages = append(s.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})

@@ -21,7 +21,7 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	}
 	c.activeTime = now
 	offerIndex := slices.IndexFunc(c.offers, func(sent offer) bool { return sent.message.GetNumber() == replay.GetOfferNumber() })
-	if offerIndex < 0 || replay.GetTerm() != s.term {
+	if offerIndex < 0 || replay.GetTerm() != c.offers[offerIndex].message.GetTerm() {
 		s.breakChain(c, "offer %d of term %d is not outstanding", replay.GetOfferNumber(), replay.GetTerm())
 		return
 	}
@@ -39,6 +39,10 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	c.recordUnreachableTime(now)
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
 	c.isEvicted = false
+	if s.recordLag(c, replay.GetIsLagging(), replay.GetBaseSeq()); replay.GetTerm() == 0 {
+		s.applyLogReplay(c, replay.GetBaseSeq(), replacements)
+		return
+	}
 	c.link.addSample(now, now.Sub(answered.sendTime), s.thresholds.isDelayCommon())
 	s.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
 	s.isQueueDirty = true

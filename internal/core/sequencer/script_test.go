@@ -119,13 +119,14 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	replay := func(revision uint64) {
 		offer := s.offers[name]
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
-			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: s.head.Seq, Revision: revision, Versions: versions,
+			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: cmp.Or(base, s.head.Seq), Revision: revision, Versions: versions,
+			IsLagging: command.HasArg("lagging"),
 		}}})
 	}
 
 	switch command.Cmd {
 	case "push":
-		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative")}
+		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative"), IsLagging: command.HasArg("lagging")}
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
 	case "replay":
 		replay(revision)
@@ -247,7 +248,12 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 	require.Equal(t, s.queue.Snapshot().GetChanges(), s.sequencer.Snapshot().GetChanges())
 	for _, message := range effects.Messages {
 		name := s.names[message.To.ID]
-		if offer := message.Message.GetOffer(); offer != nil {
+		if acknowledgement := message.Message.GetAcknowledgement(); acknowledgement != nil {
+			fmt.Fprintf(&s.output, "%s: acknowledged end=%d\n", name, acknowledgement.GetEndIndex())
+		} else if offer := message.Message.GetOffer(); offer != nil && offer.GetTerm() == 0 {
+			s.offers[name] = offer
+			fmt.Fprintf(&s.output, "%s: log offer index=%d min_seq=%d\n", name, offer.GetFirstIndex(), offer.GetMinSeq())
+		} else if offer != nil {
 			s.offers[name] = offer
 			fmt.Fprintf(&s.output, "%s: offer index=%d min_seq=%d revision=%d\n", name, offer.GetFirstIndex(), offer.GetMinSeq(), offer.GetMinRevision())
 		} else if restart := message.Message.GetRestart(); restart != nil {

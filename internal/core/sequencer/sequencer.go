@@ -47,6 +47,7 @@ type Sequencer struct {
 	lastChainID    uint64
 	unproposed     map[eventlog.EventKey]*item
 	unproposedSize int
+	unacknowledged []*chain
 	links          linkTable
 
 	queue        []*item // in published order, until confirmed
@@ -147,6 +148,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.advanceTurns(now)
 	s.sendOffers(now)
 	s.scheduleEvictions(now)
+	s.sendAcknowledgements()
 	s.closeBatch()
 	s.startLookup()
 
@@ -190,7 +192,7 @@ func (s *Sequencer) sweepIdleState(now time.Time) {
 	if !now.Before(s.sweepTime) {
 		s.sweepTime = now.Add(idleTimeout)
 		cutoff := now.Add(-idleTimeout)
-		s.removeChains(func(c *chain) bool { return len(c.items) == 0 && c.activeTime.Before(cutoff) })
+		s.removeChains(func(c *chain) bool { return c.isIdle(now) })
 		for _, c := range s.chains {
 			c.link.activeTime = now
 		}

@@ -89,4 +89,5 @@ func (s *Sequencer) proposeFirstGroup(c *chain) {
 		}
 	}
 	s.reportDropped(c.origin, drops)
+	s.requestAcknowledgement(c)
 }

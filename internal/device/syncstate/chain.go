@@ -34,10 +34,13 @@ var errPushTimeout = errors.New("push timed out")
 type chain struct {
 	number    uint64
 	nextIndex uint64
-	// eventCount and size describe the sent events that are unresolved.
-	eventCount, size int
-	offer            *wire.Offer // the latest, until it is answered
-	resolvedSize     int         // on this connection
+	// eventCount counts the sent events that are unresolved. inFlightCount and size
+	// describe those from acknowledgedIndex on.
+	eventCount, inFlightCount, size int
+	acknowledgedIndex               uint64
+	isLagging                       bool        // as sent last
+	offer                           *wire.Offer // the latest, until it is answered
+	resolvedSize                    int         // on this connection
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 
@@ -50,19 +53,34 @@ type chain struct {
 func (c *chain) addVersion(pending *pendingEvent, sent *version) {
 	if c.eventCount == 0 {
 		// With nothing in flight, a new chain lets the server forget idle devices.
-		c.number, c.nextIndex, c.progressTime = c.number+1, 0, time.Time{}
+		c.number, c.nextIndex, c.acknowledgedIndex = c.number+1, 0, 0
+	}
+	if c.inFlightCount == 0 {
+		c.progressTime = time.Time{}
 	}
 	pending.sent, pending.chainIndex = sent, c.nextIndex
 	c.nextIndex++
 	c.eventCount++
+	c.inFlightCount++
 	c.size += len(sent.record.Bytes)
 }
 
+func (c *chain) isInFlight(pending *pendingEvent) bool {
+	return pending.sent != nil && pending.chainIndex >= c.acknowledgedIndex
+}
+
+func (c *chain) releaseWindow(pending *pendingEvent) {
+	c.inFlightCount--
+	c.size -= len(pending.sent.record.Bytes)
+	c.resolvedSize += len(pending.sent.record.Bytes)
+}
+
 func (c *chain) recordResolution(resolved *pendingEvent) {
+	if c.isInFlight(resolved) {
+		c.releaseWindow(resolved)
+	}
 	if resolved.sent != nil {
 		c.eventCount--
-		c.size -= len(resolved.sent.record.Bytes)
-		c.resolvedSize += len(resolved.sent.record.Bytes)
 		resolved.sent = nil
 	}
 	c.progressTime, c.failureCount = time.Time{}, 0
@@ -75,7 +93,7 @@ func (m *Machine) endChain() {
 		pending.sent = nil
 	}
 	c := &m.connection.chain
-	c.eventCount, c.size, c.offer = 0, 0, nil
+	c.eventCount, c.inFlightCount, c.size, c.offer = 0, 0, 0, nil
 }
 
 // failChain ends the chain and delays the next by at least minDelay.
@@ -139,7 +157,7 @@ func (m *Machine) receiveRestart(now time.Time, restart *wire.Restart) {
 
 func (m *Machine) advanceChain(now time.Time) {
 	c := &m.connection.chain
-	if c.eventCount == 0 {
+	if c.inFlightCount == 0 {
 		c.offer = nil
 	} else if !c.progressTime.IsZero() && !now.Before(c.getDeadline()) {
 		m.pushError = errPushTimeout
@@ -147,7 +165,8 @@ func (m *Machine) advanceChain(now time.Time) {
 	}
 	hasScratch := m.answerOffer(now)
 	m.pushUnsentEvents(now, hasScratch)
-	if c.eventCount > 0 {
+	m.announceLag()
+	if c.inFlightCount > 0 {
 		if c.progressTime.IsZero() {
 			c.progressTime = now
 		}
@@ -166,11 +185,23 @@ func (c *chain) getDeadline() time.Time {
 func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	queue, c := &m.connection.queue, &m.connection.chain
 	offer := c.offer
-	if offer == nil || offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
+	if offer == nil {
+		return false
+	}
+	isLogOffer := offer.GetTerm() == 0
+	if isLogOffer {
+		queue = &tentative.Queue{}
+	}
+	if offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
 		return false
 	}
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
-	changed, err := m.replayChain(queue.Entries, offer.GetFirstIndex(), hasUnsent)
+	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
+	if isLogOffer && m.scratch.hasFailure {
+		// The replay lacks a kept version, so it proves nothing.
+		m.endChain()
+		return false
+	}
 	if err != nil {
 		m.pushError = err
 		if errors.Is(err, errCircularWait) {
@@ -187,10 +218,12 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		m.failChain(now, 0)
 		return false
 	}
+	c.isLagging = !m.connection.isInStep()
 	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
 		Chain: c.number, Term: queue.Term, OfferNumber: offer.GetNumber(), BaseSeq: m.cursor.Seq, Revision: queue.Revision, Versions: changed,
+		IsLagging: c.isLagging,
 	}}})
-	return hasUnsent
+	return hasUnsent && !isLogOffer
 }
 
 // selectUnsentEvents returns the whole groups that may be pushed now. During catch-up,
@@ -209,7 +242,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 			unsent = unsent[1:]
 			continue
 		}
-		members, eventCount := readGroup(unsent), c.eventCount+len(selected)
+		members, eventCount := readGroup(unsent), c.inFlightCount+len(selected)
 		isFull := size >= c.getInFlightLimit() || eventCount+len(members) > wire.MaxChainEventCount
 		// A leader without atomic groups refuses the whole chain, so the earlier events go first.
 		mustStartChain := len(members) > 1 && c.failureCount > 0
@@ -240,7 +273,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
 	}
 	c := &m.connection.chain
-	push := &wire.Push{BaseSeq: m.cursor.Seq, IsSpeculative: isSpeculative || m.scratch.hasFailure}
+	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	// Replacements may be larger than their originals.
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getInFlightLimit()) {
 		members := readGroup(selected)
@@ -256,7 +289,14 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		}
 		push.Versions, selected = members.appendVersions(push.Versions), selected[len(members):]
 	}
-	if push.Chain = c.number; len(push.Versions) > 0 {
-		m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
+	if len(push.Versions) > 0 {
+		m.sendPush(push)
 	}
+}
+
+func (m *Machine) sendPush(push *wire.Push) {
+	c := &m.connection.chain
+	c.isLagging = !m.connection.isInStep()
+	push.Chain, push.BaseSeq, push.IsLagging = c.number, m.cursor.Seq, c.isLagging
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
 }

@@ -37,6 +37,8 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		return m.receiveFrame(body.Frame)
 	case *wire.ServerMessage_Offer:
 		m.receiveOffer(body.Offer)
+	case *wire.ServerMessage_Acknowledgement:
+		m.receiveAcknowledgement(body.Acknowledgement)
 	case *wire.ServerMessage_Restart:
 		m.receiveRestart(now, body.Restart)
 	case *wire.ServerMessage_Dropped:

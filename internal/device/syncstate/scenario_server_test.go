@@ -99,6 +99,8 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 			restart.Duplicates = append(restart.Duplicates, &wire.Duplicate{EventId: id, Seq: seq})
 		}
 		message.Body = &wire.ServerMessage_Restart{Restart: restart}
+	case "acknowledge":
+		message.Body = &wire.ServerMessage_Acknowledgement{Acknowledgement: &wire.Acknowledgement{Chain: c.getNumber("chain"), EndIndex: c.getNumber("end")}}
 	case "dropped":
 		message.Body = &wire.ServerMessage_Dropped{Dropped: &wire.Dropped{EventIds: c.words, Seq: c.getNumber("seq")}}
 	case "error":

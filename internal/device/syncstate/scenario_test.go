@@ -240,12 +240,13 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 		s.printLine("send pong ping=%d", body.Pong.GetPingId())
 	case *wire.ClientMessage_Push:
 		push := body.Push
-		s.printList(fmt.Sprintf("send push chain=%d base=%d speculative=%t", push.GetChain(), push.GetBaseSeq(), push.GetIsSpeculative()),
+		s.printList(fmt.Sprintf("send push chain=%d base=%d speculative=%t", push.GetChain(), push.GetBaseSeq(), push.GetIsSpeculative())+formatLag(push),
 			formatVersions(push.GetVersions()))
 	case *wire.ClientMessage_Replay:
 		replay := body.Replay
 		s.printList(fmt.Sprintf("send replay chain=%d term=%d number=%d base=%d revision=%d",
-			replay.GetChain(), replay.GetTerm(), replay.GetOfferNumber(), replay.GetBaseSeq(), replay.GetRevision()), formatVersions(replay.GetVersions()))
+			replay.GetChain(), replay.GetTerm(), replay.GetOfferNumber(), replay.GetBaseSeq(), replay.GetRevision())+formatLag(replay),
+			formatVersions(replay.GetVersions()))
 	}
 }
 
@@ -287,6 +288,13 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 	}
 	s.output = append(s.output, abbreviateList(lines)...)
 	s.printLine("cursor %s", position)
+}
+
+func formatLag(message interface{ GetIsLagging() bool }) string {
+	if message.GetIsLagging() {
+		return " lagging"
+	}
+	return ""
 }
 
 func formatRecords(records []eventlog.Record) (texts []string) {

@@ -33,6 +33,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.OmitRollback:                 {checker.P4},
 		planted.StarveSlowWriter:             {checker.P7},
 		planted.ContinueAfterRefusal:         {checker.P6},
+		planted.SkipChangedDuplicate:         {checker.P6},
+		planted.SkipDroppedDuplicate:         {checker.P6},
+		planted.TrustLastWriter:              {checker.P6},
+		planted.TrustLogReplay:               {checker.P6},
 		planted.SplitAtomicGroup:             {checker.Atomicity},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

@@ -4,7 +4,13 @@ import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
 import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
-import type { ClientMessage, Offer, Restart, Version as VersionMessage } from "../generated/lineal/v1/sync_pb.js";
+import type {
+  Acknowledgement,
+  ClientMessage,
+  Offer,
+  Restart,
+  Version as VersionMessage,
+} from "../generated/lineal/v1/sync_pb.js";
 import { type ReplayResult, readGroup, replayGroup, SUCCESSOR_FLAG } from "./group.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
@@ -51,9 +57,14 @@ export class Chain {
   readonly #context: ChainContext;
   #number = 0n;
   #nextIndex = 0;
-  // The count and size of the sent events that are unresolved.
+  /** Counts the sent events that are unresolved. */
   #eventCount = 0;
+  // The count and size of those from acknowledgedIndex on.
+  #inFlightCount = 0;
   #size = 0;
+  #acknowledgedIndex = 0;
+  /** As sent last. */
+  #isLagging = false;
   #inFlightLimit = MIN_IN_FLIGHT_SIZE;
   /** The latest offer, until it is answered. */
   #offer: Offer | undefined;
@@ -72,11 +83,32 @@ export class Chain {
     return this.#offer !== undefined;
   }
 
+  #releaseWindow({ sent, chainIndex }: PendingEvent): void {
+    if (!sent || chainIndex < this.#acknowledgedIndex) return;
+    this.#inFlightCount--;
+    this.#size -= sent.record.bytes.length;
+    this.#inFlightLimit = Math.min(this.#inFlightLimit + sent.record.bytes.length, MAX_IN_FLIGHT_SIZE);
+  }
+
+  /**
+   * Frees the upload window, and reports whether it did. An acknowledgement is no outcome: the event
+   * stays pending, and in the chain, until the cursor reaches it. A new chain pushes it again.
+   */
+  receiveAcknowledgement(acknowledgement: Acknowledgement): boolean {
+    const endIndex = Math.min(Number(acknowledgement.endIndex), this.#nextIndex);
+    if (acknowledgement.chain !== this.#number || this.#eventCount === 0 || endIndex <= this.#acknowledgedIndex)
+      return false;
+    for (const pending of this.#listSentEvents()) if (pending.chainIndex < endIndex) this.#releaseWindow(pending);
+    this.#acknowledgedIndex = endIndex;
+    this.#progressTime = undefined;
+    this.#failureCount = 0;
+    return true;
+  }
+
   recordResolution(pending: PendingEvent): void {
     if (pending.sent) {
+      this.#releaseWindow(pending);
       this.#eventCount--;
-      this.#size -= pending.sent.record.bytes.length;
-      this.#inFlightLimit = Math.min(this.#inFlightLimit + pending.sent.record.bytes.length, MAX_IN_FLIGHT_SIZE);
       pending.sent = undefined;
     }
     this.#progressTime = undefined;
@@ -85,7 +117,7 @@ export class Chain {
 
   end(): void {
     for (const pending of this.#listSentEvents()) pending.sent = undefined;
-    this.#eventCount = this.#size = 0;
+    this.#eventCount = this.#inFlightCount = this.#size = 0;
     this.#offer = undefined;
   }
 
@@ -128,14 +160,16 @@ export class Chain {
 
   /** Answers the offer and pushes what can be pushed. It returns when to call it again at the latest. */
   advance(now: number, cursorSeq: number): number {
-    if (this.#eventCount === 0) {
+    if (this.#inFlightCount === 0) {
       this.#offer = undefined;
     } else if (now >= this.#getDeadline(now)) {
-      this.#context.reportError(new LinealError("network", `push of ${this.#eventCount} events timed out`));
+      this.#context.reportError(new LinealError("network", `push of ${this.#inFlightCount} events timed out`));
       this.#fail(now, 0);
     }
     this.#pushUnsentEvents(now, cursorSeq, this.#answerOffer(now, cursorSeq));
-    if (this.#eventCount === 0) return now < this.#retryTime ? this.#retryTime : Infinity;
+    if (this.#inFlightCount === 0) return now < this.#retryTime ? this.#retryTime : Infinity;
+    // This requests acknowledgements for events that were pushed while the connection was in step.
+    if (!this.#isLagging && !this.#context.queue.isInStep) this.#sendPush(cursorSeq, [], false);
     this.#progressTime ??= now;
     return this.#getDeadline(now);
   }
@@ -146,12 +180,19 @@ export class Chain {
 
   /** Replays the chain once the offer's state is reached. It reports whether scratch holds the base for new events. */
   #answerOffer(now: number, cursorSeq: number): boolean {
-    const { queue, pending } = this.#context;
+    const { queue, pending, scratch } = this.#context;
     const offer = this.#offer;
-    if (!offer || offer.term !== queue.term || queue.revision < offer.minRevision || cursorSeq < offer.minSeq)
-      return false;
+    if (!offer) return false;
+    const isLogOffer = offer.term === 0n;
+    const { term, revision, entries } = isLogOffer ? { term: 0n, revision: 0n, entries: [] } : queue;
+    if (offer.term !== term || revision < offer.minRevision || cursorSeq < offer.minSeq) return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
-    const versions = this.#replayChain(queue.entries, Number(offer.firstIndex), hasUnsent);
+    const versions = this.#replayChain(entries, Math.max(Number(offer.firstIndex), this.#acknowledgedIndex), hasUnsent);
+    if (isLogOffer && scratch.hasFailure) {
+      // The replay lacks a kept version, so it proves nothing.
+      this.end();
+      return false;
+    }
     // Unless the chain has ended, the offer stays open and the chain keeps its position until the queue changes.
     if (!versions) return false;
     if (this.#listSentEvents().some((event) => event.sent && this.#context.holdVersion(now, event, event.sent))) {
@@ -165,7 +206,7 @@ export class Chain {
       this.#fail(now, 0);
       return false;
     }
-    const { term, revision } = queue;
+    this.#isLagging = !queue.isInStep;
     this.#context.send({
       $case: "replay",
       value: {
@@ -175,10 +216,10 @@ export class Chain {
         baseSeq: BigInt(cursorSeq),
         revision,
         versions,
-        isLagging: false,
+        isLagging: this.#isLagging,
       },
     });
-    return hasUnsent;
+    return hasUnsent && !isLogOffer;
   }
 
   /** Returns the groups that may be pushed now. During catch-up, only the leading ones with lists of keys. */
@@ -188,7 +229,7 @@ export class Chain {
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || pending.original.conflictKeys !== null) && this.#context.hasReachedBase(pending);
-    let [size, eventCount] = [this.#size, this.#eventCount];
+    let [size, eventCount] = [this.#size, this.#inFlightCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
       const group = readGroup(list.events, index);
@@ -233,10 +274,14 @@ export class Chain {
       }
       versions.push(...encodeGroup(group));
     }
-    if (versions.length === 0) return;
+    if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative);
+  }
+
+  #sendPush(cursorSeq: number, versions: VersionMessage[], isSpeculative: boolean): void {
+    this.#isLagging = !this.#context.queue.isInStep;
     this.#context.send({
       $case: "push",
-      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative, isLagging: false },
+      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative, isLagging: this.#isLagging },
     });
   }
 

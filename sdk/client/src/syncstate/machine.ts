@@ -238,6 +238,9 @@ export class Machine {
       case "offer":
         connection.chain.receiveOffer(body.value);
         break;
+      case "acknowledgement":
+        if (connection.chain.receiveAcknowledgement(body.value)) this.pushError = undefined;
+        break;
       case "restart":
         this.#resolveDuplicates(body.value);
         connection.chain.receiveRestart(now, body.value);

@@ -248,13 +248,13 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
       return [`send pong ping=${value.pingId}`];
     case "push":
       return [
-        `send push chain=${value.chain} base=${value.baseSeq} speculative=${value.isSpeculative}`,
+        `send push chain=${value.chain} base=${value.baseSeq} speculative=${value.isSpeculative}${formatLag(value)}`,
         value.versions.map(formatVersion),
       ];
     case "replay": {
       const { chain, term, offerNumber, baseSeq, revision, versions } = value;
       return [
-        `send replay chain=${chain} term=${term} number=${offerNumber} base=${baseSeq} revision=${revision}`,
+        `send replay chain=${chain} term=${term} number=${offerNumber} base=${baseSeq} revision=${revision}${formatLag(value)}`,
         versions.map(formatVersion),
       ];
     }
@@ -278,4 +278,8 @@ function classifyError(error: unknown): string {
   if (error instanceof ReducerError) return `reducer:${error.seq}`;
   if (error instanceof LinealError) return error.code;
   throw error;
+}
+
+function formatLag({ isLagging }: { isLagging: boolean }): string {
+  return isLagging ? " lagging" : "";
 }

@@ -102,6 +102,8 @@ export class ScriptedServer {
           .map(([eventId = "", seq = ""]) => ({ eventId, seq: BigInt(seq) }));
         return { $case: "restart", value: { chain: get("chain"), minSeq: get("seq"), duplicates, ...failure } };
       }
+      case "acknowledge":
+        return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
       case "dropped":
         return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), refusal: "" } };
       case "error":

@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// resolveDuplicates returns the pushed items that have no outcome yet. c continues past leading
+// duplicates that the log has as they were pushed. Any other duplicate restarts c, because the
+// items after it were replayed on a version or an order that the log does not have.
+func (s *Sequencer) resolveDuplicates(c *chain, items []*item) (rest []*item) {
+	exactCount := s.countExactDuplicates(c, items)
+	var (
+		duplicates   []*wire.Duplicate
+		drops        dropList
+		minSeq       uint64
+		needsRestart bool
+	)
+	for offset, pushed := range items {
+		outcome, isFound, err := s.findOutcome(pushed.record.Key())
+		switch {
+		case err != nil:
+			s.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
+			return nil
+		case !isFound:
+			continue
+		case outcome.IsDropped():
+			drops.addDuplicate(pushed, outcome)
+		case offset < exactCount:
+			c.addOwnSeq(outcome.Seq, pushed.baseSeq)
+		default:
+			duplicates, minSeq = append(duplicates, &wire.Duplicate{EventId: pushed.record.ID, Seq: outcome.Seq}), max(minSeq, outcome.Seq)
+		}
+		s.config.Counters.DuplicateEventCount++
+		needsRestart = offset >= exactCount
+	}
+	if s.reportDropped(c.origin, drops); needsRestart {
+		s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: minSeq, Duplicates: duplicates})
+		return nil
+	}
+	c.firstIndex += uint64(exactCount)
+	return items[exactCount:]
+}
+
+// countExactDuplicates counts the leading items, in whole atomic groups, that follow their
+// base and the earlier events of c in the log, with the same bytes and in the same order.
+func (s *Sequencer) countExactDuplicates(c *chain, items []*item) (exactCount int) {
+	if len(c.items) > 0 {
+		return 0
+	}
+	previousSeq := c.lastOwnSeq
+	for offset, pushed := range items {
+		switch outcome, isFound, err := s.findOutcome(pushed.record.Key()); {
+		case !isFound || err != nil:
+			return exactCount
+		case outcome.IsDropped():
+			// The author does not know of a refusal, and has replayed the later items on its event.
+			if (!pushed.record.IsTombstone() || pushed.refusal != "") && !planted.IsActive(planted.SkipDroppedDuplicate) {
+				return exactCount
+			}
+		case outcome.Seq <= max(previousSeq, pushed.baseSeq):
+			return exactCount
+		case !s.isExactDuplicate(&pushed.record) && !planted.IsActive(planted.SkipChangedDuplicate):
+			return exactCount
+		default:
+			previousSeq = outcome.Seq
+		}
+		if !pushed.hasSuccessor {
+			exactCount = offset + 1
+		}
+	}
+	return exactCount
+}
