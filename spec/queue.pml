@@ -1,33 +1,20 @@
 /*
  * The rebase queue of internal/core/sequencer: three devices with one event each, any
- * scope, replacements that change the scope, drops, evictions and a leader change.
+ * scope, replacements that change the scope, drops, evictions, a log offer and a leader change.
  *
  * Asserted: an event or tombstone is proposed only on exactly the events in its
  * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
  * absence of invalid end states shows that every event gets an outcome (P7).
  * An atomic group counts as one event with the union of its scopes.
- * Timers and chains of several events are left to the simulator.
+ * chain.pml has chains of several events. Timers are left to the simulator.
  *
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
+#include "history.pml"
 #define N 3
 #ifndef CHANGE_LIMIT
 #define CHANGE_LIMIT 1
 #endif
-
-#define WHOLE 0
-#define KEY_A 1
-#define KEY_B 2
-#define EMPTY 3
-#define dependsOn(later, earlier) (later != EMPTY && (later == WHOLE || earlier == WHOLE || later == earlier))
-#define unite(a, b) ((a == b || b == EMPTY) -> a : (a == EMPTY -> b : WHOLE))
-
-/* A version is its scope, plus REPLACED if it is not the original, or DROPPED. */
-#define REPLACED 4
-#define DROPPED 8
-#define scopeOf(version) (version & 3)
-/* A history is a list of (event, version) in base 64. */
-#define element(e, version) ((e + 1) * 16 + version)
 
 mtype = { UNSENT, PUSHED, WAITING, QUEUED, PROPOSED, CONFIRMED };
 
@@ -51,37 +38,24 @@ hidden byte i, j, other, position;
 hidden int history, actual, expected, rest, weight;
 hidden byte isBlocked, isCurrent, hasPassed;
 
-inline readState(e) {
+inline readState(e, seenLength) {
 	history = 0;
-	for (i : 0 .. head - 1) { history = history * 64 + element(log[i], version[log[i]]) }
+	for (i : 0 .. head - 1) { history = history * BASE + element(log[i], version[log[i]]) }
 	hasPassed = 0;
-	for (i : 0 .. queueLength - 1) {
+	for (i : 0 .. seenLength - 1) {
 		other = queue[i];
 		hasPassed = hasPassed || other == e;
 		if
-		:: !hasPassed -> history = history * 64 + element(other, version[other])
+		:: !hasPassed -> history = history * BASE + element(other, version[other])
 		:: else
 		fi
 	}
 	replayHistory[e] = history; replayRevision[e] = revision; replaySeq[e] = head
 }
 
-inline keepDependencies(source, result, e) {
-	rest = source; result = 0; weight = 1;
-	do
-	:: rest == 0 -> break
-	:: else ->
-		if
-		:: !(rest & DROPPED) && dependsOn(scope[e], scopeOf(rest)) -> result = result + (rest % 64) * weight; weight = weight * 64
-		:: else
-		fi;
-		rest = rest / 64
-	od
-}
-
 inline propose(e) {
 	history = 0;
-	for (i : 0 .. logLength - 1) { assert(log[i] != e); history = history * 64 + element(log[i], version[log[i]]) }
+	for (i : 0 .. logLength - 1) { assert(log[i] != e); history = history * BASE + element(log[i], version[log[i]]) }
 	keepDependencies(history, actual, e);
 	keepDependencies(provenHistory[e], expected, e);
 	assert(actual == expected);
@@ -188,16 +162,35 @@ inline receiveReplay(e) {
 	hasReplay[e] = 0; replayHistory[e] = 0; replayRevision[e] = 0; replaySeq[e] = 0
 }
 
+inline finishPush(e) {
+	baseSeq[e] = head; state[e] = PUSHED;
+	pushHistory[e] = replayHistory[e]; replayHistory[e] = 0; replayRevision[e] = 0; replaySeq[e] = 0
+}
+
 inline push(e) {
-	readState(e);
+	readState(e, queueLength);
 	isSpeculative[e] = 0;
 #ifndef IGNORE_SPECULATION
 	for (i : 0 .. queueLength - 1) {
 		isSpeculative[e] = isSpeculative[e] || (!(version[queue[i]] & DROPPED) && dependsOn(original[e], scopeOf(version[queue[i]])))
 	}
 #endif
-	version[e] = original[e]; sentVersion[e] = original[e]; scope[e] = original[e]; baseSeq[e] = head; state[e] = PUSHED;
-	pushHistory[e] = replayHistory[e]; replayHistory[e] = 0; replayRevision[e] = 0; replaySeq[e] = 0
+	version[e] = original[e]; sentVersion[e] = original[e]; scope[e] = original[e];
+	finishPush(e)
+}
+
+inline chooseVersion(e) {
+	if
+	:: skip
+	:: changeCount < CHANGE_LIMIT ->
+		changeCount++;
+		if
+		:: sentVersion[e] = original[e] + DROPPED
+		:: sentVersion[e] = REPLACED + WHOLE
+		:: sentVersion[e] = REPLACED + KEY_B
+		:: sentVersion[e] = REPLACED + EMPTY
+		fi
+	fi
 }
 
 proctype device(byte e) {
@@ -209,18 +202,22 @@ end:
 	:: d_step { state[e] == WAITING && !hasReplay[e] -> admit(e) }
 	:: atomic {
 		state[e] == QUEUED && !isValid[e] && !hasReplay[e] && head >= minSeq[e] ->
-		d_step { readState(e); hasReplay[e] = 1 }
-		if
-		:: skip
-		:: changeCount < CHANGE_LIMIT ->
-			changeCount++;
-			if
-			:: sentVersion[e] = original[e] + DROPPED
-			:: sentVersion[e] = REPLACED + WHOLE
-			:: sentVersion[e] = REPLACED + KEY_B
-			:: sentVersion[e] = REPLACED + EMPTY
-			fi
-		fi
+		d_step { readState(e, queueLength); hasReplay[e] = 1 }
+		chooseVersion(e)
+	}
+	/* The answer to a log offer, which acts like a push on a later base. To bound the search, it excludes a leader change. */
+	:: atomic {
+		(state[e] == PUSHED || state[e] == WAITING) && !hasReplay[e] && failoverCount == 0 ->
+		failoverCount++; chooseVersion(e);
+		d_step {
+#ifdef IGNORE_LOG_ONLY
+			readState(e, queueLength);
+#else
+			readState(e, 0);
+#endif
+			version[e] = sentVersion[e]; scope[e] = unite(scope[e], scopeOf(version[e])); isSpeculative[e] = 0;
+			finishPush(e)
+		}
 	}
 	:: d_step { hasReplay[e] -> receiveReplay(e) }
 	:: d_step {

@@ -14,8 +14,15 @@ import (
 
 func TestQueueModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
-	for _, rule := range []string{"REVISION", "WIDENING", "PASSING", "SPECULATION", "DUPLICATES", "HORIZON"} {
+	for _, rule := range []string{"REVISION", "WIDENING", "PASSING", "SPECULATION", "DUPLICATES", "HORIZON", "LOG_ONLY"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "queue.pml", "IGNORE_"+rule) })
+	}
+}
+
+func TestChainModel(t *testing.T) {
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "chain.pml", "CHANGE_LIMIT=2") })
+	for _, rule := range []string{"CONTENT", "HIDDEN_WRITES", "REPLAY_BASE"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "chain.pml", "IGNORE_"+rule) })
 	}
 }
 
@@ -38,10 +45,12 @@ func searchModel(t *testing.T, model string, macros []string) string {
 			t.Skipf("install %s to check the models: %v", program, err)
 		}
 	}
-	source, err := os.ReadFile(model)
-	require.NoError(t, err)
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, model), source, 0o600))
+	for _, name := range []string{model, "history.pml"} {
+		source, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), source, 0o600))
+	}
 	generate := []string{"spin"}
 	for _, macro := range macros {
 		generate = append(generate, "-D"+macro)
@@ -54,6 +63,7 @@ func searchModel(t *testing.T, model string, macros []string) string {
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = directory
+		var err error
 		output, err = command.CombinedOutput()
 		require.NoError(t, err, "%s: %s", strings.Join(arguments, " "), output)
 	}

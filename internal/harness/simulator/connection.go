@@ -166,6 +166,7 @@ func (c *connection) verifyCursor() {
 	state := c.catchUp
 	join := func() {
 		c.isJoined, state.isReading = true, false
+		c.paceCatchUp()
 		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, 0)
 		c.advanceCatchUp()
 	}
@@ -224,6 +225,7 @@ func (c *connection) sendBlock(block eventlog.Block) {
 		c.world.fail(checker.P2, c.feed.store, c.node.name, "the block after seq %d ends at seq %d", state.cursor.Seq, block.End.Seq)
 	}
 	state.cursor = block.End
+	c.paceCatchUp()
 	state.window.RecordSend(c.node.readClock(), block.End.Seq, len(block.Data))
 	c.Send(delivery.EncodeBlock(block))
 }

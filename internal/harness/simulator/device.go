@@ -50,6 +50,7 @@ type device struct {
 	recorder       *history.ActorRecorder
 	roundTrip      time.Duration
 	atomicShare    float64
+	hasPoorLink    bool
 	isOffline      bool
 	disk           deviceDisk
 	streams        []*stream
@@ -80,6 +81,7 @@ func (w *world) addDevice(store *store, clientID string, disk deviceDisk) *devic
 	d.recorder = store.recorder.AddDevice(d.name, clientID, disk.Cursor.Seq)
 	d.roundTrip = drawItem(&w.scheduler, w.scenario.roundTrips...)
 	d.atomicShare = drawItem(&w.scheduler, 0, 0, 0.1, 0.6)
+	d.hasPoorLink = w.drawChance(0.25)
 	for _, pending := range disk.Pending {
 		d.recordCommit(&pending)
 	}
@@ -205,6 +207,7 @@ func (d *device) flush() {
 	}
 	if len(effects.Messages) > 0 && d.connection != nil {
 		d.connection.sendToNode(effects.Messages)
+		d.connection.loseAnswer(effects.Messages)
 	}
 	if err := effects.Err; errors.Is(err, os.ErrDeadlineExceeded) {
 		w.cover("device: delivery timeout")

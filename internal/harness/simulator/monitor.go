@@ -47,6 +47,12 @@ func (w *world) observeServerMessage(d *device, message *wire.ServerMessage) {
 		}
 		w.log("%s receives %v", d.name, description)
 	}
+	if message.GetAcknowledgement() != nil {
+		w.cover("sequencer: acknowledgement")
+	}
+	if offer := message.GetOffer(); offer != nil && offer.GetTerm() == 0 {
+		w.cover("sequencer: log offer")
+	}
 	if restart := message.GetRestart(); restart != nil && restart.GetChain() != 0 {
 		w.cover("sequencer: restart with " + restart.GetCode())
 	}

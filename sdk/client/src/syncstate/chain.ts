@@ -262,13 +262,14 @@ export class Chain {
       if (this.#eventCount === 0) {
         // With nothing in flight, a new chain lets the server forget idle devices.
         this.#number++;
-        this.#nextIndex = 0;
-        this.#progressTime = undefined;
+        this.#nextIndex = this.#acknowledgedIndex = 0;
       }
+      if (this.#inFlightCount === 0) this.#progressTime = undefined;
       for (const { pending, version } of steps) {
         this.#setSentVersion(pending, version);
         pending.chainIndex = this.#nextIndex++;
         this.#eventCount++;
+        this.#inFlightCount++;
         if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, version.record.conflictKeys))
           isSpeculative ||= this.#dependsOnQueue(version.record.conflictKeys);
       }
