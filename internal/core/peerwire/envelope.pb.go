@@ -221,7 +221,7 @@ type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's clock. It is 0 in a forwarded probe.
 	SendTimeNs int64 `protobuf:"varint,1,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
-	// The latest send_time_ns from the receiver, plus the time since it arrived, or 0.
+	// A recent send_time_ns from the receiver, plus the time since it arrived, or 0.
 	EchoTimeNs int64 `protobuf:"varint,2,opt,name=echo_time_ns,json=echoTimeNs,proto3" json:"echo_time_ns,omitempty"`
 	// Whether the receiver's messages arrive over the direct link.
 	IsReceiving bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`

@@ -1,0 +1,139 @@
+package health_test
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
+)
+
+const ms = time.Millisecond
+
+// testCluster runs Monitors in steps of a millisecond.
+type testCluster struct {
+	random *rand.Rand
+	now    time.Duration
+	nodes  []*testNode
+	// arrivals holds the deliveries of probes, by time.
+	arrivals     map[time.Duration][]func()
+	arrivalTimes map[[2]uint64]time.Duration
+	isCut        func(from, to *testNode) bool
+	// zoneDelay is the one-way delay between failure domains.
+	zoneDelay  time.Duration
+	probeCount int
+}
+
+type testNode struct {
+	placement.Node
+	cluster *testCluster
+	// monitor is nil on a stopped node, or one of an earlier release.
+	monitor *health.Monitor
+	inbox   []func()
+
+	sendDelay, diskDelay time.Duration
+	// lossRate is the share of probes that wait for a retransmission timeout.
+	lossRate float64
+	// The node is paused for quotaPause of every 100 ms, and until pauseEndTime.
+	quotaPause, pauseEndTime time.Duration
+	deviceCount              int
+}
+
+func startCluster(seed uint64, nodeCount int, configure func(*testNode)) *testCluster {
+	c := &testCluster{random: rand.New(rand.NewPCG(seed, 0)), arrivals: map[time.Duration][]func(){}, arrivalTimes: map[[2]uint64]time.Duration{}}
+	var members []placement.Node
+	for index := range nodeCount {
+		n := &testNode{Node: placement.Node{ID: uint64(index + 1)}, cluster: c, diskDelay: 2 * ms, deviceCount: 100}
+		n.monitor = health.NewMonitor(c.readClock(), health.Config{NodeID: n.ID, Node: n, Random: c.random})
+		if configure != nil {
+			configure(n)
+		}
+		c.nodes, members = append(c.nodes, n), append(members, n.Node)
+	}
+	for _, n := range c.nodes {
+		if n.monitor != nil {
+			n.monitor.SetMembers(members)
+		}
+	}
+	c.run(2 * time.Second)
+	return c
+}
+
+func (c *testCluster) readClock() time.Time { return time.Unix(1_800_000_000, 0).Add(c.now) }
+
+func (c *testCluster) run(duration time.Duration) {
+	for endTime := c.now + duration; c.now < endTime; c.now += ms {
+		for _, arrive := range c.arrivals[c.now] {
+			arrive()
+		}
+		delete(c.arrivals, c.now)
+		for _, n := range c.nodes {
+			if n.monitor == nil || c.now < n.pauseEndTime || (c.now+time.Duration(n.ID)*37*ms)%(100*ms) < n.quotaPause {
+				continue
+			}
+			for _, receive := range n.inbox {
+				receive()
+			}
+			n.inbox = nil
+			n.monitor.Tick(c.readClock())
+		}
+	}
+}
+
+func (c *testCluster) transmit(from, to *testNode, receive func()) {
+	if c.probeCount++; to.monitor == nil || (c.isCut != nil && c.isCut(from, to)) {
+		return
+	}
+	delay := time.Duration(1+c.random.IntN(2))*ms + from.sendDelay
+	if from.FailureDomain != to.FailureDomain {
+		delay += c.zoneDelay
+	}
+	if c.random.Float64() < from.lossRate {
+		delay += 200 * ms
+	}
+	key := [2]uint64{from.ID, to.ID}
+	arrivalTime := max(c.arrivalTimes[key], c.now+delay)
+	c.arrivalTimes[key] = arrivalTime
+	c.arrivals[arrivalTime] = append(c.arrivals[arrivalTime], func() {
+		to.inbox = append(to.inbox, func() {
+			to.monitor.RecordReceive(c.readClock(), from.ID)
+			receive()
+		})
+	})
+}
+
+func (n *testNode) SendProbe(to, via uint64, probe *peerwire.Probe) {
+	c, receiver := n.cluster, n.cluster.nodes[to-1]
+	receive := func() { receiver.monitor.ReceiveProbe(c.readClock(), n.ID, via, probe) }
+	if via == 0 {
+		c.transmit(n, receiver, receive)
+	} else {
+		c.transmit(n, c.nodes[via-1], func() { c.transmit(c.nodes[via-1], receiver, receive) })
+	}
+}
+
+func (n *testNode) TakeDiskDelay() (time.Duration, bool) { return n.diskDelay, n.diskDelay > 0 }
+
+func (n *testNode) CountDevices() int { return n.deviceCount }
+
+func (n *testNode) getState() health.State { return n.monitor.Verdict().State }
+
+// listEvictedNodes returns the nodes that have ever shed their devices.
+func (c *testCluster) listEvictedNodes() (nodeIDs []uint64) {
+	for _, n := range c.nodes {
+		if n.monitor != nil && n.monitor.Verdict().EvictionCount > 0 {
+			nodeIDs = append(nodeIDs, n.ID)
+		}
+	}
+	return nodeIDs
+}
+
+// runUntilState returns the time until n has state, or timeout.
+func (c *testCluster) runUntilState(n *testNode, state health.State, timeout time.Duration) time.Duration {
+	startTime := c.now
+	for n.getState() != state && c.now-startTime < timeout {
+		c.run(10 * ms)
+	}
+	return c.now - startTime
+}

@@ -1,0 +1,246 @@
+package health_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/health"
+)
+
+const seedCount = 10
+
+func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		resource health.Resource
+		timeout  time.Duration
+		degrade  func(*testNode)
+	}{
+		{"delay", health.Network, 3 * time.Second, func(n *testNode) { n.sendDelay = 150 * ms }},
+		{"long delay", health.Network, 3 * time.Second, func(n *testNode) { n.sendDelay = 400 * ms }},
+		{"loss", health.Network, 30 * time.Second, func(n *testNode) { n.lossRate = 0.2 }},
+		{"quota", health.Processor, 4 * time.Second, func(n *testNode) { n.quotaPause = 90 * ms }},
+		{"disk", health.Disk, 3 * time.Second, func(n *testNode) { n.diskDelay = 100 * ms }},
+	} {
+		for _, nodeCount := range []int{3, 12} {
+			t.Run(fmt.Sprintf("%s/nodes=%d", test.name, nodeCount), func(t *testing.T) {
+				for seed := range uint64(seedCount) {
+					c := startCluster(seed, nodeCount, nil)
+					degraded := c.nodes[c.random.IntN(nodeCount)]
+					test.degrade(degraded)
+					require.Less(t, c.runUntilState(degraded, health.Evicted, test.timeout), test.timeout, "seed %d", seed)
+					require.True(t, degraded.monitor.Verdict().AvoidsLeadership)
+					require.Equal(t, test.resource, degraded.monitor.Verdict().Finding.Resource, "seed %d", seed)
+					c.run(5 * time.Second)
+					require.Equal(t, []uint64{degraded.ID}, c.listEvictedNodes(), "seed %d", seed)
+				}
+			})
+		}
+	}
+}
+
+func TestDisturbancesEvictNobody(t *testing.T) {
+	// Each function runs on every node, twice a second.
+	for name, disturb := range map[string]func(c *testCluster, n *testNode){
+		"all processors overloaded": func(c *testCluster, n *testNode) { n.quotaPause = time.Duration(40+c.random.IntN(55)) * ms },
+		"all links congested":       func(c *testCluster, n *testNode) { n.sendDelay = time.Duration(50+c.random.IntN(350)) * ms },
+		"all disks overloaded":      func(c *testCluster, n *testNode) { n.diskDelay = time.Duration(2+c.random.IntN(900)) * ms },
+		"congestion between zones":  func(c *testCluster, _ *testNode) { c.zoneDelay = 100 * ms },
+		"occasional pauses": func(c *testCluster, n *testNode) {
+			if c.random.IntN(20) == 0 {
+				n.pauseEndTime = c.now + time.Duration(c.random.IntN(400))*ms
+			}
+		},
+		"long pauses of one node": func(c *testCluster, n *testNode) {
+			if n.ID == 1 && c.now > n.pauseEndTime+5*time.Second {
+				n.pauseEndTime = c.now + 3*time.Second
+			}
+		},
+		"pauses of the whole cluster": func(c *testCluster, n *testNode) {
+			if c.now > n.pauseEndTime+time.Second {
+				n.pauseEndTime = c.now + 2*time.Second
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(seedCount) {
+				c := startCluster(seed, 3+3*int(seed%3), func(n *testNode) { n.FailureDomain = fmt.Sprint(n.ID % 3) })
+				for range 80 {
+					for _, n := range c.nodes {
+						disturb(c, n)
+					}
+					c.run(500 * ms)
+				}
+				require.Empty(t, c.listEvictedNodes(), "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestDistanceIsNoFault(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.FailureDomain, n.cluster.zoneDelay = fmt.Sprint(n.ID/3), 80*ms })
+	c.run(time.Minute)
+	require.Empty(t, c.listEvictedNodes())
+	c.nodes[2].sendDelay = 150 * ms
+	c.run(3 * time.Second)
+	require.Equal(t, []uint64{3}, c.listEvictedNodes())
+}
+
+func TestNodeThatStartsWithALongDelayIsEvicted(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.sendDelay = time.Duration(n.ID/3) * 400 * ms })
+	c.run(3 * time.Second)
+	require.Equal(t, []uint64{3}, c.listEvictedNodes())
+}
+
+func TestProbationDoublesAfterEachRelapse(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	n := c.nodes[0]
+	measureProbation := func() float64 {
+		n.diskDelay = 100 * ms
+		c.runUntilState(n, health.Evicted, time.Minute)
+		n.diskDelay = 2 * ms
+		c.runUntilState(n, health.Probation, time.Minute)
+		return c.runUntilState(n, health.Healthy, time.Hour).Seconds()
+	}
+	require.InDeltaSlice(t, []float64{10, 20, 40}, []float64{measureProbation(), measureProbation(), measureProbation()}, 0.5)
+	c.run(11 * time.Minute)
+	require.InDelta(t, 10, measureProbation(), 0.5)
+}
+
+func TestDevicesStayOnASlowNodeWhileAnotherIsDown(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	slow := c.nodes[0]
+	slow.diskDelay = 100 * ms
+	c.runUntilState(slow, health.Evicted, time.Minute)
+	c.nodes[1].monitor = nil
+	c.run(time.Second)
+	require.Equal(t, health.Slow, slow.getState())
+	require.True(t, slow.monitor.Verdict().AvoidsLeadership)
+}
+
+func TestProbationEndsWhenAnotherNodeIsSlow(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	c.nodes[0].diskDelay = 100 * ms
+	c.runUntilState(c.nodes[0], health.Evicted, time.Minute)
+	c.nodes[0].diskDelay, c.nodes[1].sendDelay = 2*ms, 150*ms
+	c.run(6 * time.Second)
+	require.Equal(t, []health.State{health.Healthy, health.Evicted}, []health.State{c.nodes[0].getState(), c.nodes[1].getState()})
+}
+
+func TestLargeClusterHasBoundedProbesAndEvictions(t *testing.T) {
+	c := startCluster(1, 300, nil)
+	for _, index := range c.random.Perm(300)[:140] {
+		c.nodes[index].diskDelay = 200 * ms
+	}
+	c.probeCount = 0
+	c.run(8 * time.Second)
+	require.Less(t, c.probeCount/300/8, 90, "probes per node and second")
+	counts := map[health.State]int{}
+	for _, n := range c.nodes {
+		counts[n.getState()]++
+	}
+	require.Greater(t, counts[health.Evicted], 50)
+	require.LessOrEqual(t, counts[health.Evicted], 100)
+}
+
+func TestCutOffNodeNoticesAndReturnsWithoutProbation(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		timeout time.Duration
+		isCut   func(from, to *testNode) bool
+	}{
+		{"both directions", 800 * ms, func(from, to *testNode) bool { return from.ID == 1 || to.ID == 1 }},
+		{"inbound", 800 * ms, func(_, to *testNode) bool { return to.ID == 1 }},
+		{"outbound", 1400 * ms, func(from, _ *testNode) bool { return from.ID == 1 }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := startCluster(1, 3, nil)
+			c.isCut = test.isCut
+			c.run(test.timeout)
+			verdict := c.nodes[0].monitor.Verdict()
+			require.Equal(t, "is cut off from the nodes [2 3], and moves its devices away", verdict.Describe())
+			c.run(10 * time.Second)
+			c.isCut = nil
+			c.run(time.Second)
+			require.Equal(t, health.Healthy, c.nodes[0].getState())
+			require.Equal(t, []uint64{1}, c.listEvictedNodes())
+		})
+	}
+}
+
+func TestDetourFollowsACutLink(t *testing.T) {
+	for name, isCut := range map[string]func(from, to *testNode) bool{
+		"both directions": func(from, to *testNode) bool { return from.ID+to.ID == 3 },
+		"one direction":   func(from, to *testNode) bool { return from.ID == 1 && to.ID == 2 },
+	} {
+		// Among 40 nodes, the first two are no neighbors.
+		for _, nodeCount := range []int{4, 40} {
+			t.Run(fmt.Sprintf("%s/nodes=%d", name, nodeCount), func(t *testing.T) {
+				c := startCluster(1, nodeCount, nil)
+				sender := c.nodes[0]
+				exchangePings := func(duration time.Duration) {
+					for range duration / (100 * ms) {
+						for index, from := range c.nodes[:2] {
+							from.monitor.RecordSend(c.nodes[1-index].ID, true)
+							c.transmit(from, c.nodes[1-index], func() {})
+						}
+						c.run(100 * ms)
+					}
+				}
+				exchangePings(time.Second)
+				require.Zero(t, sender.monitor.FindDetour(2))
+				c.isCut = isCut
+				exchangePings(900 * ms)
+				via := sender.monitor.FindDetour(2)
+				require.NotZero(t, via)
+
+				c.nodes[via-1].monitor = nil
+				exchangePings(1200 * ms)
+				require.NotContains(t, []uint64{0, via}, sender.monitor.FindDetour(2))
+
+				c.isCut = nil
+				exchangePings(4 * time.Second)
+				require.Zero(t, sender.monitor.FindDetour(2))
+				require.Empty(t, c.listEvictedNodes())
+			})
+		}
+	}
+}
+
+func TestNodesThatSendNoProbesTakeNoPart(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) {
+		if n.ID > 1 {
+			n.monitor = nil
+		}
+	})
+	upgraded := c.nodes[0]
+	upgraded.diskDelay = 100 * ms
+	c.run(10 * time.Second)
+	require.Equal(t, health.Healthy, upgraded.getState())
+	require.Empty(t, upgraded.monitor.Verdict().Detours)
+	upgraded.diskDelay = time.Second
+	c.run(200 * ms)
+	require.True(t, upgraded.monitor.Verdict().AvoidsLeadership)
+}
+
+func TestDevicesReturnOnlyAfterAFault(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.deviceCount = []int{0, 150, 150}[n.ID-1] })
+	empty, full := c.nodes[0], c.nodes[1]
+	require.Zero(t, full.monitor.Verdict().SurplusDeviceCount)
+	empty.sendDelay = 150 * ms
+	c.run(5 * time.Second)
+	empty.sendDelay = 0
+	c.run(8 * time.Second)
+	require.Zero(t, full.monitor.Verdict().SurplusDeviceCount, "during the probation")
+	c.run(10 * time.Second)
+	require.Equal(t, 50, full.monitor.Verdict().SurplusDeviceCount)
+	empty.deviceCount = 110
+	c.run(time.Second)
+	require.Zero(t, full.monitor.Verdict().SurplusDeviceCount, "within the tolerance")
+	empty.deviceCount = 0
+	c.run(5 * time.Minute)
+	require.Zero(t, full.monitor.Verdict().SurplusDeviceCount, "after the period")
+}

@@ -1,0 +1,119 @@
+package health
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// DefaultMinOutlierDelay is about the delay of one stage at which devices begin to notice.
+	DefaultMinOutlierDelay = 50 * time.Millisecond
+	// A delay is an outlier if it is at least Config.MinOutlierDelay and outlierFactor times that of the peers.
+	outlierFactor = 4
+	// A score rises by scoreIncrement in a tick with an outlier, and falls by 1 in any other.
+	// So it reaches slowScore after 2 s, or later if more than a third of the ticks have one.
+	scoreIncrement = 2
+	slowScore      = 40
+	maxScore       = 50
+	// A link's score rises by queueIncrement while every sample has queueFactor times the threshold.
+	// Behind a full link the queues grow for as long as the verdict takes, and the request to move waits in them.
+	queueIncrement = 7
+	queueFactor    = 2
+	// At a disk delay of stallTimeout, and stallFactor times that of the peers, leaderships move without waiting for the score.
+	stallTimeout = time.Second
+	stallFactor  = 16
+
+	// A probation is twice as long as the previous one, if that ended less than maxProbation ago.
+	minProbation = 10 * time.Second
+	maxProbation = 10 * time.Minute
+)
+
+// judgment is a Verdict with the history that leads to the next one.
+type judgment struct {
+	Verdict
+	// isSlow holds from when a score reaches slowScore until all are 0.
+	isSlow bool
+	// wasEvicted holds from an eviction until the end of its probation.
+	wasEvicted                  bool
+	probation, probationEndTime time.Duration
+}
+
+func (m *Monitor) judgeNode() {
+	for _, neighbor := range m.neighbors {
+		if m.isSilent(neighbor) || neighbor.getState().ShedsDevices() {
+			neighbor.returnEndTime = m.now + returnPeriod
+		}
+	}
+	j := &m.judgment
+	isDiskStalled := m.updateScores()
+	state := m.chooseState()
+	if state.ShedsDevices() && !j.State.ShedsDevices() {
+		j.EvictionCount++
+	}
+	// A node that is cut off has nobody to hand over to.
+	j.State, j.AvoidsLeadership = state, state != CutOff && (state != Healthy || isDiskStalled)
+}
+
+func (m *Monitor) updateScores() (isDiskStalled bool) {
+	j, neighbors := &m.judgment, m.listReachableNeighbors()
+	highestScore := 0
+	for resource := range resourceCount {
+		peerDelay := findPeerDelay(neighbors, resource)
+		threshold := max(m.config.MinOutlierDelay, outlierFactor*peerDelay)
+		// A stall needs no comparison if no peer offers one.
+		isStalled := resource == Disk && m.disk.delay >= max(stallTimeout, threshold, stallFactor*peerDelay)
+		if peerDelay == unknownDelay && !isStalled {
+			threshold = math.MaxInt64
+		}
+		best := scoreGauges(m.gauges[resource], threshold)
+		// An earlier resource with a similar score is the cause. A brief outlier replaces no finding.
+		isCause := best.score >= 2*highestScore && best.score > slowScore/2
+		if isStalled || (best.delay >= threshold && isCause) {
+			j.Finding = Finding{resource, best.delay, max(peerDelay, 0)}
+		}
+		highestScore, isDiskStalled = max(highestScore, best.score), isDiskStalled || isStalled
+	}
+	j.isSlow = highestScore >= slowScore || (j.isSlow && highestScore > 0)
+	return isDiskStalled
+}
+
+// scoreGauges returns a copy of the gauge that then has the lowest score.
+func scoreGauges(gauges []*gauge, threshold time.Duration) (best gauge) {
+	for index, g := range gauges {
+		switch {
+		case g.queueDelay/queueFactor >= threshold:
+			g.score = min(g.score+queueIncrement, maxScore)
+		case g.delay >= threshold:
+			g.score = min(g.score+scoreIncrement, maxScore)
+		default:
+			g.score = max(g.score-1, 0)
+		}
+		if index == 0 || g.score < best.score {
+			best = *g
+		}
+	}
+	return best
+}
+
+func (m *Monitor) chooseState() State {
+	j := &m.judgment
+	switch {
+	case m.isCutOff():
+		return CutOff
+	case j.isSlow && m.hasEvictionBudget(Evicted):
+		if !j.wasEvicted {
+			if m.now-j.probationEndTime >= maxProbation {
+				j.probation = 0
+			}
+			j.wasEvicted, j.probation = true, min(max(2*j.probation, minProbation), maxProbation)
+		}
+		j.probationEndTime = m.now + j.probation
+		return Evicted
+	case j.isSlow:
+		return Slow
+	case j.wasEvicted && m.now < j.probationEndTime && m.hasEvictionBudget(Probation):
+		return Probation
+	}
+	j.wasEvicted = false
+	return Healthy
+}

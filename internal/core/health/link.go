@@ -1,0 +1,189 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+)
+
+const (
+	// minSilenceTimeout is shorter than the election timeout, so that devices have left a
+	// node that is cut off, or a detour is in use, before the others elect new leaders.
+	minSilenceTimeout = 600 * time.Millisecond
+	maxSilenceTimeout = 2 * time.Second
+	// suspicionDelay is how long requests go without an answer before a detour is searched.
+	suspicionDelay = 300 * time.Millisecond
+	// detourHoldTime keeps an intermittent link out of use. Each change of route reorders messages.
+	detourHoldTime = 3 * time.Second
+	// unusedTimeout ends the probes of a link to a node that is no neighbor.
+	unusedTimeout = 5 * time.Second
+)
+
+// link is what a node knows about the connection with one other.
+type link struct {
+	nodeID uint64
+	// report is the latest probe by any route, or nil.
+	report *peerwire.Probe
+	// receiveTime is the arrival of the last direct message, and contactTime the last proof of contact in both directions.
+	receiveTime, contactTime time.Duration
+	hasReceived              bool
+
+	// While isWaiting, no direct message has arrived since the request at waitStartTime.
+	isWaiting     bool
+	waitStartTime time.Duration
+	requestTime   time.Duration
+	// useTime is the last time that this node sent anything but a probe.
+	useTime time.Duration
+
+	// clockOffset is a direct probe's send time minus the time of its arrival. Of the probes
+	// since the last echo it keeps the slowest, because those behind a lost packet arrive together.
+	clockOffset          time.Duration
+	hasOffset, isEchoDue bool
+	roundTrips           roundTripMeter
+	gauge                gauge
+
+	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
+	cutEndTime time.Duration
+	// via is the last node through which a probe was answered, at viaTime.
+	via     uint64
+	viaTime time.Duration
+	// returnEndTime is returnPeriod after the peer was last out of service.
+	returnEndTime time.Duration
+}
+
+func (l *link) getState() State { return State(l.report.GetState()) }
+
+// getSilenceTimeout grows with the round trip, so that an overloaded cluster does not fall apart.
+func (l *link) getSilenceTimeout() time.Duration {
+	return min(minSilenceTimeout+2*l.roundTrips.recent.getPeak(), maxSilenceTimeout)
+}
+
+func (m *Monitor) getLink(nodeID uint64) *link {
+	found := m.links[nodeID]
+	if found == nil {
+		found = &link{nodeID: nodeID, roundTrips: roundTripMeter{baseline: maxBaseline}}
+		m.links[nodeID], m.orderedLinks = found, append(m.orderedLinks, found)
+	}
+	return found
+}
+
+func (m *Monitor) isSilent(l *link) bool {
+	return l.report != nil && m.now-l.contactTime >= l.getSilenceTimeout()
+}
+
+func (m *Monitor) isReceiving(l *link) bool {
+	return l.hasReceived && m.now-l.receiveTime < l.getSilenceTimeout()
+}
+
+func (m *Monitor) hasWorkingDetour(l *link) bool {
+	return l.via != 0 && m.now-l.viaTime < l.getSilenceTimeout()
+}
+
+// FindDetour returns the node that should forward the messages for nodeID, or 0 for the direct link.
+func (m *Monitor) FindDetour(nodeID uint64) uint64 {
+	if l := m.links[nodeID]; l != nil && m.now < l.cutEndTime && m.hasWorkingDetour(l) {
+		return l.via
+	}
+	return 0
+}
+
+// RecordSend notes a message to another node. isRequest means that repeating it must cause an answer.
+func (m *Monitor) RecordSend(to uint64, isRequest bool) {
+	l := m.getLink(to)
+	if l.useTime = m.now; !isRequest {
+		return
+	}
+	if l.requestTime = m.now; !l.isWaiting {
+		l.isWaiting, l.waitStartTime = true, m.now
+	}
+}
+
+// RecordReceive notes any message that has arrived over the direct link.
+func (m *Monitor) RecordReceive(now time.Time, from uint64) {
+	m.now = m.clock.Advance(now)
+	l := m.getLink(from)
+	l.receiveTime, l.hasReceived, l.isWaiting = m.now, true, false
+}
+
+// ReceiveProbe handles a probe that has arrived directly or, if via is not 0, through that node. It retains probe.
+func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.Probe) {
+	m.now = m.clock.Advance(now)
+	l := m.getLink(from)
+	if l.report == nil || (via == 0 && probe.GetIsReceiving()) {
+		l.contactTime = m.now
+	}
+	l.report = probe
+	if via == 0 {
+		elapsed := now.Sub(m.startTime)
+		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
+			l.clockOffset, l.hasOffset, l.isEchoDue = offset, true, true
+		}
+		if probe.GetEchoTimeNs() != 0 {
+			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
+		}
+	} else {
+		if !probe.GetIsRequest() {
+			l.via, l.viaTime, l.contactTime = via, m.now, m.now
+		}
+		if !probe.GetIsReceiving() {
+			l.cutEndTime = m.now + detourHoldTime
+		}
+	}
+	if probe.GetIsRequest() {
+		m.sendProbe(now, l, via, false)
+	}
+}
+
+// probeLink probes a neighbor directly, and a link that may be cut also through a third
+// node. The answer proves that the detour works, and says whether it is needed.
+func (m *Monitor) probeLink(now time.Time, l *link) {
+	isNeighbor := slices.Contains(m.neighbors, l)
+	if isNeighbor {
+		m.RecordSend(l.nodeID, true)
+	} else if m.now-l.useTime >= unusedTimeout {
+		l.isWaiting = false
+		return
+	}
+	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= suspicionDelay) || m.now < l.cutEndTime ||
+		(l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= suspicionDelay)
+	if isNeighbor || isSuspect {
+		m.sendProbe(now, l, 0, isSuspect)
+	}
+	if isSuspect {
+		if via := m.chooseForwarder(l); via != 0 {
+			m.sendProbe(now, l, via, true)
+		}
+	}
+}
+
+// chooseForwarder returns the current forwarder while it works, then a random neighbor, or 0.
+func (m *Monitor) chooseForwarder(target *link) uint64 {
+	if m.hasWorkingDetour(target) {
+		return target.via
+	}
+	candidates := slices.DeleteFunc(m.listReachableNeighbors(), func(neighbor *link) bool {
+		return neighbor == target || !m.isReceiving(neighbor) || !neighbor.report.GetIsReceiving()
+	})
+	if len(candidates) == 0 {
+		return 0
+	}
+	return candidates[m.config.Random.IntN(len(candidates))].nodeID
+}
+
+func (m *Monitor) sendProbe(now time.Time, l *link, via uint64, isRequest bool) {
+	probe := &peerwire.Probe{
+		IsReceiving: m.isReceiving(l), IsRequest: isRequest,
+		State: string(m.judgment.State), DelaysNs: make([]int64, resourceCount), DeviceCount: uint64(m.deviceCount),
+	}
+	for resource := range resourceCount {
+		probe.DelaysNs[resource] = int64(m.findLowestDelay(resource, (*gauge).getReportedDelay))
+	}
+	if via == 0 {
+		elapsed := now.Sub(m.startTime)
+		if probe.SendTimeNs = int64(elapsed); l.hasOffset && probe.IsReceiving {
+			probe.EchoTimeNs, l.isEchoDue = int64(elapsed+l.clockOffset), false
+		}
+	}
+	m.config.Node.SendProbe(l.nodeID, via, probe)
+}

@@ -1,0 +1,133 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// peakTickCount is the number of ticks for which a sample counts. Packet loss and
+	// CPU quotas delay only some samples, but those decide what devices wait.
+	peakTickCount = 5
+	// averageTickCount is the time constant of a gauge's average.
+	averageTickCount = 20
+	// maxBaseline is the longest round trip that counts as distance and not as a fault.
+	maxBaseline = 300 * time.Millisecond
+
+	unknownDelay time.Duration = -1
+)
+
+// peakWindow holds the latest peakTickCount samples.
+type peakWindow struct {
+	samples     [peakTickCount]time.Duration
+	sampleCount int
+}
+
+func (w *peakWindow) addSample(sample time.Duration) {
+	w.samples[w.sampleCount%peakTickCount] = sample
+	w.sampleCount++
+}
+
+func (w *peakWindow) getPeak() time.Duration { return slices.Max(w.samples[:]) }
+
+// getSustained returns the lower of the last two samples.
+func (w *peakWindow) getSustained() time.Duration {
+	return min(w.samples[(w.sampleCount-1)%peakTickCount], w.samples[(w.sampleCount-2)%peakTickCount])
+}
+
+// roundTripMeter measures how much slower a link is than it has been at its best.
+type roundTripMeter struct {
+	// pending is the longest round trip since the last tick, or 0.
+	pending time.Duration
+	recent  peakWindow
+	// baseline is the lowest peak, which one wrong sample after a jump of a clock cannot lower.
+	baseline time.Duration
+}
+
+func (r *roundTripMeter) addSample(roundTrip time.Duration) { r.pending = max(r.pending, roundTrip) }
+
+// takeExcess ends a tick.
+func (r *roundTripMeter) takeExcess() time.Duration {
+	if r.pending > 0 {
+		r.recent.addSample(r.pending)
+		r.pending = 0
+	}
+	if r.recent.sampleCount < peakTickCount {
+		return unknownDelay
+	}
+	r.baseline = min(r.baseline, r.recent.getPeak())
+	return r.recent.getPeak() - r.baseline
+}
+
+// gauge is the state of this node's processors, its disk or one of its links.
+type gauge struct {
+	recent peakWindow
+	// delay is the current measurement. lastDelay and average skip the ticks without one.
+	delay, lastDelay, average time.Duration
+	isKnown                   bool
+	// queueDelay is the part of a link's delay that its last two samples share.
+	queueDelay time.Duration
+	// score rises while delay is an outlier, and falls otherwise.
+	score int
+}
+
+func (g *gauge) setDelay(delay time.Duration, isMeasured bool) {
+	if g.delay = delay; isMeasured {
+		g.lastDelay, g.isKnown = delay, true
+		g.average += (delay - g.average) / averageTickCount
+	}
+}
+
+func (g *gauge) addSample(sample time.Duration, isMeasured bool) {
+	g.recent.addSample(sample)
+	g.setDelay(g.recent.getPeak(), isMeasured)
+}
+
+// getReportedDelay includes the average, because nodes that are slow in turns are all overloaded.
+func (g *gauge) getReportedDelay() time.Duration {
+	if !g.isKnown {
+		return unknownDelay
+	}
+	return max(g.lastDelay, g.average)
+}
+
+func (m *Monitor) measureDelays() {
+	m.processor.addSample(m.wakeDelay, true)
+	m.wakeDelay = 0
+	m.disk.addSample(m.config.Node.TakeDiskDelay())
+	m.gauges[Network] = m.gauges[Network][:0]
+	for _, neighbor := range m.listReachableNeighbors() {
+		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
+			neighbor.gauge.setDelay(min(excess, maxSilenceTimeout), true)
+			neighbor.gauge.queueDelay = neighbor.roundTrips.recent.getSustained() - neighbor.roundTrips.baseline
+			m.gauges[Network] = append(m.gauges[Network], &neighbor.gauge)
+		}
+	}
+}
+
+// findLowestDelay returns the minimum of getDelay over the gauges of resource.
+func (m *Monitor) findLowestDelay(resource Resource, getDelay func(*gauge) time.Duration) time.Duration {
+	lowest := unknownDelay
+	for index, g := range m.gauges[resource] {
+		if delay := getDelay(g); index == 0 || delay < lowest {
+			lowest = delay
+		}
+	}
+	return lowest
+}
+
+// findPeerDelay returns the upper median of the delays of the neighbors that would take over this node's work.
+func findPeerDelay(neighbors []*link, resource Resource) time.Duration {
+	delays := make([]time.Duration, 0, neighborhoodSize)
+	for _, neighbor := range neighbors {
+		reported, state := neighbor.report.GetDelaysNs(), neighbor.getState()
+		if int(resource) < len(reported) && reported[resource] >= 0 && state != Evicted && state != CutOff {
+			delays = append(delays, time.Duration(reported[resource]))
+		}
+	}
+	if len(delays) == 0 {
+		return unknownDelay
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
+}

@@ -1,0 +1,131 @@
+// Package health decides whether a node should give its leaderships and devices to
+// the others, and routes messages around a cut link.
+//
+// Each node exchanges probes with at most eight neighbors, whatever the size of the
+// cluster, and judges only itself, by comparison with them. It needs no controller,
+// which might run on the degraded node. A node that never sends a probe, such as one of
+// an earlier release, takes no part. Nothing here affects safety.
+//
+// The package does no I/O and reads no clock. A Monitor is not safe for concurrent use.
+package health
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/core/peerwire"
+)
+
+// tickInterval is the mean time between two rounds of probes and measurements. The
+// actual time is random, or it would lock onto the period of a CPU quota.
+const tickInterval = 100 * time.Millisecond
+
+// Node is what a Monitor needs from its node. No method may call the Monitor.
+type Node interface {
+	// SendProbe sends probe directly or, if via is not 0, through that node.
+	SendProbe(to, via uint64, probe *peerwire.Probe)
+	// TakeDiskDelay returns the duration of the writes since the previous call, if there were any.
+	TakeDiskDelay() (delay time.Duration, isKnown bool)
+	CountDevices() int
+}
+
+// Config configures a Monitor.
+type Config struct {
+	NodeID uint64
+	Node   Node
+	Random *rand.Rand
+	// MinOutlierDelay is the delay below which a node is never slow. 0 selects DefaultMinOutlierDelay.
+	MinOutlierDelay time.Duration
+}
+
+// Monitor is the health state of one node.
+type Monitor struct {
+	config Config
+
+	// Timeouts use now, which skips the pauses of this process. Measurements count from startTime, and include them.
+	clock     deadline.Clock
+	now       time.Duration
+	startTime time.Time
+	// wakeTime is tickTime or, to measure the processors once more, an earlier time.
+	tickTime, wakeTime time.Duration
+	// expectedWakeTime is wakeTime on the caller's clock, and wakeDelay the most by which it was missed since the last tick.
+	expectedWakeTime time.Time
+	wakeDelay        time.Duration
+
+	links map[uint64]*link
+	// orderedLinks holds the links in a reproducible order.
+	orderedLinks []*link
+	neighbors    []*link
+
+	// A resource is as slow as the best of its gauges: a fault of this node delays all its links, and a fault of a peer only one.
+	gauges          [resourceCount][]*gauge
+	processor, disk gauge
+	deviceCount     int
+	judgment        judgment
+}
+
+// NewMonitor returns a Monitor without neighbors. SetMembers must follow.
+func NewMonitor(now time.Time, config Config) *Monitor {
+	config.MinOutlierDelay = cmp.Or(config.MinOutlierDelay, DefaultMinOutlierDelay)
+	m := &Monitor{
+		config: config, clock: deadline.NewClock(now, 2*tickInterval),
+		// A time of 0 in a probe means that there is none.
+		startTime: now.Add(-time.Nanosecond), expectedWakeTime: now,
+		links: map[uint64]*link{}, judgment: judgment{Verdict: Verdict{State: Healthy}},
+	}
+	m.gauges[Processor], m.gauges[Disk] = []*gauge{&m.processor}, []*gauge{&m.disk}
+	return m
+}
+
+// Deadline returns when Tick must be called. It is never zero.
+func (m *Monitor) Deadline() time.Time { return m.clock.ConvertToTime(m.wakeTime) }
+
+// Tick measures, judges and sends probes if that is due, and reports whether it was.
+func (m *Monitor) Tick(now time.Time) bool {
+	if m.now = m.clock.Advance(now); m.now < m.wakeTime {
+		return false
+	}
+	m.wakeDelay = max(m.wakeDelay, min(now.Sub(m.expectedWakeTime), stallTimeout))
+	if m.now < m.tickTime {
+		m.scheduleWake(now, m.tickTime-m.now)
+		return false
+	}
+	m.deviceCount = m.config.Node.CountDevices()
+	m.measureDelays()
+	m.judgeNode()
+	for _, probed := range m.orderedLinks {
+		m.probeLink(now, probed)
+	}
+	interval := tickInterval*3/4 + time.Duration(m.config.Random.Int64N(int64(tickInterval/2)))
+	m.tickTime = m.now + interval
+	m.scheduleWake(now, interval/4)
+	return true
+}
+
+func (m *Monitor) scheduleWake(now time.Time, delay time.Duration) {
+	m.wakeTime, m.expectedWakeTime = m.now+delay, now.Add(delay)
+}
+
+// Verdict returns the result of the last Tick.
+func (m *Monitor) Verdict() Verdict {
+	verdict := m.judgment.Verdict
+	for resource := range resourceCount {
+		verdict.Delays[resource] = max(m.findLowestDelay(resource, func(g *gauge) time.Duration { return g.delay }), 0)
+	}
+	for _, listed := range m.orderedLinks {
+		if via := m.FindDetour(listed.nodeID); via != 0 {
+			verdict.Detours = append(verdict.Detours, Detour{To: listed.nodeID, Via: via})
+		}
+	}
+	for _, neighbor := range m.neighbors {
+		if m.isSilent(neighbor) {
+			verdict.SilentPeers = append(verdict.SilentPeers, neighbor.nodeID)
+		}
+	}
+	slices.Sort(verdict.SilentPeers)
+	verdict.SurplusDeviceCount = m.countSurplusDevices()
+	return verdict
+}
