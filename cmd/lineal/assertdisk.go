@@ -45,7 +45,7 @@ func resumeCluster(ctx context.Context, admin *adminCommand) error {
 			return err
 		}
 		switch {
-		case len(status.UnavailablePartitions)+status.ResumableGroupCount+status.ExcludingGroupCount == 0:
+		case len(status.UnavailablePartitions)+len(status.UnknownPartitions)+status.ResumableGroupCount+status.ExcludingGroupCount == 0:
 			_, err := fmt.Println("All partitions are available.")
 			return err
 		case time.Now().After(endTime):

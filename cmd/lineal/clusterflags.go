@@ -23,12 +23,14 @@ type clusterFlags struct {
 	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
 	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
+	SlowNodeDelay  time.Duration     `default:"50ms" help:"Delay of processors, disk or network below which a node never counts as slow. Above it, a node that is four times slower than its peers gives up its work."`
 	SteerDevices   *bool             `negatable:"" help:"Redirect SDK devices to a node that holds their store, and during a long catch-up to a less busy one. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
 }
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
 	config.InitialNodes, config.PartitionCount, config.ReplicaCount = f.Peers, f.PartitionCount, f.ReplicaCount
+	config.MinOutlierDelay = f.SlowNodeDelay
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
 	// An advertised URL is the operator's statement that devices can reach this node directly.
 	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
@@ -37,6 +39,8 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 		config.NodeID = cmp.Or(f.NodeID, 1)
 	}
 	switch {
+	case f.SlowNodeDelay <= 0:
+		return fmt.Errorf("--slow-node-delay is %v, but must be positive", f.SlowNodeDelay)
 	case f.PartitionCount < 1 || f.ReplicaCount < 1 || f.RebuildDelay <= 0:
 		return fmt.Errorf("--partition-count is %d, --replica-count %d and --rebuild-delay %v, but each must be positive", f.PartitionCount, f.ReplicaCount, f.RebuildDelay)
 	case len(f.Peers) > 0 && f.NodeID == 0:

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/node"
@@ -48,8 +50,12 @@ func printStatus[S any](ctx context.Context, command *statusCommand, path string
 }
 
 func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
-	fmt.Fprintf(output, "Cluster %s: %d nodes, %d partitions, %d unavailable, %d at risk\n\n",
+	fmt.Fprintf(output, "Cluster %s: %d nodes, %d partitions, %d unavailable, %d at risk",
 		status.ClusterID, len(status.Nodes), status.PartitionCount, len(status.UnavailablePartitions), len(status.PartitionsAtRisk))
+	if count := len(status.UnknownPartitions); count > 0 {
+		fmt.Fprintf(output, ", %d unknown", count)
+	}
+	fmt.Fprint(output, "\n\n")
 	fmt.Fprintln(output, "NODE\tSTATE\tURL\tDOMAIN\tDEVICES\tLEADERS\tREPLICAS\tDISK\tFREE\tUPTIME")
 	for _, member := range status.Nodes {
 		domain := cmp.Or(member.FailureDomain, "-")
@@ -85,6 +91,8 @@ func describeNodeState(member node.MemberStatus) string {
 		return "draining"
 	case member.IsStopping:
 		return "stopping"
+	case member.Health.Reason != "" && member.Health.State != health.Healthy:
+		return strings.ReplaceAll(string(member.Health.State), "_", " ")
 	case !member.IsReady:
 		return "not ready"
 	}

@@ -1,5 +1,5 @@
-// Package engine combines the state machines of one node: replication, the leader
-// and the relay. The node loop and the simulator drive it in the same way: they
+// Package engine combines the state machines of one node: replication, the leader, the
+// relay and the health monitor. The node loop and the simulator drive it in the same way: they
 // pass inputs to the Engine or its Relay, call Flush after each batch of inputs and
 // at Deadline, send the resulting messages and run the resulting disk tasks.
 //
@@ -15,6 +15,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -48,6 +49,10 @@ type Config struct {
 	ObserveCommit func(latency time.Duration)
 	// ObserveReset is optional; see relay.Relay.
 	ObserveReset func()
+	// MinOutlierDelay is optional; see health.Config.
+	MinOutlierDelay time.Duration
+	// CountDevices is optional. It returns the number of connected devices.
+	CountDevices func() int
 }
 
 // Message is an envelope for another node. It may be lost, delayed, duplicated or reordered.
@@ -55,6 +60,8 @@ type Message struct {
 	To       uint64
 	IsBulk   bool
 	Envelope *peerwire.Envelope
+	// isRouted exempts the message from detours.
+	isRouted bool
 }
 
 // Output is the result of Flush. Its slices are valid until the next call of any method.
@@ -68,6 +75,8 @@ type Output struct {
 	Placement *placement.Map
 	// Results answers Manager.Submit.
 	Results []placement.Result
+	// Health, if not nil, replaces the previous verdict. It stays valid.
+	Health *health.Verdict
 }
 
 // Engine is the state of one node.
@@ -87,6 +96,11 @@ type Engine struct {
 	outbox           outbox
 	output           Output
 	contactCheckTime time.Time
+	health           *health.Monitor
+	// avoidsLeadership is the argument of SetAvoidLeadership.
+	avoidsLeadership bool
+	// contactTime is the last time at which the node was not cut off.
+	contactTime time.Time
 	// losses holds, by partition, the nodes that are known to have lost its data since it last had a leader.
 	losses map[uint64][]uint64
 }
@@ -126,6 +140,8 @@ func New(now time.Time, config Config) (*Engine, error) {
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset
+	e.health = health.NewMonitor(now, health.Config{NodeID: config.NodeID, Node: collaborator{e}, Random: random, MinOutlierDelay: config.MinOutlierDelay})
+	e.health.SetMembers(current.Nodes())
 	return e, nil
 }
 
@@ -134,6 +150,18 @@ func (e *Engine) Placement() *placement.Map { return e.Manager.Map() }
 
 // Receive handles an envelope from another node. It does not modify envelope.
 func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope) error {
+	e.health.RecordReceive(now, from)
+	if envelope.GetForwarded() != nil {
+		return e.receiveForwarded(now, from, envelope)
+	}
+	return e.receiveContent(now, from, 0, envelope)
+}
+
+// receiveContent handles an envelope that has come directly or, if via is not 0, through that node.
+func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerwire.Envelope) error {
+	if probe := envelope.GetProbe(); probe != nil {
+		e.health.ReceiveProbe(now, from, via, probe)
+	}
 	if batch := envelope.GetRelayBatch(); batch != nil {
 		e.Leader.Receive(now, from, batch)
 	}
@@ -162,6 +190,9 @@ func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope
 
 // ReportUnreachable reports that the connection to a node failed or could not be opened.
 func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
+	if e.health.FindDetour(nodeID) != 0 {
+		return
+	}
 	e.Host.ReportPeerClosed(now, nodeID)
 	e.Relay.ReportUnreachable(now, nodeID)
 	e.Leader.ReportUnreachable(nodeID)
@@ -183,6 +214,7 @@ func (e *Engine) Flush(now time.Time) Output {
 			e.Leader.SetServing(partition, e.Host.HasMajorityContact(partition))
 		}
 	}
+	e.flushHealth(now)
 	for hasInput := true; hasInput; {
 		e.Relay.Flush(now)
 		e.deliverLocally(now)
@@ -191,19 +223,23 @@ func (e *Engine) Flush(now time.Time) Output {
 		// The Host is last, so that its disk task includes the proposals of this pass.
 		hasInput = e.flushHost(now) || e.Relay.HasOutput()
 	}
+	if e.output.Placement != nil {
+		e.health.SetMembers(e.output.Placement.Nodes())
+	}
 	e.output.Messages = e.outbox.takeMessages()
+	e.routeMessages(e.output.Messages)
 	return e.output
 }
 
 // Deadline returns when Flush must be called without further input. It is never zero.
 func (e *Engine) Deadline() time.Time {
-	return deadline.Earliest(e.Host.Deadline(), e.Leader.Deadline(), e.Relay.Deadline(), e.contactCheckTime)
+	return deadline.Earliest(e.Host.Deadline(), e.Leader.Deadline(), e.Relay.Deadline(), e.health.Deadline(), e.contactCheckTime)
 }
 
 // deliverLocally handles the envelopes from this node to itself.
 func (e *Engine) deliverLocally(now time.Time) {
 	for envelope := e.outbox.takeLocal(); envelope != nil; envelope = e.outbox.takeLocal() {
-		_ = e.Receive(now, e.config.NodeID, envelope) // Only replication traffic, which is never local, can fail.
+		_ = e.receiveContent(now, e.config.NodeID, 0, envelope) // Only replication traffic, which is never local, can fail.
 	}
 }
 

@@ -48,6 +48,12 @@ func (o *outbox) addReplication(source replication.Envelope) {
 	o.getEnvelope(source.To, func(open *peerwire.Envelope) bool { return open.Replication == nil }).Replication = source.Data
 }
 
+// addRouted queues a message whose route is already chosen.
+func (o *outbox) addRouted(message Message) {
+	message.isRouted = true
+	o.messages = append(o.messages, message)
+}
+
 func (o *outbox) addLocation(to uint64, location *peerwire.Location) {
 	envelope := o.getEnvelope(to, isAlwaysUsable)
 	envelope.Locations = append(envelope.Locations, location)

@@ -55,8 +55,6 @@ type Tuning struct {
 	IdleHeartbeatInterval time.Duration
 	// ElectionStagger separates the campaigns of a group's replicas. Default 50 ms.
 	ElectionStagger time.Duration
-	// DiskStallTimeout is the duration of one write after which leadership moves away. Default 1 s.
-	DiskStallTimeout time.Duration
 	// CheckpointInterval is the time between comparisons of a changing group's digests. Default 5 min.
 	CheckpointInterval time.Duration
 	// CacheSize bounds the bytes of applied entries in memory, for all groups. Default 64 MiB.
@@ -82,7 +80,6 @@ func (t Tuning) fillDefaults() Tuning {
 		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
 		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),
 		ElectionStagger:       cmp.Or(t.ElectionStagger, 50*time.Millisecond),
-		DiskStallTimeout:      cmp.Or(t.DiskStallTimeout, time.Second),
 		CheckpointInterval:    cmp.Or(t.CheckpointInterval, 5*time.Minute),
 		CacheSize:             cmp.Or(t.CacheSize, 64<<20),
 		MaxBacklogSize:        cmp.Or(t.MaxBacklogSize, 256<<20),

@@ -41,7 +41,7 @@ func (h *Host) scheduleElection(r *replica) {
 		// Quiescent groups leave the first round to those that devices are waiting for.
 		delay = 2*delay + stagger/2 + h.drawJitter(stagger)
 	}
-	if h.shouldAvoidLeadership() {
+	if h.avoidsLeadership {
 		delay += h.tuning.PeerTimeout
 	}
 	r.electionTime, r.electionCount = h.scheduleScan(h.now+delay), 0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 )
@@ -72,6 +73,7 @@ func TestFailoverGap(t *testing.T) {
 			var longestGap time.Duration
 			for seed := range max(*seedCount/8, 1) {
 				c, groups := startIdleCluster(t, seed, 16)
+				startHealthMonitors(c)
 				c.StartWrites(5*time.Millisecond, 0)
 				c.Run(time.Second + c.DrawDuration(time.Second))
 				leader := c.FindLeader(0)
@@ -126,6 +128,7 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, groups := startIdleCluster(t, 1, 16)
+			startHealthMonitors(c)
 			c.StartWrites(50*time.Millisecond, groups[:8]...)
 			for _, n := range c.Nodes {
 				c.Run(3 * time.Second)
@@ -139,11 +142,12 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 
 func TestPersistentlySlowDiskLosesLeadership(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
+	startHealthMonitors(c)
 	c.StartWrites(10*time.Millisecond, 0)
 	slow := c.FindLeader(0)
 	slow.SyncDelay = 450 * time.Millisecond
 	c.Run(6 * time.Second)
-	require.True(t, slow.Host.Status().IsDiskSlow)
+	require.Equal(t, health.Disk, slow.Extension.(*healthExtension).monitor.Verdict().Finding.Resource)
 	c.TakeLongestGap(0)
 	c.Run(5 * time.Second)
 	require.Less(t, c.TakeLongestGap(0), 30*time.Millisecond)

@@ -187,7 +187,7 @@ func (h *Host) runTimers() {
 	h.findSilentNodes()
 	h.runOriginTimers()
 	h.logStoppedGroups()
-	shouldHandOver := h.shouldAvoidLeadership()
+	shouldHandOver := h.avoidsLeadership
 	for _, r := range h.replicas.values {
 		if r.leader != nil {
 			h.runLeaderTimers(r, shouldHandOver)

@@ -239,7 +239,7 @@ func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
 		return
 	}
 	if shouldHandOver && l.transferee == 0 {
-		h.handOver(r)
+		h.startTransfer(r, 0)
 	}
 	if h.findFollowerToExclude(r) != nil {
 		h.markDirty(r)

@@ -34,7 +34,6 @@ type peer struct {
 
 	diskOrigin       replicationpb.DiskOrigin
 	avoidsLeadership bool
-	diskDelay        peakDelay
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
@@ -180,7 +179,6 @@ func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	h.receiveOrigin(p, envelope)
 	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership = envelope.AvoidsLeadership
-	p.diskDelay.addSample(h.now, time.Duration(envelope.DiskDelayMs)*time.Millisecond)
 	if envelope.IsWatching {
 		p.watchedTime = h.now + 2*h.tuning.PeerTimeout
 	}
@@ -230,7 +228,8 @@ func (h *Host) sealEnvelope(p *peer) {
 	envelope.SilentNodes = h.silentNodes
 	envelope.IsReceiving = p.isReceiving
 	envelope.IsWatching = h.isWatching(p)
-	envelope.AvoidsLeadership = h.shouldAvoidLeadership()
+	envelope.AvoidsLeadership = h.avoidsLeadership
+	// Only nodes of the first release read it, to choose whom to hand over to.
 	envelope.DiskDelayMs = uint32(h.measureDiskDelay().Milliseconds())
 	h.output.Envelopes = append(h.output.Envelopes, Envelope{To: p.nodeID, Data: encodeEnvelope(envelope)})
 	p.outbox, p.outboxSize, p.sendTime = nil, 0, h.now

@@ -61,7 +61,7 @@ func (h *Host) reconcileMembers(r *replica) {
 		h.proposeVoterChange(r, readyLearner, surplusVoter)
 	case isComplete && !slices.Contains(r.target, h.nodeID):
 		// A leader never proposes its own demotion; its successor does.
-		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID, anyDiskDelay) })
+		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID) })
 	}
 }
 

@@ -45,7 +45,6 @@ const (
 // Status describes a Host for operators.
 type Status struct {
 	NodeID           uint64        `json:"node_id"`
-	IsDiskSlow       bool          `json:"is_disk_slow"`
 	AvoidsLeadership bool          `json:"avoids_leadership"`
 	CacheSize        int           `json:"cache_size"`
 	LivePeers        []uint64      `json:"live_peers"`
@@ -129,7 +128,7 @@ func (h *Host) ListLeaderReports() []LeaderReport {
 // Status describes the Host and each of its replicas.
 func (h *Host) Status() Status {
 	status := Status{
-		NodeID: h.nodeID, IsDiskSlow: h.isDiskSlow(), AvoidsLeadership: h.shouldAvoidLeadership(),
+		NodeID: h.nodeID, AvoidsLeadership: h.avoidsLeadership,
 		CacheSize: h.cacheSize, Counters: h.counters,
 	}
 	for _, p := range h.peers.values {

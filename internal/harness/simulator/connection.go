@@ -54,6 +54,8 @@ func (w *world) connect(d *device, target *node) *connection {
 	w.log("%s connects to %s", d.name, target.name)
 	if c.node.isStopped {
 		c.reset()
+	} else if w.now < target.network.silenceEndTime && !w.isCalm {
+		c.cut(handshakeTimeout, 0)
 	} else {
 		c.node.connections = append(c.node.connections, c)
 	}
@@ -235,6 +237,7 @@ func (c *connection) Send(prefix, suffix []byte) {
 	data := slices.Concat(prefix, suffix)
 	c.world.addToTrace(data)
 	c.inFlightCount++
+	c.downTime = max(c.downTime, c.node.node.network.transmit(c.world.now, len(data)))
 	c.transmit(&c.downTime, c.deviceProcess, func() {
 		c.inFlightCount--
 		c.device.receive(c, data)

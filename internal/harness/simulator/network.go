@@ -61,7 +61,7 @@ func (w *world) sendMessage(from *node, message engine.Message) {
 	if message.IsBulk {
 		arrivalTime = &route.bulkTime
 	}
-	*arrivalTime = max(*arrivalTime, w.now+w.drawDuration(50*time.Microsecond, w.scenario.maxPeerDelay))
+	*arrivalTime = max(*arrivalTime, from.network.transmit(w.now, message.Envelope.SizeVT())+w.drawDuration(50*time.Microsecond, w.scenario.maxPeerDelay))
 	delay := *arrivalTime - w.now
 	if w.network.lossRate > 0 {
 		if w.drawChance(w.network.lossRate) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/relay"
@@ -36,6 +37,7 @@ type node struct {
 	seeds          []*node
 	engine, backup *kv.Memory
 	diskDelay      time.Duration
+	network        networkInterface
 	// hasLostData is set from the loss of synced data until the node has recovered.
 	hasLostData bool
 	// isBeingRemoved counts as a loss too, because the controller also removes a node that is only down.
@@ -64,6 +66,7 @@ type nodeProcess struct {
 	relay          *relay.Relay
 	counters       sequencer.Counters
 	flushTimer     timer
+	healthState    health.State
 	hasFailedDisk  bool
 	feeds          map[*store]*feed
 	connections    []*connection
@@ -182,6 +185,9 @@ func (n *nodeProcess) flush() {
 	}
 	for _, read := range output.Reads {
 		n.scheduleRead(read)
+	}
+	if output.Health != nil {
+		n.schedule(0, func() { n.followVerdict(output.Health) })
 	}
 	if output.Placement != nil {
 		n.adoptMap(output.Placement)

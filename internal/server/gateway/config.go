@@ -23,6 +23,8 @@ const (
 type Steering interface {
 	// FindReplicaURL returns the node that should serve a connecting device.
 	FindReplicaURL(storeID string) string
+	// FindOtherURL returns the node for a device that is to leave this one.
+	FindOtherURL(storeID string) string
 	// FindCatchUpURL returns the node from which a device should read the rest of its
 	// backlog, if its next block would wait for laneDelay here.
 	FindCatchUpURL(storeID string, laneDelay time.Duration) string

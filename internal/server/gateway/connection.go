@@ -54,6 +54,7 @@ type connection struct {
 	catchUp  atomic.Pointer[catchUp]
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
+	move          moveState
 	// isSteerable means that the device may be redirected.
 	isSteerable      bool
 	device           deviceState

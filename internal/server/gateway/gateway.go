@@ -63,6 +63,7 @@ type Gateway struct {
 	streams  delivery.StreamPool
 	flushes  flushQueue
 	memory   memoryUses
+	shedding shedding
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 

@@ -285,6 +285,7 @@ func TestSheddingPrecedesSubscription(t *testing.T) {
 type fixedSteering struct{ replicaURL, catchUpURL string }
 
 func (s fixedSteering) FindReplicaURL(string) string                { return s.replicaURL }
+func (s fixedSteering) FindOtherURL(string) string                  { return "" }
 func (s fixedSteering) FindCatchUpURL(string, time.Duration) string { return s.catchUpURL }
 
 func TestOnlyLongBacklogsMoveWithConsent(t *testing.T) {

@@ -70,6 +70,10 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}
+	move, err := c.checkShedding(hello)
+	if err != nil {
+		return err
+	}
 
 	c.socket.setStoreID(storeID)
 	c.reservation.Release()
@@ -96,10 +100,12 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	}
 	failedSeq := hello.GetReport().GetFailedSeq()
 	c.device.recordReport(hello.GetReport())
-	if err := c.joinFeed(cursor, tokenLifetime, failedSeq != 0); err != nil || failedSeq == 0 {
+	if err := c.joinFeed(cursor, tokenLifetime, failedSeq != 0); err != nil {
 		return err
 	}
-	c.sendMarks(failedSeq, 0)
+	if c.allowMoves(move); failedSeq != 0 {
+		c.sendMarks(failedSeq, 0)
+	}
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (n *Node) callPeer(ctx context.Context, nodeID uint64, timeout time.Duratio
 	call.Id = n.lastID.Add(1)
 	replies := make(chan *peerwire.Reply, 1)
 	n.calls.update(nodeID, func(target *callee) { target.replies[call.GetId()] = replies })
-	n.transport.Send(nodeID, peer.LaneBulk, &peerwire.Envelope{Call: call})
+	n.sendBulk(nodeID, &peerwire.Envelope{Call: call})
 
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -123,7 +123,7 @@ func (n *Node) serveCall(from uint64, call *peerwire.Call) {
 	if err != nil {
 		reply.Error, reply.IsStoreDeleted = err.Error(), errors.Is(err, backend.ErrStoreDeleted)
 	}
-	n.transport.Send(from, peer.LaneBulk, &peerwire.Envelope{Reply: reply})
+	n.sendBulk(from, &peerwire.Envelope{Reply: reply})
 }
 
 // procedure runs a function on a chosen node.
@@ -168,6 +168,11 @@ func (h peerHandler) OnMessage(from uint64, _ peer.Lane, data []byte) error {
 	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
 	}
+	if forwarded := envelope.GetForwarded(); forwarded.GetTo() == h.config.NodeID {
+		if content := forwarded.GetEnvelope(); content.GetReply() != nil || content.GetCall() != nil {
+			from, envelope = forwarded.GetFrom(), content
+		}
+	}
 	switch {
 	case envelope.GetReply() != nil:
 		h.calls.deliverReply(from, envelope.GetReply())
@@ -187,6 +192,9 @@ func (h peerHandler) OnMessage(from uint64, _ peer.Lane, data []byte) error {
 }
 
 func (h peerHandler) OnUnreachable(nodeID uint64, lane peer.Lane) {
+	if h.findDetour(nodeID) != 0 {
+		return
+	}
 	if lane == peer.LaneBulk {
 		h.calls.failCalls(nodeID)
 	} else {

@@ -44,6 +44,8 @@ type Config struct {
 	SeedAddresses []string
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
+	// MinOutlierDelay is the delay of processors, disk or network below which the node never counts as slow.
+	MinOutlierDelay time.Duration
 	// SteersDevices redirects each SDK device to a node that holds its store, which halves
 	// the bytes between 32 nodes (journal/relaying.md). It bypasses a load balancer, so
 	// turn it on only if devices can reach every node's URL.

@@ -148,7 +148,7 @@ func TestStopOfEachNodeUnderLoadLosesNothing(t *testing.T) {
 
 // tolerateStalls keeps a busy machine from causing elections in a test without faults.
 func tolerateStalls(config *node.Config) {
-	config.Replication.PeerTimeout, config.Replication.DiskStallTimeout = 10*time.Second, time.Minute
+	config.Replication.PeerTimeout = 10 * time.Second
 }
 
 func TestShutdownHandsOverEveryLeadership(t *testing.T) {

@@ -191,6 +191,9 @@ func (n *Node) dispatchOutput(output engine.Output) {
 			n.transport.Send(message.To, lane, message.Envelope)
 		}
 	}
+	if output.Health != nil {
+		n.health.publishVerdict(output.Health)
+	}
 	if output.Placement != nil {
 		n.publishPlacement(output.Placement)
 		signal(n.membership.changed)

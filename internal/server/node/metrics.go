@@ -20,7 +20,7 @@ type metrics struct {
 
 func newMetrics(n *Node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n}, memoryCollector{n.memory})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n}, n.health, memoryCollector{n.memory})
 	factory, buckets := promauto.With(registry), prometheus.ExponentialBuckets(0.000125, 2, 17)
 	return &metrics{
 		registry: registry,
@@ -78,6 +78,8 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 		newCounter("queue_replacements", "Queued events that their author changed on replay.", events.ReplacementCount),
 		newCounter("queue_evictions", "Evictions from rebase queues after a missed timeout.", events.EvictionCount),
 		newCounter("queue_turns", "Exclusive turns that were granted.", events.TurnCount),
+		newCounter("leadership_transfers", "Handovers of a leadership that this node began.", c.node.engine.Host.Counters().TransferCount),
+		newCounter("elections_won", "Elections that this node has won, those after a handover included.", c.node.engine.Host.Counters().ElectionCount),
 		newCounter("relay_link_failures", "Links to leaders that ended by a lost message, a timeout or a failed connection.", relay.LinkFailureCount),
 		newGauge("queue_depth_events", "Events that are pushed but not proposed.", leader.QueueDepth),
 		newGauge("unapplied_bytes", "Size of the commits that are sequenced but not applied.", leader.UnappliedSize),

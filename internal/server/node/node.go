@@ -65,6 +65,7 @@ type Node struct {
 	operations  operations
 
 	clients    *clientServer
+	health     *healthState
 	readiness  readinessCache
 	wasReady   atomic.Bool
 	isStopping atomic.Bool
@@ -74,7 +75,7 @@ type Node struct {
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
 	n := &Node{
-		startTime: time.Now(), membership: newMembership(), calls: callTable{callees: map[uint64]*callee{}},
+		startTime: time.Now(), membership: newMembership(), health: newHealthState(), calls: callTable{callees: map[uint64]*callee{}},
 		procedures: map[string]func(context.Context, []byte) ([]byte, error){},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -119,6 +120,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
+		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.ConnectionCount,
 		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
@@ -145,6 +147,7 @@ func (n *Node) startGoroutines() {
 	n.startLoop()
 	n.goroutines.Go(n.runMaintenance)
 	n.goroutines.Go(n.monitorDisk)
+	n.goroutines.Go(n.followVerdicts)
 	n.goroutines.Go(n.runScrubber)
 	n.goroutines.Go(n.storePlacements)
 	if n.config.PeerListener != nil {

@@ -34,6 +34,8 @@ type ClusterStatus struct {
 	UnavailablePartitions []uint64               `json:"unavailable_partitions"`
 	PartitionsAtRisk      []uint64               `json:"partitions_at_risk"`
 	BusiestStores         []leader.StoreActivity `json:"busiest_stores"`
+	// UnknownPartitions may be led by a node that runs, but whose answer was late.
+	UnknownPartitions []uint64 `json:"unknown_partitions,omitempty"`
 	// Losses lists the partitions that have stopped because a majority of their replicas have lost their data.
 	Losses []outage.Loss `json:"losses,omitempty"`
 	// ResumableGroupCount counts the groups that lineal admin assert-disk-current would resume, and
@@ -152,7 +154,9 @@ func (n *Node) DescribeStore(ctx context.Context, storeID string) StoreStatus {
 
 // DescribeCluster asks every node. Those that do not answer are reported as such.
 func (n *Node) DescribeCluster(ctx context.Context) ClusterStatus {
-	return n.describeClusterWithout(ctx, 0)
+	status := n.describeClusterWithout(ctx, 0)
+	n.qualifyUnavailability(ctx, &status)
+	return status
 }
 
 func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) ClusterStatus {
@@ -257,8 +261,11 @@ func (m *MemberStatus) listProblems() (problems []string) {
 	if m.Disk.Damage != "" {
 		report("has a damaged file, and replaces its database once the other nodes hold all its data (%.300q).", m.Disk.Damage)
 	}
-	if m.Disk.IsSlow {
-		report("has a slow disk and hands over its leaderships.")
+	if m.Health.Reason != "" {
+		report("%s.", m.Health.Reason)
+	}
+	for _, detour := range m.Health.Detours {
+		report("cannot reach node %d directly, and sends through node %d.", detour.To, detour.Via)
 	}
 	counts, awaited := map[replication.ReplicaState]int{}, map[uint64]bool{}
 	damage := ""

@@ -58,10 +58,12 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 }
 
 func (n *Node) judgeReadiness(counts ReplicaCounts) error {
-	err := counts.CheckSettled()
+	err, verdict := counts.CheckSettled(), n.health.verdict.Load()
 	switch {
 	case n.isStopping.Load():
 		return errStopped
+	case verdict.State.ShedsDevices():
+		return callError(fmt.Sprintf("node %d %s", n.config.NodeID, verdict.Describe()))
 	case err == nil:
 		n.wasReady.Store(true)
 	case (n.wasReady.Load() || time.Since(n.startTime) >= startupPeriod) && counts.Leaderless <= counts.Total/2:

@@ -36,7 +36,7 @@ func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error
 }
 
 func (n *Node) updateLeadershipPolicy(time.Time) {
-	n.engine.Host.SetAvoidLeadership(n.isStopping.Load() || n.isDiskFull.Load())
+	n.engine.SetAvoidLeadership(n.isStopping.Load() || n.isDiskFull.Load())
 }
 
 // handOverLeaderships returns when this node leads nothing, or no other replica takes over.

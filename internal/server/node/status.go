@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -17,14 +18,15 @@ const maxBusyStoreCount = 10
 
 // Status is what a node knows about itself.
 type Status struct {
-	NodeID          uint64  `json:"node_id"`
-	ClusterID       string  `json:"cluster_id"`
-	URL             string  `json:"url"`
-	Version         string  `json:"version"`
-	UptimeSeconds   float64 `json:"uptime_s"`
-	IsReady         bool    `json:"is_ready"`
-	IsStopping      bool    `json:"is_stopping"`
-	ConnectionCount int     `json:"connection_count"`
+	NodeID          uint64       `json:"node_id"`
+	ClusterID       string       `json:"cluster_id"`
+	URL             string       `json:"url"`
+	Version         string       `json:"version"`
+	UptimeSeconds   float64      `json:"uptime_s"`
+	IsReady         bool         `json:"is_ready"`
+	IsStopping      bool         `json:"is_stopping"`
+	ConnectionCount int          `json:"connection_count"`
+	Health          HealthStatus `json:"health"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority.
 	LedPartitions []uint64             `json:"led_partitions"`
 	Replicas      ReplicaCounts        `json:"replicas"`
@@ -85,15 +87,16 @@ func (n *Node) DescribeNode(ctx context.Context) (Status, error) {
 	status.Version, status.UptimeSeconds = GetVersion(), time.Since(n.startTime).Seconds()
 	status.IsStopping, status.ConnectionCount = n.isStopping.Load(), n.clients.gateway.ConnectionCount()
 	status.IsReady = n.judgeReadiness(status.Replicas) == nil
-	isDiskSlow := status.Disk.IsSlow
+	verdict := n.health.verdict.Load()
+	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
 	status.Disk = n.measureDisk()
-	status.Disk.IsSlow = isDiskSlow
+	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource == health.Disk
 	return status, nil
 }
 
 func (n *Node) describeEngine(now time.Time) Status {
 	host := n.engine.DescribeReplicas()
-	status := Status{Counters: host.Counters, Disk: DiskStatus{IsSlow: host.IsDiskSlow}, BusiestStores: n.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
+	status := Status{Counters: host.Counters, BusiestStores: n.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.Replicas, status.TroubledReplicas = n.classifyReplicas(host.Groups)
 	status.LedPartitions = slices.DeleteFunc(n.engine.Leader.ListPartitions(), func(partition uint64) bool { return !n.isServing(partition) })
 	return status

@@ -31,6 +31,10 @@ type steering struct {
 
 func newSteering(n *Node) *steering {
 	getLaneDelay := registerProcedure(n, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
+		if n.health.verdict.Load().State.ShedsDevices() {
+			// Its idle lane would attract devices.
+			return 0, callError("the node sheds its devices")
+		}
 		return n.clients.gateway.GetLaneDelay(), nil
 	})
 	return &steering{node: n, getLaneDelay: getLaneDelay, lanes: map[uint64]*peerLane{}}
@@ -54,8 +58,15 @@ func (s *steering) isOwnURL(member placement.Node) bool {
 }
 
 func (s *steering) FindReplicaURL(storeID string) string {
-	targets := s.listTargets(storeID)
-	if len(targets) == 0 || slices.ContainsFunc(targets, s.isOwnURL) {
+	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
+		return ""
+	}
+	return s.FindOtherURL(storeID)
+}
+
+func (s *steering) FindOtherURL(storeID string) string {
+	targets := slices.DeleteFunc(s.listTargets(storeID), s.isOwnURL)
+	if len(targets) == 0 {
 		return ""
 	}
 	return targets[rand.IntN(len(targets))].URL

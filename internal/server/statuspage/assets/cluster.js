@@ -25,6 +25,8 @@ export function createNodeLink(url, text) {
 function createStateBadge(node) {
   if (node.error) return createBadge("unreachable", "bad");
   if (node.is_stopping) return createBadge("stopping", "warning");
+  const health = node.health.state || "healthy";
+  if (health !== "healthy") return createBadge(health.replace("_", " "), "warning");
   if (!node.is_ready) return createBadge("not ready", "warning");
   return createBadge(node.state, node.state === "active" ? "good" : "warning");
 }
@@ -107,11 +109,13 @@ function renderFigures({ nodes, partitions_at_risk: atRisk, unavailable_partitio
   updateChildren(getElement("figures"), figures.map(createFigure));
 }
 
-function renderPartitions({ partition_count: count, partitions_at_risk: atRisk, unavailable_partitions: unavailable }) {
+function renderPartitions(cluster) {
+  const { partition_count: count, partitions_at_risk: atRisk, unavailable_partitions: unavailable } = cluster;
+  const unknown = cluster.unknown_partitions ?? [];
   // A cell shows the worst of its partitions.
   const cellSize = Math.ceil(count / MAX_CELL_COUNT);
   const tones = new Array(Math.ceil(count / cellSize)).fill("good");
-  for (const partition of atRisk) tones[Math.floor(partition / cellSize)] = "warning";
+  for (const partition of [...atRisk, ...unknown]) tones[Math.floor(partition / cellSize)] = "warning";
   for (const partition of unavailable) tones[Math.floor(partition / cellSize)] = "bad";
   const createCell = (tone, index) =>
     createElement("div", {
@@ -119,7 +123,10 @@ function renderPartitions({ partition_count: count, partitions_at_risk: atRisk, 
       title: cellSize === 1 ? `Partition ${index}` : `Partitions from ${index * cellSize}`,
     });
   updateChildren(getElement("partition-map"), tones.map(createCell));
-  const summary = formatPartitions("Without a leader", unavailable) + formatPartitions("Missing a replica", atRisk);
+  const summary =
+    formatPartitions("Without a leader", unavailable) +
+    formatPartitions("Missing a replica", atRisk) +
+    formatPartitions("Unknown", unknown);
   renderText(
     "partition-summary",
     summary || `All ${formatNumber(count)} partitions have a leader and all their replicas.`,

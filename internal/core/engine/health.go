@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/peerwire"
+)
+
+// cutOffLinkTimeout is how long the relay's links outlast the node's contact with its peers.
+const cutOffLinkTimeout = 500 * time.Millisecond
+
+// SetAvoidLeadership makes the node hand over its leaderships, whatever its health.
+func (e *Engine) SetAvoidLeadership(shouldAvoid bool) {
+	e.avoidsLeadership = shouldAvoid
+	e.Host.SetAvoidLeadership(shouldAvoid || e.health.Verdict().AvoidsLeadership)
+}
+
+func (e *Engine) flushHealth(now time.Time) {
+	if !e.health.Tick(now) {
+		return
+	}
+	verdict := e.health.Verdict()
+	e.output.Health = &verdict
+	e.Host.SetAvoidLeadership(e.avoidsLeadership || verdict.AvoidsLeadership)
+	if verdict.State != health.CutOff {
+		e.contactTime = now
+	} else if now.Sub(e.contactTime) >= cutOffLinkTimeout {
+		// A node that can receive but not send gets updates until the leaders' timeouts.
+		for _, nodeID := range verdict.SilentPeers {
+			e.Relay.ReportUnreachable(now, nodeID)
+		}
+	}
+}
+
+// Forward returns the message that makes the node via deliver message for the node from.
+func Forward(from, via uint64, message Message) Message {
+	forwarded := &peerwire.Forwarded{From: from, To: message.To, IsBulk: message.IsBulk, Envelope: message.Envelope}
+	return Message{To: via, IsBulk: message.IsBulk, Envelope: &peerwire.Envelope{Forwarded: forwarded}}
+}
+
+// routeMessages sends the messages for a cut link through a third node.
+func (e *Engine) routeMessages(messages []Message) {
+	for index, message := range messages {
+		envelope := message.Envelope
+		if message.isRouted {
+			continue
+		}
+		e.health.RecordSend(message.To, envelope.Replication != nil || envelope.RelayBatch != nil || envelope.LocatedPartitions != nil)
+		if via := e.health.FindDetour(message.To); via != 0 {
+			messages[index] = Forward(e.config.NodeID, via, message)
+		}
+	}
+}
+
+// receiveForwarded passes an envelope on over the direct link only, so none can circulate.
+func (e *Engine) receiveForwarded(now time.Time, sender uint64, envelope *peerwire.Envelope) error {
+	forwarded := envelope.GetForwarded()
+	if forwarded.GetTo() == e.config.NodeID {
+		return e.receiveContent(now, forwarded.GetFrom(), sender, forwarded.GetEnvelope())
+	}
+	if _, isMember := e.Placement().FindNode(forwarded.GetTo()); isMember && forwarded.GetFrom() == sender {
+		e.outbox.addRouted(Message{To: forwarded.GetTo(), IsBulk: forwarded.GetIsBulk(), Envelope: envelope})
+	}
+	return nil
+}
+
+func (c collaborator) SendProbe(to, via uint64, probe *peerwire.Probe) {
+	message := Message{To: to, Envelope: &peerwire.Envelope{Probe: probe}}
+	if via != 0 {
+		message = Forward(c.config.NodeID, via, message)
+	}
+	c.outbox.addRouted(message)
+}
+
+func (c collaborator) TakeDiskDelay() (time.Duration, bool) { return c.Host.TakeDiskDelay() }
+
+func (c collaborator) CountDevices() int {
+	if c.config.CountDevices == nil {
+		return 0
+	}
+	return c.config.CountDevices()
+}

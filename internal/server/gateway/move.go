@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	moveRepeatInterval = 5 * time.Second
+	// refusalPeriod is the least time for which a refused device is remembered. It outlasts
+	// the device's attempts at other nodes that do not answer.
+	refusalPeriod = time.Minute
+	// maxRefusalCount bounds the devices that are refused in one refusalPeriod.
+	maxRefusalCount = 1 << 17
+)
+
+// shedding is the state of a node that sends its devices to others. It refuses each
+// device once. One that returns has found no other node, and a slow node is better than none.
+type shedding struct {
+	isActive atomic.Bool
+
+	mutex sync.Mutex
+	// refused and previous hold the hashed IDs from the period that began at startTime, and from the one before.
+	refused, previous map[uint64]struct{}
+	startTime         time.Time
+}
+
+// recordRefusal reports whether a device is to be refused.
+func (s *shedding) recordRefusal(now time.Time, storeID, clientID string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.refused == nil || now.Sub(s.startTime) >= refusalPeriod {
+		s.refused, s.previous, s.startTime = map[uint64]struct{}{}, s.refused, now
+	}
+	key := xxh3.HashStringSeed(clientID, xxh3.HashString(storeID))
+	_, wasRefused := s.refused[key]
+	if _, wasRefusedEarlier := s.previous[key]; wasRefused || wasRefusedEarlier || len(s.refused) >= maxRefusalCount {
+		return false
+	}
+	s.refused[key] = struct{}{}
+	return true
+}
+
+// moveState is guarded by Gateway.mutex.
+type moveState struct {
+	isMovable, acceptsMove bool
+	// nextTime is the earliest time of the next request to move.
+	nextTime time.Time
+}
+
+// SetShedding makes the gateway send connecting devices to other nodes, or ends that.
+func (g *Gateway) SetShedding(isActive bool) {
+	if s := &g.shedding; s.isActive.Swap(isActive) && !isActive {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.refused, s.previous = nil, nil
+	}
+}
+
+// checkShedding returns the error that sends a connecting device to another node, or else how it may be moved later.
+func (c *connection) checkShedding(hello *wire.Hello) (moveState, error) {
+	s, now := &c.gateway.shedding, time.Now()
+	switch {
+	case !s.isActive.Load():
+		return moveState{isMovable: true, acceptsMove: hello.GetAcceptsMove()}, nil
+	case s.recordRefusal(now, hello.GetStoreId(), c.clientID):
+		return moveState{}, c.newSheddingError(hello.GetStoreId())
+	}
+	return moveState{isMovable: hello.GetAcceptsMove(), acceptsMove: hello.GetAcceptsMove(), nextTime: now.Add(refusalPeriod)}, nil
+}
+
+// allowMoves must follow the Welcome.
+func (c *connection) allowMoves(state moveState) {
+	c.gateway.mutex.Lock()
+	defer c.gateway.mutex.Unlock()
+	c.move = state
+}
+
+func (c *connection) newSheddingError(storeID string) error {
+	return &refusal{code: wire.CodeRedirect, reason: "the node is degraded; connect to another", redirectURL: c.findOtherURL(storeID)}
+}
+
+func (c *connection) findOtherURL(storeID string) string {
+	if !c.isSteerable {
+		return ""
+	}
+	return c.gateway.config.Steering.FindOtherURL(storeID)
+}
+
+// MoveDevices asks at most maxCount devices to use another node, and returns their number.
+// A device that cannot move without a gap is disconnected, but only while the gateway is shedding.
+func (g *Gateway) MoveDevices(maxCount int) int {
+	moved := g.selectMovableConnections(time.Now(), maxCount)
+	for _, c := range moved {
+		if c.move.acceptsMove {
+			c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)}}})
+		} else {
+			c.fail(c.newSheddingError(c.feed.storeID))
+		}
+	}
+	return len(moved)
+}
+
+func (g *Gateway) selectMovableConnections(now time.Time, maxCount int) (selected []*connection) {
+	isShedding := g.shedding.isActive.Load()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for c := range g.connections {
+		if len(selected) >= maxCount {
+			break
+		}
+		if c.move.isMovable && (c.move.acceptsMove || isShedding) && !now.Before(c.move.nextTime) && !c.isFailed.Load() {
+			c.move.nextTime, selected = now.Add(moveRepeatInterval), append(selected, c)
+		}
+	}
+	return selected
+}

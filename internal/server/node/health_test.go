@@ -1,0 +1,110 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+func waitForStatus(c *testcluster.Cluster, index int, isExpected func(node.Status) bool) {
+	c.WaitUntil(func(ctx context.Context) error {
+		status, err := c.Node(index).DescribeNode(ctx)
+		if err == nil && !isExpected(status) {
+			err = fmt.Errorf("status is %+v", status)
+		}
+		return err
+	})
+}
+
+// connectDevice returns a device that knows all nodes, and the index of the one that it uses.
+func connectDevice(t *testing.T, c *testcluster.Cluster) (device *client.Store, index int) {
+	device = openDevice(t, testStoreID, c.URLs()...)
+	_, err := commitEvent(t.Context(), device)
+	require.NoError(t, err)
+	for url := device.Status().URL; c.URL(index) != url; {
+		index++
+	}
+	return device, index
+}
+
+func TestNodeWithASlowDiskGivesUpItsWorkAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	var slowID atomic.Uint64
+	isSync := selectKinds(errorfs.OpFileSync, errorfs.OpFileSyncData)
+	c, writes := testcluster.Start(t, testcluster.Options{Configure: func(config *node.Config) {
+		config.MinOutlierDelay = 300 * time.Millisecond
+		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSync(operation) && slowID.Load() == config.NodeID {
+				time.Sleep(800 * time.Millisecond)
+			}
+			return nil
+		}))
+	}}), newLoad()
+	device, slowIndex := connectDevice(t, c)
+	otherIndex := (slowIndex + 1) % 3
+	writes.start(t, c.Node(otherIndex))
+	slowID.Store(uint64(slowIndex + 1))
+	waitForStatus(c, slowIndex, func(status node.Status) bool {
+		return status.Health.State == health.Evicted && status.Disk.IsSlow && status.ConnectionCount+len(status.LedPartitions) == 0
+	})
+	_, err := commitEvent(t.Context(), device)
+	require.NoError(t, err)
+
+	code, body := sendRequest(t, http.MethodGet, c.URL(slowIndex)+"/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, code)
+	require.Contains(t, body, "a disk delay of")
+	_, body = sendRequest(t, http.MethodGet, c.URL(slowIndex)+"/metrics", "")
+	require.Contains(t, body, `lineal_health_slow_resource{resource="disk"} 1`)
+	waitForProblem(c, otherIndex, fmt.Sprintf("Node %d has a disk delay of", slowIndex+1))
+
+	slowID.Store(0)
+	writes.stop()
+	writes.verify(t, c, 0, 1, 2)
+}
+
+func TestDevicesLeaveANodeThatCannotSend(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	device, cutIndex := connectDevice(t, c)
+	c.Cut(cutIndex, (cutIndex+1)%3)
+	c.Cut(cutIndex, (cutIndex+2)%3)
+	waitForStatus(c, cutIndex, func(status node.Status) bool {
+		return status.Health.State == health.CutOff && status.ConnectionCount == 0
+	})
+	require.ErrorContains(t, c.Node(cutIndex).CheckReadiness(t.Context()), "is cut off from the nodes")
+	_, err := commitEvent(t.Context(), device)
+	require.NoError(t, err)
+	c.Heal()
+	c.WaitUntil(c.Node(cutIndex).CheckReadiness)
+}
+
+func TestAllStoresWorkThroughBothEndsOfACutLink(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 16})
+	c.Cut(0, 1)
+	c.Cut(1, 0)
+	for index := range 2 {
+		for storeIndex := range 40 {
+			c.WaitUntil(func(ctx context.Context) error {
+				_, _, err := tryAppend(ctx, c.Node(index), fmt.Sprint("store-", storeIndex), fmt.Sprint("event-", index))
+				return err
+			})
+		}
+	}
+	// The first node learns this by a call that takes the detour itself.
+	waitForProblem(c, 0, "Node 2 cannot reach node 1 directly, and sends through node 3.")
+	c.Heal()
+	waitForStatus(c, 0, func(status node.Status) bool { return len(status.Health.Detours) == 0 })
+}
