@@ -11,18 +11,19 @@ import (
 )
 
 type tokenCommand struct {
-	JWT             jwtFlags      `embed:""`
-	Right           string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
-	Store           []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
-	StorePrefix     []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
-	AllStores       bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
-	ClientID        []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
-	ClientIDPrefix  []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
-	AllClients      bool          `env:"-" help:"Let the bearer write as any client."`
-	EventType       []string      `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
-	EventTypePrefix []string      `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
-	Subject         string        `env:"-" help:"The \"sub\" claim."`
-	Lifetime        time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
+	JWT              jwtFlags      `embed:""`
+	Right            string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
+	Store            []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
+	StorePrefix      []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
+	AllStores        bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
+	ClientID         []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
+	ClientIDPrefix   []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
+	AllClients       bool          `env:"-" help:"Let the bearer write as any client."`
+	EventType        []string      `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
+	EventTypePrefix  []string      `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
+	PublishSnapshots bool          `env:"-" help:"Also permit publishing snapshots of the view, as a snapshot worker does."`
+	Subject          string        `env:"-" help:"The \"sub\" claim."`
+	Lifetime         time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
 }
 
 func (c *tokenCommand) Run(context.Context) error {
@@ -60,13 +61,13 @@ func (c *tokenCommand) Run(context.Context) error {
 		grant.ClientIDPrefixes = []string{""}
 	}
 	for _, storeID := range c.Store {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID, EventTypes: types})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID, EventTypes: types, CanPublish: c.PublishSnapshots})
 	}
 	for _, prefix := range c.StorePrefix {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix, EventTypes: types})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix, EventTypes: types, CanPublish: c.PublishSnapshots})
 	}
 	if c.AllStores {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new(""), EventTypes: types})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new(""), EventTypes: types, CanPublish: c.PublishSnapshots})
 	}
 	token, err := auth.Mint(config, grant)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup"
 	"github.com/wistera/lineal/internal/server/peer"
@@ -29,10 +30,11 @@ build: %s %s/%s
 node data format: %d
 backup format: %d
 cursor format: %d
+snapshot format: %d
 peer protocol: %d
 device protocol: %s
 `, release, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH,
-		storage.FormatVersion, backup.FormatVersion, eventlog.CursorFormatVersion, peer.ProtocolVersion, wire.Subprotocol)
+		storage.FormatVersion, backup.FormatVersion, eventlog.CursorFormatVersion, viewsnapshot.FormatVersion, peer.ProtocolVersion, wire.Subprotocol)
 	return err
 }
 

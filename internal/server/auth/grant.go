@@ -38,6 +38,8 @@ type Rule struct {
 	// StorePrefix, if it points to the empty string, matches every store.
 	StorePrefix *string `json:"store_prefix,omitempty"`
 	EventTypes
+	// CanPublish permits publishing snapshots of the view, which devices trust.
+	CanPublish bool `json:"publish_snapshots,omitempty"`
 }
 
 func (r Rule) includesRight(right Right) bool {
@@ -108,6 +110,14 @@ func (g *Grant) CheckWrite(storeID, clientID string) error {
 		return nil
 	}
 	return fmt.Errorf("token is not bound to client_id %q: %w", clientID, ErrForbidden)
+}
+
+// CheckPublish returns an ErrForbidden unless g may publish snapshots of storeID.
+func (g *Grant) CheckPublish(storeID string) error {
+	if g.hasRight(Admin, storeID) || slices.ContainsFunc(g.Rules, func(rule Rule) bool { return rule.CanPublish && rule.matchesStore(storeID) }) {
+		return nil
+	}
+	return fmt.Errorf("token may not publish snapshots of store %q: %w", storeID, ErrForbidden)
 }
 
 // CheckClusterAdmin returns an ErrForbidden unless g has the admin right on every store.

@@ -147,10 +147,14 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 	if err != nil {
 		return err
 	}
-	setContentHeaders(current.response, apiwire.BlocksContentType)
-	current.response.Header().Set("Cache-Control", "private, max-age=31536000, immutable")
-	// Replicas may compress the same events differently, so If-Range needs a hash of the bytes.
-	current.response.Header().Set("ETag", fmt.Sprintf(`"%016x"`, xxh3.Hash(body)))
-	http.ServeContent(current.newBodyWriter(len(body)), current.request, "", time.Time{}, bytes.NewReader(body))
+	current.writeImmutableBody(apiwire.BlocksContentType, body)
 	return nil
+}
+
+func (e *exchange) writeImmutableBody(contentType string, body []byte) {
+	setContentHeaders(e.response, contentType)
+	e.response.Header().Set("Cache-Control", "private, max-age=31536000, immutable")
+	// Replicas may compress the same data differently, so If-Range needs a hash of the bytes.
+	e.response.Header().Set("ETag", fmt.Sprintf(`"%016x"`, xxh3.Hash(body)))
+	http.ServeContent(e.newBodyWriter(len(body)), e.request, "", time.Time{}, bytes.NewReader(body))
 }

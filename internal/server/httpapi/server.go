@@ -57,12 +57,13 @@ type Replica interface {
 	ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
 
-// Config configures a Server. Backend, Gateway and Replica are required.
+// Config configures a Server. Backend, Gateway, Replica and Snapshots are required.
 type Config struct {
 	Backend backend.Backend
 	// Gateway shares its limits, memory account, block cache and live feeds.
 	Gateway       *gateway.Gateway
 	Replica       Replica
+	Snapshots     Snapshots
 	Authenticator *auth.Authenticator
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
@@ -144,6 +145,15 @@ func New(config Config) *Server {
 		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock, true}},
 		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock, true}},
 		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport, false}},
+		"snapshots/": {
+			http.MethodGet:  {"snapshot", auth.Read, nil, s.serveManifest, true},
+			http.MethodPost: {"snapshot_publication", auth.Read, nil, s.servePublication, false},
+		},
+		"snapshot-parts/": {
+			http.MethodGet: {"snapshot_part", auth.Read, nil, s.servePart, true},
+			http.MethodPut: {"snapshot_upload", auth.Read, nil, s.servePartUpload, false},
+		},
+		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}
 	return s
 }

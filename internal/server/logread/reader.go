@@ -156,15 +156,24 @@ func (r *Reader) EvictAll() {
 	r.recent.removeAll()
 }
 
-func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
-	if r.lane == nil {
-		return r.read(ctx, storeID, seq, maxSize)
+// RunInLane runs work, which returns its cost in bytes, within the capacity that live traffic leaves.
+func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (size int, err error)) (err error) {
+	size := 0
+	if r.lane != nil {
+		if err := r.lane.Admit(ctx, storeID); err != nil {
+			return err
+		}
+		defer func() { r.lane.Finish(storeID, size) }()
 	}
-	if err := r.lane.Admit(ctx, storeID); err != nil {
-		return eventlog.Block{}, err
-	}
-	block, err := r.read(ctx, storeID, seq, maxSize)
-	r.lane.Finish(storeID, len(block.Data))
+	size, err = work()
+	return err
+}
+
+func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (block eventlog.Block, err error) {
+	err = r.RunInLane(ctx, storeID, func() (int, error) {
+		block, err = r.read(ctx, storeID, seq, maxSize)
+		return len(block.Data), err
+	})
 	return block, err
 }
 

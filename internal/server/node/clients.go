@@ -27,10 +27,11 @@ const (
 
 // clientServer is everything behind the client listener.
 type clientServer struct {
-	node    *Node
-	gateway *gateway.Gateway
-	stores  *httpapi.Server
-	http    *http.Server
+	node      *Node
+	gateway   *gateway.Gateway
+	stores    *httpapi.Server
+	http      *http.Server
+	snapshots *viewSnapshots
 }
 
 func newClientServer(n *Node) (*clientServer, error) {
@@ -52,9 +53,9 @@ func newClientServer(n *Node) (*clientServer, error) {
 	if deviceSteering := newSteering(n); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering
 	}
-	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway)}
+	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway), snapshots: newViewSnapshots(n)}
 	s.stores = httpapi.New(httpapi.Config{
-		Backend: n, Gateway: s.gateway, Replica: n, Authenticator: authenticator,
+		Backend: n, Gateway: s.gateway, Replica: n, Snapshots: s.snapshots, Authenticator: authenticator,
 		Logger: n.logger, Registerer: n.metrics.registry,
 	})
 
@@ -91,6 +92,7 @@ func (s *clientServer) serve() {
 	if n.config.TLS != nil {
 		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), n.config.TLS)
 	}
+	n.goroutines.Go(s.snapshots.runCleanups)
 	n.goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))

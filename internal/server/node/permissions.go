@@ -19,7 +19,7 @@ func RestrictDataDirectory(directory string) (failures error) {
 	for _, entry := range entries {
 		name := entry.Name()
 		if name != databaseName && name != damageMarkerName && !strings.HasPrefix(name, quarantineName) {
-			isShared = isShared || name != "lost+found"
+			isShared = isShared || (name != "lost+found" && name != snapshotDirectoryName)
 			continue
 		}
 		path := filepath.Join(directory, name)

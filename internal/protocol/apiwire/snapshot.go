@@ -1,0 +1,39 @@
+package apiwire
+
+import "github.com/wistera/lineal/internal/protocol/viewsnapshot"
+
+// PartContentType is the media type of a snapshot's part.
+const PartContentType = "application/gzip"
+
+// LatestSnapshot answers a search for a snapshot. Snapshot is nil if there is none.
+type LatestSnapshot struct {
+	Snapshot *viewsnapshot.Manifest `json:"snapshot"`
+	HeadSeq  uint64                 `json:"head_seq"`
+}
+
+// PublishResult lists the parts without which a snapshot cannot be published. Missing is never nil.
+type PublishResult struct {
+	Missing []viewsnapshot.PartID `json:"missing"`
+}
+
+// StoredPart confirms the upload of a part.
+type StoredPart struct {
+	ID viewsnapshot.PartID `json:"id"`
+}
+
+// OutcomeRequest asks which events of a client are in the log.
+type OutcomeRequest struct {
+	ClientID string   `json:"client_id"`
+	IDs      []string `json:"ids"`
+}
+
+// OutcomeResponse answers an OutcomeRequest, in its order. Outcomes is never nil.
+type OutcomeResponse struct {
+	Outcomes []LoggedEvent `json:"outcomes"`
+}
+
+// LoggedEvent is the position of a confirmed event.
+type LoggedEvent struct {
+	ID  string `json:"id"`
+	Seq uint64 `json:"seq"`
+}

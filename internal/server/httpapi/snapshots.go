@@ -1,0 +1,212 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+)
+
+const (
+	// typicalPartSize is reserved for a read whose size is not yet known.
+	typicalPartSize = 512 << 10
+	// uploadCostFactor converts the plain bytes of an upload, which a node verifies and
+	// forwards, into the bytes of a download that takes as much processor time.
+	uploadCostFactor = 4
+)
+
+// Snapshots reaches the copies of view snapshots on the replicas of a store.
+type Snapshots interface {
+	// ListManifests returns the manifest of each replica that has one.
+	ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error)
+	// ReadPart returns nil if no replica has the part.
+	ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error)
+	WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error
+	// Publish returns the parts that a reachable replica lacks.
+	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
+	// FindOutcomes returns those of the events that are in the log up to the confirmed event maxSeq.
+	FindOutcomes(ctx context.Context, storeID string, maxSeq uint64, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+}
+
+func (e *exchange) parseReducerVersion() (int, error) {
+	text := path.Base(e.request.URL.Path)
+	version, err := strconv.Atoi(text)
+	if err != nil || version < 1 {
+		return 0, fmt.Errorf("reducer version is %.32q, expected a positive integer: %w", text, eventlog.ErrInvalid)
+	}
+	return version, nil
+}
+
+func (e *exchange) parsePartID() (id viewsnapshot.PartID, err error) {
+	err = id.UnmarshalText([]byte(path.Base(e.request.URL.Path)))
+	return id, err
+}
+
+func (e *exchange) readJSON(maxSize int, value any) error {
+	body, err := readBody(e.request, maxSize, &e.requestMemory)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), value); err != nil {
+		return fmt.Errorf("decode the request body (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return nil
+}
+
+// findSnapshot passes over the snapshots of another history, which a replica keeps after an accepted loss of data.
+func (s *Server) findSnapshot(ctx context.Context, storeID string, reducerVersion int, head eventlog.Cursor) (*viewsnapshot.Manifest, error) {
+	manifests, err := s.config.Snapshots.ListManifests(ctx, storeID, reducerVersion)
+	slices.SortFunc(manifests, func(a, b *viewsnapshot.Manifest) int { return cmp.Compare(b.Cursor.Seq, a.Cursor.Seq) })
+	for _, manifest := range manifests {
+		if err := s.clusterLog.Verify(ctx, storeID, manifest.Cursor, head); !errors.Is(err, eventlog.ErrHistoryMismatch) {
+			return manifest, err
+		}
+	}
+	return nil, err
+}
+
+func (s *Server) serveManifest(ctx context.Context, current *exchange) error {
+	reducerVersion, err := current.parseReducerVersion()
+	if err != nil {
+		return err
+	}
+	head, err := s.clusterLog.readHead(ctx, current.storeID)
+	if err != nil {
+		return err
+	}
+	latest := apiwire.LatestSnapshot{HeadSeq: head.Seq}
+	if latest.Snapshot, err = s.findSnapshot(ctx, current.storeID, reducerVersion, head); err != nil {
+		return err
+	}
+	if latest.Snapshot != nil {
+		latest.HeadSeq = max(head.Seq, latest.Snapshot.Cursor.Seq)
+	}
+	WriteJSON(current.response, latest)
+	return nil
+}
+
+func (s *Server) servePublication(ctx context.Context, current *exchange) error {
+	if err := current.grant.CheckPublish(current.storeID); err != nil {
+		return err
+	}
+	var manifest viewsnapshot.Manifest
+	reducerVersion, err := current.parseReducerVersion()
+	if err = cmp.Or(err, current.readJSON(viewsnapshot.MaxManifestSize, &manifest), manifest.Validate()); err != nil {
+		return err
+	}
+	if manifest.ReducerVersion != reducerVersion {
+		return fmt.Errorf("reducer_version is %d, but the path has %d: %w", manifest.ReducerVersion, reducerVersion, eventlog.ErrInvalid)
+	}
+	current.query.Cursor = &manifest.Cursor
+	read, err := s.startRead(ctx, current)
+	if err != nil {
+		return err
+	}
+	latest, err := s.findSnapshot(ctx, current.storeID, reducerVersion, read.head)
+	var missing []viewsnapshot.PartID
+	if err == nil && (latest == nil || latest.Cursor.Seq <= manifest.Cursor.Seq) {
+		missing, err = s.config.Snapshots.Publish(ctx, current.storeID, &manifest)
+	}
+	if err == nil {
+		WriteJSON(current.response, apiwire.PublishResult{Missing: append([]viewsnapshot.PartID{}, missing...)})
+	}
+	return err
+}
+
+func (s *Server) servePartUpload(ctx context.Context, current *exchange) error {
+	id, err := current.parsePartID()
+	if err = cmp.Or(current.grant.CheckPublish(current.storeID), err); err != nil {
+		return err
+	}
+	data, err := readBody(current.request, viewsnapshot.MaxCompressedSize, &current.requestMemory)
+	if err != nil {
+		return err
+	}
+	err = current.prepareBody(ctx, func() error {
+		if err := current.responseMemory.GrowTo(viewsnapshot.MaxPartSize); err != nil {
+			return err
+		}
+		return s.clusterLog.RunInLane(ctx, current.storeID, func() (int, error) {
+			part, err := viewsnapshot.DecompressPart(id, data)
+			return uploadCostFactor * max(len(part), len(data)), cmp.Or(err, part.VisitEntries(func(_, _ []byte) {}))
+		})
+	})
+	if err == nil {
+		err = s.config.Snapshots.WritePart(ctx, current.storeID, id, data)
+	}
+	if err == nil {
+		WriteJSON(current.response, apiwire.StoredPart{ID: id})
+	}
+	return err
+}
+
+func (s *Server) servePart(ctx context.Context, current *exchange) error {
+	id, err := current.parsePartID()
+	if err == nil {
+		// A replica may not yet know of the store's deletion.
+		_, err = s.clusterLog.readHead(ctx, current.storeID)
+	}
+	if err != nil {
+		return err
+	}
+	var data []byte
+	err = current.prepareBody(ctx, func() error {
+		return s.clusterLog.RunInLane(ctx, current.storeID, func() (int, error) {
+			if err := current.responseMemory.GrowTo(typicalPartSize); err != nil {
+				return 0, err
+			}
+			part, err := s.config.Snapshots.ReadPart(ctx, current.storeID, id)
+			if err = cmp.Or(err, current.responseMemory.GrowTo(len(part))); err == nil {
+				data = part
+				current.responseMemory.Resize(len(part))
+			}
+			return len(part), err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if data == nil {
+		return &apiwire.Error{Status: http.StatusNotFound, Code: apiwire.CodeNotFound, Message: fmt.Sprintf("store %q has no snapshot part %s", current.storeID, id)}
+	}
+	current.writeImmutableBody(apiwire.PartContentType, data)
+	return nil
+}
+
+func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
+	var events apiwire.OutcomeRequest
+	if err := current.readJSON(apiwire.MaxPushBodySize, &events); err != nil {
+		return err
+	}
+	err := eventlog.ValidateName("client_id", events.ClientID)
+	for _, id := range events.IDs {
+		err = cmp.Or(err, eventlog.ValidateName("event ID", id))
+	}
+	switch {
+	case err != nil:
+		return err
+	case current.query.Cursor == nil:
+		return fmt.Errorf("the parameter cursor is missing: %w", eventlog.ErrInvalid)
+	case len(events.IDs) > eventlog.MaxPushEventCount:
+		return fmt.Errorf("ids has %d elements, maximum %d: %w", len(events.IDs), eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
+	}
+	read, err := s.startRead(ctx, current)
+	if err != nil {
+		return err
+	}
+	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, current.storeID, read.start.Seq, events)
+	if err == nil {
+		WriteJSON(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)})
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+	"github.com/wistera/lineal/internal/server/snapshotstore"
+	"github.com/wistera/lineal/internal/storage/lookup"
+)
+
+const (
+	snapshotDirectoryName   = "snapshots"
+	snapshotCleanupInterval = 30 * time.Second
+	// minSnapshotFreeSize keeps snapshots, which can be computed again, from filling the disk of the log.
+	minSnapshotFreeSize = 4 * minFreeDiskSize
+)
+
+// viewSnapshots implements httpapi.Snapshots.
+type viewSnapshots struct {
+	node         *Node
+	files        *snapshotstore.Store
+	readManifest procedure[snapshotCall, *viewsnapshot.Manifest]
+	readPart     procedure[snapshotCall, []byte]
+	writePart    procedure[snapshotCall, struct{}]
+	publish      procedure[snapshotCall, []viewsnapshot.PartID]
+	findOutcomes procedure[snapshotCall, []apiwire.LoggedEvent]
+}
+
+// snapshotCall holds the arguments of each procedure.
+type snapshotCall struct {
+	StoreID        string                 `json:"store_id"`
+	ReducerVersion int                    `json:"reducer_version,omitzero"`
+	PartID         viewsnapshot.PartID    `json:"part_id,omitzero"`
+	Data           []byte                 `json:"data,omitzero"`
+	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
+	MaxSeq         uint64                 `json:"max_seq,omitzero"`
+	Events         apiwire.OutcomeRequest `json:"events,omitzero"`
+}
+
+func newViewSnapshots(n *Node) *viewSnapshots {
+	files := snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectoryName))
+	return &viewSnapshots{
+		node: n, files: files,
+		readManifest: registerProcedure(n, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
+			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
+		}),
+		readPart: registerProcedure(n, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
+			return files.ReadPart(call.StoreID, call.PartID), nil
+		}),
+		writePart: registerProcedure(n, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
+			if _, err := n.readOwnHead(call.StoreID); err != nil {
+				return struct{}{}, err
+			}
+			if usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
+				return struct{}{}, fmt.Errorf("the disk has %d free bytes, but snapshots need %d", usage.AvailBytes, minSnapshotFreeSize)
+			}
+			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
+		}),
+		publish: registerProcedure(n, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
+			return files.Publish(time.Now(), call.StoreID, call.Manifest)
+		}),
+		findOutcomes: registerProcedure(n, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
+			return n.findOwnOutcomes(call.StoreID, call.MaxSeq, call.Events)
+		}),
+	}
+}
+
+// listReplicas returns this node first, and the replicas that have failed a call recently last.
+func (v *viewSnapshots) listReplicas(storeID string) []uint64 {
+	current := v.node.placement.Load()
+	partition := current.FindPartition(storeID)
+	nodeIDs := v.node.listRemoteReplicas(partition)
+	if self := v.node.config.NodeID; slices.Contains(current.Replicas(partition), self) {
+		return slices.Insert(nodeIDs, 0, self)
+	}
+	return nodeIDs
+}
+
+// callReplicas returns the results of the replicas that answer, and fails if none does. It
+// skips suspect ones if it can, since each part would otherwise wait for a silent node.
+func callReplicas[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
+	type answer struct {
+		result R
+		err    error
+	}
+	nodeIDs := v.listReplicas(call.StoreID)
+	if index := slices.IndexFunc(nodeIDs, v.node.calls.isSuspect); index > 0 {
+		nodeIDs = nodeIDs[:index]
+	}
+	for _, received := range mapConcurrently(nodeIDs, func(nodeID uint64) answer {
+		result, err := run(ctx, nodeID, call)
+		return answer{result, err}
+	}) {
+		if failures = errors.Join(failures, received.err); received.err == nil {
+			results = append(results, received.result)
+		}
+	}
+	if len(results) == 0 {
+		return nil, describeReplicaFailures(call.StoreID, failures)
+	}
+	return results, nil
+}
+
+func describeReplicaFailures(storeID string, failures error) error {
+	return fmt.Errorf("no replica of store %q has answered (%w): %w", storeID, failures, backend.ErrUnavailable)
+}
+
+func (v *viewSnapshots) ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error) {
+	manifests, err := callReplicas(ctx, v, v.readManifest, snapshotCall{StoreID: storeID, ReducerVersion: reducerVersion})
+	return slices.DeleteFunc(manifests, func(manifest *viewsnapshot.Manifest) bool { return manifest == nil }), err
+}
+
+func (v *viewSnapshots) WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error {
+	_, err := callReplicas(ctx, v, v.writePart, snapshotCall{StoreID: storeID, PartID: id, Data: data})
+	return err
+}
+
+func (v *viewSnapshots) Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error) {
+	lists, err := callReplicas(ctx, v, v.publish, snapshotCall{StoreID: storeID, Manifest: manifest})
+	missing := slices.Concat(lists...)
+	slices.SortFunc(missing, func(a, b viewsnapshot.PartID) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(missing), err
+}
+
+func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error) {
+	var failures []error
+	nodeIDs := v.listReplicas(storeID)
+	for _, nodeID := range nodeIDs {
+		if data, err := v.readPart(ctx, nodeID, snapshotCall{StoreID: storeID, PartID: id}); data != nil {
+			return data, nil
+		} else if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) == len(nodeIDs) {
+		return nil, describeReplicaFailures(storeID, errors.Join(failures...))
+	}
+	// A device reads the log instead of waiting for a replica that may have the part.
+	return nil, nil
+}
+
+func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (_ []apiwire.LoggedEvent, failures error) {
+	for _, nodeID := range v.listReplicas(storeID) {
+		outcomes, err := v.findOutcomes(ctx, nodeID, snapshotCall{StoreID: storeID, MaxSeq: maxSeq, Events: events})
+		if err == nil {
+			return outcomes, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, describeReplicaFailures(storeID, failures)
+}
+
+func (n *Node) findOwnOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
+	checkHead := func() error {
+		head, err := n.readOwnHead(storeID)
+		if err == nil && head.Seq < maxSeq {
+			err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, maxSeq)
+		}
+		return err
+	}
+	if err := checkHead(); err != nil {
+		return nil, err
+	}
+	var batch lookup.Batch
+	for _, id := range events.IDs {
+		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: events.ClientID, ID: id}})
+	}
+	partition := n.placement.Load().FindPartition(storeID)
+	if err := n.db.RunLookup(partition, storeID, &batch); err != nil {
+		return nil, n.convertReadError(partition, err)
+	}
+	for _, query := range batch.Events {
+		if seq := query.Outcome.Seq; seq > 0 && seq <= maxSeq {
+			outcomes = append(outcomes, apiwire.LoggedEvent{ID: query.Key.ID, Seq: seq})
+		}
+	}
+	// A replica that was removed during the lookup has found nothing.
+	return outcomes, checkHead()
+}
+
+// removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.
+func (v *viewSnapshots) removeUnusedFiles() {
+	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
+		_, err := v.node.readOwnHead(storeID)
+		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.listReplicas(storeID), v.node.config.NodeID)
+	})
+	if err != nil {
+		v.node.logger.Warn("cannot remove old view snapshots", "error", err)
+	}
+}
+
+func (v *viewSnapshots) runCleanups() {
+	for v.node.sleep(snapshotCleanupInterval) {
+		v.removeUnusedFiles()
+	}
+}

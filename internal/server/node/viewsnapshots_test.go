@@ -1,0 +1,87 @@
+package node_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
+	t.Parallel()
+	ctx, tokens := t.Context(), auth.Config{Secret: []byte(strings.Repeat("s", 32))}
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1, Configure: func(config *node.Config) { config.Auth = tokens }})
+	newClient := func(rule auth.Rule, urls ...string) *apiclient.Client {
+		rule.Store = testStoreID
+		token, err := auth.Mint(tokens, auth.Grant{Permissions: auth.Permissions{Rules: []auth.Rule{rule}, ClientIDs: []string{"device"}}, ExpiresAt: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		client, err := apiclient.New(apiclient.Config{URLs: urls, GetToken: func(context.Context) (string, error) { return token, nil }})
+		require.NoError(t, err)
+		return client
+	}
+	writer, worker := newClient(auth.Rule{Right: auth.Write}, c.URLs()...), newClient(auth.Rule{Right: auth.Read, CanPublish: true}, c.URLs()...)
+	cursors := []eventlog.Cursor{eventlog.StartCursor(testStoreID)}
+	for _, id := range []string{"p.1", "other", "p.2"} {
+		event := eventlog.Event{ClientID: "device", ID: id, Type: "noted", Data: []byte("1"), ConflictKeys: eventlog.Scope{}}
+		_, err := writer.Push(ctx, testStoreID, apiwire.Push{ClientID: "device", Events: []eventlog.Event{event}})
+		require.NoError(t, err)
+		cursors = append(cursors, cursors[len(cursors)-1].Advance(eventlog.AppendRecord(nil, &event), 1))
+	}
+	part := viewsnapshot.Part("\x01k\x01v")
+	id := part.ComputeID()
+	publish := func(client *apiclient.Client, cursor eventlog.Cursor) ([]viewsnapshot.PartID, error) {
+		return client.PublishSnapshot(ctx, testStoreID, &viewsnapshot.Manifest{
+			Format: 1, ReducerVersion: 2, Cursor: cursor, EventSize: 9, Parts: []viewsnapshot.PartInfo{{ID: id, Size: 4}},
+		})
+	}
+
+	_, err := publish(writer, cursors[2])
+	require.ErrorContains(t, err, "may not publish")
+	require.ErrorContains(t, writer.UploadSnapshotPart(ctx, testStoreID, id, part.Compress()), "may not publish")
+	require.ErrorContains(t, worker.UploadSnapshotPart(ctx, testStoreID, viewsnapshot.PartID{}, part.Compress()), "SHA-256")
+	_, err = publish(worker, eventlog.Cursor{Seq: 2, Hash: 1})
+	require.ErrorIs(t, err, eventlog.ErrHistoryMismatch)
+	missing, err := publish(worker, cursors[2])
+	require.NoError(t, err)
+	require.Equal(t, []viewsnapshot.PartID{id}, missing)
+	latest, err := writer.FindSnapshot(ctx, testStoreID, 2)
+	require.NoError(t, err)
+	require.Equal(t, apiwire.LatestSnapshot{HeadSeq: 3}, latest)
+
+	require.NoError(t, worker.UploadSnapshotPart(ctx, testStoreID, id, part.Compress()))
+	for _, seq := range []int{2, 1} {
+		missing, err = publish(worker, cursors[seq])
+		require.NoError(t, err)
+		require.Empty(t, missing)
+	}
+	stoppedIndex := c.FindLeader(testStoreID)
+	c.Stop(stoppedIndex)
+	for offset := 1; offset < 4; offset++ {
+		device := newClient(auth.Rule{Right: auth.Read}, c.URL((stoppedIndex+offset)%4))
+		latest, err := device.FindSnapshot(ctx, testStoreID, 2)
+		require.NoError(t, err)
+		require.Equal(t, cursors[2], latest.Snapshot.Cursor)
+		downloaded, err := device.ReadSnapshotPart(ctx, testStoreID, id)
+		require.NoError(t, err)
+		require.Equal(t, part, downloaded)
+		_, err = device.ReadSnapshotPart(ctx, testStoreID, viewsnapshot.PartID{})
+		require.ErrorContains(t, err, "no snapshot part")
+		outcomes, err := device.FindOutcomes(ctx, testStoreID, cursors[2], apiwire.OutcomeRequest{ClientID: "device", IDs: []string{"p.1", "other", "p.2", "p.3"}})
+		require.NoError(t, err)
+		require.Equal(t, []apiwire.LoggedEvent{{ID: "p.1", Seq: 1}, {ID: "other", Seq: 2}}, outcomes)
+	}
+
+	require.NoError(t, c.Node((stoppedIndex+1)%4).DeleteStore(ctx, testStoreID))
+	_, err = writer.ReadSnapshotPart(ctx, testStoreID, id)
+	require.ErrorContains(t, err, "deleted")
+}
