@@ -147,6 +147,28 @@ func TestMaintainBoundsMemory(t *testing.T) {
 	require.NotEmpty(t, db.active.stores)
 }
 
+func TestSealingKeepsConflictKeysWithinMaxActiveSize(t *testing.T) {
+	const maxSize, eventCount = 1 << 20, 20
+	db := openDB(t, kv.NewMemory(), Options{BlockSize: 2000, MaxActiveSize: maxSize})
+	var records []byte
+	for index := range eventCount {
+		event := eventlog.Event{ClientID: "tablet", ID: fmt.Sprint("p.", index+1), Type: "noted", Data: []byte("1")}
+		for keyIndex := range 64 {
+			event.ConflictKeys = append(event.ConflictKeys, fmt.Sprint(index, "/", keyIndex))
+		}
+		records = eventlog.AppendRecord(records, &event)
+	}
+	for index := range 100 {
+		storeID := fmt.Sprint("store", index)
+		block := eventlog.NewBlock(eventlog.StartCursor(storeID), records, eventCount)
+		applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{storeID, eventlog.Commit{Block: block}}}})
+		require.NoError(t, db.Sync())
+		require.NoError(t, db.maintainStore(db.active.find(testGroup, storeID)))
+		require.NotEmpty(t, listSealedEnds(t, db, storeID))
+	}
+	require.LessOrEqual(t, db.active.size, int64(maxSize))
+}
+
 func TestOverdueStoreIsSealedFirst(t *testing.T) {
 	options := Options{BlockSize: 1 << 10, ActivePeriod: time.Minute}
 	db, now := openDB(t, kv.NewMemory(), options), time.Unix(1, 0)

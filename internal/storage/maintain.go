@@ -208,7 +208,8 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 		}
 	}
 	merged, err := mergeSegments(segments, run.isComplete)
-	if err == nil && run.isComplete {
+	// Sealing has priority over releasing stores, so it must not grow their memory without bound.
+	if err == nil && run.isComplete && db.active.hasRoomForCaches(&db.options) {
 		err = store.collectKeys(segments, &db.options)
 	}
 	if err != nil {
