@@ -68,7 +68,8 @@ type Options struct {
 	// has returned, so a crash can repeat the latest outcomes but never loses one.
 	OnOutcome func(outcome Outcome)
 
-	// Start is the initial state of a new storage. An existing storage uses it only for a rebuild.
+	// Start is the initial state of a new storage. An existing storage uses it only for a
+	// rebuild, and for the events that a later RecoverySnapshot adds.
 	Start *Snapshot
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool

@@ -54,6 +54,43 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 	return snapshot
 }
 
+// addLateEvents saves the events that the old storage received after the recovery snapshot
+// from which state was created. initial has the current snapshot.
+func addLateEvents(database *sqliteDatabase, state, initial *storedState) error {
+	if state.Recovery == nil || initial.Recovery == nil {
+		return nil
+	}
+	isStored, isDropped := map[string]bool{}, map[string]bool{}
+	for _, own := range state.own.events {
+		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
+		isStored[record.ID] = true
+	}
+	for _, pending := range state.Pending {
+		isStored[pending.Event.ID] = true
+	}
+	for _, drop := range state.drops {
+		isDropped[drop.EventID] = true
+	}
+	startIndex := len(initial.Pending)
+	for startIndex > 0 && !isStored[initial.Pending[startIndex-1].Event.ID] {
+		startIndex--
+	}
+	if startIndex == 0 && state.own.discarded.EventCount > 0 {
+		return nil // The snapshot precedes all events that the storage retains.
+	}
+	var change storageChange
+	for _, pending := range initial.Pending[startIndex:] {
+		if !isDropped[pending.Event.ID] {
+			state.Pending = append(state.Pending, pending)
+			change.commits = append(change.commits, &Receipt{record: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata})
+		}
+	}
+	if len(change.commits) == 0 {
+		return nil
+	}
+	return database.save(&change)
+}
+
 // loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
 func (s *Store) loadOwnEvents(stored ownLog) {
 	var events []syncstate.OwnEvent

@@ -127,3 +127,23 @@ func TestClientIDReplacesARandomOne(t *testing.T) {
 	_, err := client.Open(options)
 	require.ErrorIs(t, err, client.ErrInvalid)
 }
+
+func TestLaterSnapshotAddsItsNewEventsToTheRecoveredStorage(t *testing.T) {
+	cluster := startCluster(t)
+	old := openStore(t, nil, client.Options{})
+	options := client.Options{ClientID: old.ClientID(), Storage: client.SQLite(newPath(t))}
+	// The second claim is dropped, and must not become pending again.
+	for _, events := range [][]client.Event{{newClaim(1, "Alice")}, append(newNotes(2), newClaim(1, "Bob")), nil} {
+		_, err := old.CommitAll(events)
+		require.NoError(t, err)
+		options.Start = old.RecoverySnapshot()
+		recovered := openStore(t, nil, options)
+		require.Equal(t, len(events), recovered.Status().PendingCount)
+		require.NoError(t, recovered.Close())
+		options.Start = nil
+		recovered = openStore(t, cluster.URLs(), options)
+		checkConvergence(t, client.Server{URLs: cluster.URLs()}, recovered)
+		require.NoError(t, recovered.Close())
+	}
+	require.Len(t, readLog(t, client.Server{URLs: cluster.URLs()}), 3)
+}

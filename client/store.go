@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -101,6 +102,11 @@ func openStore(options Options) (*Store, error) {
 	database, state, err := options.Storage.open(initial)
 	if err != nil {
 		return nil, err
+	}
+	if database != nil {
+		if err := addLateEvents(database, state, initial); err != nil {
+			return nil, errors.Join(err, database.close())
+		}
 	}
 	start := options.Start
 	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil

@@ -89,7 +89,7 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    */
   readonly onOutcome?: ((outcome: Outcome<Events>) => unknown) | undefined;
 
-  /** The initial state of a new storage. An existing storage uses it only for a rebuild. */
+  /** The initial state of a new storage. An existing one uses it only for a rebuild, or to continue a recovery. */
   readonly start?: Snapshot<Events> | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
   readonly startOffline?: boolean | undefined;

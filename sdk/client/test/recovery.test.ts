@@ -217,3 +217,21 @@ test("a deleted store refuses commits, also offline, until a node has the store 
   await confirmEvents(store, createOrder(2));
   expect(store.getStatus().seq).toBe(2);
 });
+
+test("a later snapshot adds its new events to the recovered storage", async () => {
+  const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+  const old = await openDevice(storeId, node.url, { startOffline: true });
+  // The claim of job 9 is refused, and must not become pending again.
+  for (const events of [[createOrder(1)], [createOrder(2), createClaim("2"), createClaim("9")], []]) {
+    await old.commitAll(events);
+    const options = { reduce, storage, clientId: old.clientId };
+    const start = old.getRecoverySnapshot();
+    const offline = await openDevice(storeId, node.url, { ...options, start, startOffline: true });
+    expect(offline.getStatus().pendingCount).toBe(events.length);
+    await offline.close();
+    const recovered = await openDevice(storeId, node.url, options);
+    await recovered.waitUntilSynced();
+    await recovered.close();
+  }
+  expect((await openDevice(storeId, node.url, { reduce, storage })).getStatus().seq).toBe(3);
+});

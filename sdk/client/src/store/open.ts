@@ -5,6 +5,7 @@ import { createValidRecord, validateName } from "../eventlog/validate.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import { checkKey } from "../syncstate/keys.js";
+import type { Commit } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
 import { normalizeValue } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
@@ -15,6 +16,7 @@ import { EventMarks } from "./marks.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
+import { selectLateCommits } from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
@@ -26,7 +28,10 @@ export async function openStore<Events = Untyped, Values = Untyped>(
   options: StoreOptions<Events, Values>,
 ): Promise<Store<Events, Values>> {
   // The type parameters constrain only the app; the implementation handles any JSON.
-  const open = () => openRuntime(options as unknown as StoreOptions);
+  const load = () => openRuntime(options as unknown as StoreOptions);
+  // Two tabs that read the storage concurrently would both add the late commits of a recovery.
+  const locks = options.start?.recovery && globalThis.navigator?.locks;
+  const open = async () => (locks ? locks.request(`lineal-recovery:${options.storeId}`, load) : load());
   const runtime = await (options.storage?.isExclusive ? openInOrder(options.storeId, open) : open());
   return new LocalStore(runtime, `${createRandomId()}.`) as unknown as Store<Events, Values>;
 }
@@ -35,7 +40,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
   const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase } = options;
   const reducerVersion = validateVersion("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   const endpoint = new Endpoint(storeId, options.server);
-  const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
+  const { initialRows, start, recoveredCommits } = await parseStart(options, reducerVersion).catch((error) => {
     throw wrapError("invalid", "the option start", error);
   });
   let database: Database | undefined;
@@ -55,10 +60,17 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
+    let { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
+    const lateCommits = selectLateCommits(replica, recoveredCommits);
+    if (lateCommits.length > 0) {
+      const addedRows = await state.runTransaction(lateCommits, undefined, false);
+      if (database.quotaError) throw database.quotaError;
+      replica.applyRows(addedRows, () => {});
+      claimedVersion = addedRows.claimedVersion ?? claimedVersion;
+    }
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
     const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
-    if (database.tabs && (rows.claimedVersion ?? DEFAULT_REDUCER_VERSION) !== reducerVersion)
-      runtime.saver.claimVersion();
+    if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
     return runtime;
   } catch (error) {
     term.abort();
@@ -93,7 +105,7 @@ function chooseRebuildStart(start: StartView, { storeId, initialView = [] }: Ide
 async function parseStart(
   { storeId, clientId: chosenClientId, start = {} }: StoreOptions,
   reducerVersion: number,
-): Promise<{ initialRows: Batch["append"]; start: StartView }> {
+): Promise<{ initialRows: Batch["append"]; start: StartView; recoveredCommits: Commit[] }> {
   const clientId = chosenClientId ?? createRandomId();
   validateName("clientId", clientId);
   const { history, formerClientId } = start.recovery ?? {};
@@ -117,5 +129,9 @@ async function parseStart(
   const identity = { storeId, clientId, isChosen: clientId === chosenClientId, formerClientId };
   const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
   if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];
-  return { initialRows, start: { cursor, view, reducerVersion: start.reducerVersion } };
+  return {
+    initialRows,
+    start: { cursor, view, reducerVersion: start.reducerVersion },
+    recoveredCommits: history ? pending : [],
+  };
 }

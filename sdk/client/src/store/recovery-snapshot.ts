@@ -1,4 +1,5 @@
 import { decodeRecord } from "../eventlog/record.js";
+import type { Commit } from "../syncstate/pending.js";
 import type { LogEvent, Snapshot } from "../types.js";
 import type { Replica } from "./replica.js";
 
@@ -17,4 +18,17 @@ export function createRecoverySnapshot({ machine, retained, own, pending, config
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
   const history = machine.describeHistory(batch, own.discarded);
   return { pending: [...eventById.values()], recovery: { history, groupIds, formerClientId: config.formerClientId } };
+}
+
+/** Returns those commits of a recovery snapshot that the old storage received after replica's storage was created. */
+export function selectLateCommits(replica: Replica, commits: readonly Commit[]): Commit[] {
+  const { machine, own, pending } = replica;
+  if (!machine.recovery || commits.length === 0) return [];
+  const storedIds = new Set(own.events.map(({ bytes, seq }) => decodeRecord(bytes, seq).id));
+  for (const { record } of pending) storedIds.add(record.id);
+  const startIndex = commits.findLastIndex(({ record }) => storedIds.has(record.id)) + 1;
+  // The snapshot precedes all events that the storage retains.
+  if (startIndex === 0 && own.discarded.eventCount > 0) return [];
+  const droppedIds = new Set(replica.getDevice().drops.map(({ id }) => id));
+  return commits.slice(startIndex).filter(({ record }) => !droppedIds.has(record.id));
 }
