@@ -16,49 +16,53 @@ const checkpointEntryType = raftpb.EntryConfChange
 
 // checkpoint collects the digests of the latest checkpoint entry, by node.
 type checkpoint struct {
-	index  uint64
-	hashes map[uint64]uint64
+	replica *replica
+	index   uint64
+	hashes  map[uint64]uint64
 }
 
-func (h *Host) proposeCheckpoint(r *replica) {
+func (c *checkpoint) propose() {
+	r := c.replica
 	l := r.leader
-	l.checkpointTime = h.now + h.tuning.CheckpointInterval
-	if !l.isReady || len(l.followers) == 0 || r.group == MetadataGroup || r.checkpoint.index == r.log.last.Index {
+	l.checkpointTime = r.host.now + r.host.tuning.CheckpointInterval
+	if !l.isReady || len(l.followers) == 0 || r.group == MetadataGroup || c.index == r.log.last.Index {
 		return
 	}
 	if r.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}) == nil {
-		h.markDirty(r)
+		r.markDirty()
 	}
 }
 
-func (h *Host) publishDigest(r *replica, index, hash uint64) {
+func (c *checkpoint) publishDigest(index, hash uint64) {
+	r := c.replica
 	digest := &replicationpb.Digest{Group: r.group, Index: index, Hash: hash}
 	for _, nodeID := range listNodes(r.members.listReplicas()) {
-		if p := h.peers.get(nodeID); p != nil && p.isLive {
-			outbox := h.reserveOutbox(p, 0)
+		if p := r.host.peers.get(nodeID); p != nil && p.isLive {
+			outbox := r.host.peers.reserveOutbox(p, 0)
 			outbox.Digests = append(outbox.Digests, digest)
 		}
 	}
-	h.recordDigest(r, h.nodeID, digest)
+	c.recordDigest(r.host.nodeID, digest)
 }
 
 func (h *Host) receiveDigest(p *peer, digest *replicationpb.Digest) {
 	if r := h.replicas.get(digest.Group); r != nil {
-		h.recordDigest(r, p.nodeID, digest)
+		r.checkpoint.recordDigest(p.nodeID, digest)
 	}
 }
 
-// recordDigest discards r if a majority of the voters agrees on another digest than its own.
-func (h *Host) recordDigest(r *replica, nodeID uint64, digest *replicationpb.Digest) {
-	if digest.Index < r.checkpoint.index {
+// recordDigest discards the replica if a majority of the voters agrees on another digest than its own.
+func (c *checkpoint) recordDigest(nodeID uint64, digest *replicationpb.Digest) {
+	r := c.replica
+	if digest.Index < c.index {
 		return
 	}
-	if digest.Index > r.checkpoint.index {
-		r.checkpoint = checkpoint{index: digest.Index, hashes: map[uint64]uint64{}}
+	if digest.Index > c.index {
+		c.index, c.hashes = digest.Index, map[uint64]uint64{}
 	}
-	hashes := r.checkpoint.hashes
+	hashes := c.hashes
 	hashes[nodeID] = digest.Hash
-	ownHash, isComputed := hashes[h.nodeID]
+	ownHash, isComputed := hashes[r.host.nodeID]
 	if !isComputed {
 		return
 	}
@@ -70,13 +74,13 @@ func (h *Host) recordDigest(r *replica, nodeID uint64, digest *replicationpb.Dig
 		}
 		if counts[hash]++; counts[hash] > len(r.members.voters)/2 {
 			record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsDiverged: true}
-			h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
-			h.discardReplica(r, fmt.Errorf("compare group %d at index %d: %w", r.group, digest.Index, errDiverged))
+			r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
+			r.discard(fmt.Errorf("compare group %d at index %d: %w", r.group, digest.Index, errDiverged))
 			return
 		}
 	}
 	if len(counts) > 0 {
-		h.counters.DigestMismatchCount++
-		h.logger.Error("replicas have different prefix hashes", "group", r.group, "index", digest.Index, "hashes_by_node", fmt.Sprint(hashes))
+		r.host.counters.DigestMismatchCount++
+		r.host.logger.Error("replicas have different prefix hashes", "group", r.group, "index", digest.Index, "hashes_by_node", fmt.Sprint(hashes))
 	}
 }

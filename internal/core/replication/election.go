@@ -13,47 +13,58 @@ import (
 // busyDuration is how long a group counts as busy after a new entry.
 const busyDuration = 250 * time.Millisecond
 
+// election decides when a replica campaigns, and follows the changes of its leader.
+type election struct {
+	replica *replica
+	// Without a leader, the replica campaigns at campaignTime.
+	campaignTime  time.Duration
+	campaignCount int
+}
+
 // updateRole follows a change of Raft's term, state or leader.
-func (h *Host) updateRole(r *replica) {
+func (e *election) updateRole() {
+	r := e.replica
 	status := r.raft.BasicStatus()
 	if r.leader != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != r.leader.term) {
-		h.endLeadership(r)
+		r.endLeadership()
 	}
 	hadLeader := r.leaderID != 0
 	r.leaderID, r.leaderPeer = replicaID(status.Lead), nil
 	switch {
 	case status.RaftState == raft.StateLeader:
 		if r.leader == nil {
-			h.beginLeadership(r)
+			r.beginLeadership()
 		}
 	case r.leaderID != 0:
-		r.leaderPeer, r.leaderTime = h.getPeer(r.leaderID.nodeID()), h.now
+		r.leaderPeer, r.leaderTime = r.host.peers.getPeer(r.leaderID.nodeID()), r.host.now
 	case hadLeader:
-		h.scheduleElection(r)
+		e.schedule()
 	}
 }
 
-// scheduleElection sets the timers of a replica that has just found itself without a leader.
-func (h *Host) scheduleElection(r *replica) {
-	stagger := h.tuning.ElectionStagger
-	delay := time.Duration(h.computeElectionRank(r)) * stagger
-	if h.now-r.appendTime >= busyDuration {
+// schedule sets the timers of a replica that has just found itself without a leader.
+func (e *election) schedule() {
+	r := e.replica
+	stagger := r.host.tuning.ElectionStagger
+	delay := time.Duration(e.computeRank()) * stagger
+	if r.host.now-r.appendTime >= busyDuration {
 		// Quiescent groups leave the first round to those that devices are waiting for.
-		delay = 2*delay + stagger/2 + h.drawJitter(stagger)
+		delay = 2*delay + stagger/2 + r.host.drawJitter(stagger)
 	}
-	if h.avoidsLeadership {
-		delay += h.tuning.PeerTimeout
+	if r.host.avoidsLeadership {
+		delay += r.host.tuning.PeerTimeout
 	}
-	r.electionTime, r.electionCount = h.scheduleScan(h.now+delay), 0
-	r.probeTime, r.probeCount = h.scheduleScan(h.now+6*stagger), 0
+	e.campaignTime, e.campaignCount = r.host.scheduleScan(r.host.now+delay), 0
+	r.recovery.probeTime, r.recovery.probeCount = r.host.scheduleScan(r.host.now+6*stagger), 0
 }
 
-// computeElectionRank returns the number of live voters that should campaign before r.
+// computeRank returns the number of live voters that should campaign before the replica.
 // All replicas compute the same order, which differs by group and so spreads the leaders.
-func (h *Host) computeElectionRank(r *replica) int {
-	rank, ownPriority := 0, HashGroupAndNode(r.group, h.nodeID)
+func (e *election) computeRank() int {
+	r := e.replica
+	rank, ownPriority := 0, HashGroupAndNode(r.group, r.host.nodeID)
 	for _, id := range r.members.voters {
-		p := h.peers.get(replicaID(id).nodeID())
+		p := r.host.peers.get(replicaID(id).nodeID())
 		if p != nil && p.isLive && !p.avoidsLeadership && HashGroupAndNode(r.group, p.nodeID) > ownPriority {
 			rank++
 		}
@@ -69,44 +80,47 @@ func HashGroupAndNode(group, nodeID uint64) uint64 {
 	return xxh3.Hash(key[:])
 }
 
-// postponeElection leaves time for one election, and more after each failed one.
-func (h *Host) postponeElection(r *replica) {
-	timeout := 2*h.tuning.ElectionStagger<<min(max(r.electionCount-1, 0), 4) + 3*h.measureDiskDelay()
-	r.electionTime = h.scheduleScan(max(r.electionTime, h.now+timeout+h.drawJitter(timeout/2)))
+// postpone leaves time for one election, and more after each failed one.
+func (e *election) postpone() {
+	r := e.replica
+	timeout := 2*r.host.tuning.ElectionStagger<<min(max(e.campaignCount-1, 0), 4) + 3*r.host.measureDiskDelay()
+	e.campaignTime = r.host.scheduleScan(max(e.campaignTime, r.host.now+timeout+r.host.drawJitter(timeout/2)))
 }
 
-// postponeElectionAfterVote keeps r from disrupting an election in which it takes part.
-func (h *Host) postponeElectionAfterVote(r *replica, responses []*raftpb.Message) {
+// postponeAfterVote keeps the replica from disrupting an election in which it takes part.
+func (e *election) postponeAfterVote(responses []*raftpb.Message) {
 	if slices.ContainsFunc(responses, func(m *raftpb.Message) bool {
 		return (m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp) && !m.GetReject()
 	}) {
-		h.postponeElection(r)
+		e.postpone()
 	}
 }
 
-func (h *Host) forgetLeader(r *replica) {
-	h.stepLocal(r, raftpb.MsgForgetLeader)
-	h.processReplica(r)
+func (e *election) forgetLeader() {
+	r := e.replica
+	r.raft.forgetLeader()
+	r.process()
 }
 
-func (h *Host) runFollowerTimers(r *replica) {
+func (e *election) runTimers() {
+	r := e.replica
 	if r.leaderID != 0 {
 		// A follower trusts a silent leader while its node is live. The second
 		// condition covers a leader whose every notice of resignation was lost.
-		if !r.leaderPeer.isLive || h.now-r.leaderTime > 2*h.tuning.IdleHeartbeatInterval+h.tuning.PeerTimeout {
-			h.forgetLeader(r)
+		if !r.leaderPeer.isLive || r.host.now-r.leaderTime > 2*r.host.tuning.IdleHeartbeatInterval+r.host.tuning.PeerTimeout {
+			e.forgetLeader()
 		}
 		return
 	}
-	if h.isDue(r.probeTime) {
-		h.sendProbes(r)
+	if r.host.isDue(r.recovery.probeTime) {
+		r.recovery.sendProbes()
 	}
 	// While its vote is being synced, another campaign would only queue behind it.
-	if !r.recovery.isComparing && h.isDue(r.electionTime) {
-		r.electionCount++
-		h.postponeElection(r)
+	if !r.recovery.isComparing && r.host.isDue(e.campaignTime) {
+		e.campaignCount++
+		e.postpone()
 		if r.pendingWriteCount == 0 && r.canCampaign() {
-			h.stepLocal(r, raftpb.MsgHup)
+			r.raft.startPreVote()
 		}
 	}
 }
@@ -115,43 +129,40 @@ func (r *replica) canCampaign() bool {
 	return r.members.hasVoter(r.id) && r.isCaughtUp()
 }
 
-// checkPreVote reports whether r may answer a pre-vote from p. A replica that
+// checkPreVote reports whether the replica may answer a pre-vote from p. A replica that
 // has a leader does not, so one replica with a bad link cannot depose it.
-func (h *Host) checkPreVote(r *replica, p *peer) bool {
-	h.handleLeaderlessPeer(r, p)
+func (e *election) checkPreVote(p *peer) bool {
+	r := e.replica
+	e.handleLeaderlessPeer(p)
 	return r.leaderID == 0 && !r.isClosed
 }
 
 // handleLeaderlessPeer reacts to a message which shows that the replica on p has no leader.
-func (h *Host) handleLeaderlessPeer(r *replica, p *peer) {
+func (e *election) handleLeaderlessPeer(p *peer) {
+	r := e.replica
 	if r.leader != nil {
 		if f := r.leader.findFollower(p.nodeID); f != nil {
 			f.commitIndex = 0
-			h.wakeGroup(r)
+			r.leader.wakeGroup()
 		}
 	} else if r.leaderPeer == p {
-		h.forgetLeader(r)
+		e.forgetLeader()
 	}
 }
 
 // stepDown makes a leader a follower of the same term.
-func (h *Host) stepDown(r *replica) {
-	// The first check marks all followers as inactive, so the second one fails.
-	h.stepLocal(r, raftpb.MsgCheckQuorum)
-	h.stepLocal(r, raftpb.MsgCheckQuorum)
-	h.processReplica(r)
+func (e *election) stepDown() {
+	r := e.replica
+	r.raft.stepDown()
+	r.process()
 }
 
 // restartTerm makes a leader campaign again, which discards what it believed about its followers.
-func (h *Host) restartTerm(r *replica) {
-	h.adoptTerm(r, r.leader.term+1)
-	h.processReplica(r)
+func (e *election) restartTerm() {
+	r := e.replica
+	r.raft.adoptTerm(r.leader.term + 1)
+	r.process()
 	if !r.isClosed && r.canCampaign() {
-		h.stepLocal(r, raftpb.MsgTimeoutNow)
+		r.raft.startVote()
 	}
-}
-
-// adoptTerm makes r a follower without a leader if term is higher than its own.
-func (h *Host) adoptTerm(r *replica, term uint64) {
-	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 }

@@ -25,28 +25,29 @@ func (m membership) listRequiredReplicas() []uint64 {
 	return m.listReplicas()
 }
 
-func (h *Host) findSilentNodes() {
-	h.silentNodes = h.silentNodes[:0]
-	for _, p := range h.peers.values {
+func (t *peerTable) findSilentNodes() {
+	t.silentNodes = t.silentNodes[:0]
+	for _, p := range t.values {
 		switch {
 		case p.isLive:
 			p.contactTime = p.receiveTime
 		case p.sharedGroupCount == 0:
-			p.contactTime = h.now
-		case h.isDue(p.contactTime + h.tuning.ExclusionDelay):
-			h.silentNodes = append(h.silentNodes, p.nodeID)
+			p.contactTime = t.host.now
+		case t.host.isDue(p.contactTime + t.host.tuning.ExclusionDelay):
+			t.silentNodes = append(t.silentNodes, p.nodeID)
 		}
 	}
 }
 
 // findFollowerToExclude returns a follower that no live voter has heard from, and prefers a voter.
 // One that only the leader cannot reach stays, because the others need it if the leader fails.
-func (h *Host) findFollowerToExclude(r *replica) (excluded *follower) {
-	if len(h.silentNodes) == 0 || len(r.members.voters)%2 == 0 {
+func (c *reconfiguration) findFollowerToExclude() (excluded *follower) {
+	r := c.replica
+	if len(r.host.peers.silentNodes) == 0 || len(r.members.voters)%2 == 0 {
 		return nil
 	}
 	for _, f := range r.leader.followers {
-		isHeard := !slices.Contains(h.silentNodes, f.peer.nodeID) || f.peer.isLive || slices.ContainsFunc(r.leader.followers, func(other *follower) bool {
+		isHeard := !slices.Contains(r.host.peers.silentNodes, f.peer.nodeID) || f.peer.isLive || slices.ContainsFunc(r.leader.followers, func(other *follower) bool {
 			return other.isVoter && other.peer.isLive && !slices.Contains(other.peer.silentNodes, f.peer.nodeID)
 		})
 		switch {
@@ -61,34 +62,36 @@ func (h *Host) findFollowerToExclude(r *replica) (excluded *follower) {
 }
 
 // excludeSilentFollower reports whether it has proposed a change.
-func (h *Host) excludeSilentFollower(r *replica) bool {
-	switch f := h.findFollowerToExclude(r); {
+func (c *reconfiguration) excludeSilentFollower() bool {
+	switch f := c.findFollowerToExclude(); {
 	case f == nil:
 		return false
 	case f.isVoter:
-		h.counters.ExclusionCount++
-		h.proposeVoterChange(r, nil, f)
+		c.replica.host.counters.ExclusionCount++
+		c.proposeVoterChange(nil, f)
 	default:
-		h.proposeLearnerChange(r, raftpb.ConfChangeRemoveNode, f.id)
+		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
 	}
 	return true
 }
 
 // readmitLearner reports whether it has proposed a change. It needs no confirmed target, and so no
 // metadata group: until the change, the group cannot survive the failure of another voter.
-func (h *Host) readmitLearner(r *replica) bool {
-	if len(r.members.voters) >= len(r.target) {
+func (c *reconfiguration) readmitLearner() bool {
+	r := c.replica
+	if len(r.members.voters) >= len(c.target) {
 		return false
 	}
-	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return h.canPromote(r, f) })
+	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) })
 	if index >= 0 {
-		h.proposeVoterChange(r, r.leader.followers[index], nil)
+		c.proposeVoterChange(r.leader.followers[index], nil)
 	}
 	return index >= 0
 }
 
-func (h *Host) canPromote(r *replica, f *follower) bool {
-	return !f.isVoter && r.isCloseToLeader(f) && slices.Contains(r.target, f.peer.nodeID) && !slices.Contains(h.removedNodes, f.peer.nodeID)
+func (c *reconfiguration) canPromote(f *follower) bool {
+	r := c.replica
+	return !f.isVoter && r.isCloseToLeader(f) && slices.Contains(c.target, f.peer.nodeID) && !slices.Contains(r.host.peers.removedNodes, f.peer.nodeID)
 }
 
 // persistExclusion appends an empty entry after a leader has applied an exclusion. The commit index
@@ -106,7 +109,7 @@ func (r *replica) awaitsPromotion() bool {
 	// A replica that has just returned has not applied its own exclusion yet.
 	isVoter := r.members.hasVoter(r.id) && r.getNewestMembership().hasVoter(r.id) && !slices.Contains(r.listPendingMembers(), uint64(r.id)) &&
 		(!r.isJoint() || slices.Contains(r.log.confState.GetVotersOutgoing(), uint64(r.id)))
-	return !isVoter && r.leader == nil && slices.Contains(r.target, r.id.nodeID())
+	return !isVoter && r.leader == nil && slices.Contains(r.reconfiguration.target, r.id.nodeID())
 }
 
 // listBlockingNodes returns the followers without contact that a restarted replica would wait for.

@@ -11,13 +11,15 @@ import (
 const commitDelayFactor = 3
 
 // wakeGroup sends heartbeats now and until every live follower is up to date.
-func (h *Host) wakeGroup(r *replica) {
-	r.leader.heartbeatTime, r.leader.retryCount = h.scheduleScan(h.now), 0
+func (l *leaderState) wakeGroup() {
+	r := l.replica
+	l.heartbeatTime, l.retryCount = r.host.scheduleScan(r.host.now), 0
 }
 
 // expectResponses starts the retransmission timer.
-func (h *Host) expectResponses(r *replica) {
-	r.leader.heartbeatTime = h.scheduleScan(min(r.leader.heartbeatTime, h.now+h.tuning.HeartbeatInterval))
+func (l *leaderState) expectResponses() {
+	r := l.replica
+	l.heartbeatTime = r.host.scheduleScan(min(l.heartbeatTime, r.host.now+r.host.tuning.HeartbeatInterval))
 }
 
 // needsHeartbeat reports whether a read, a handover or a live follower without the entry at index waits for a heartbeat.
@@ -35,25 +37,26 @@ func (r *replica) isQuiescent() bool {
 }
 
 // runHeartbeatTimer sends no heartbeat in a group that is quiescent, or whose appends are being acknowledged.
-func (h *Host) runHeartbeatTimer(r *replica) {
-	l, interval := r.leader, h.tuning.HeartbeatInterval
+func (l *leaderState) runHeartbeatTimer() {
+	r := l.replica
+	interval := r.host.tuning.HeartbeatInterval
 	isQuiescent := r.isQuiescent()
-	isFlowing := h.now-r.appendTime < commitDelayFactor*interval && !l.needsHeartbeat(l.expectedIndex)
+	isFlowing := r.host.now-r.appendTime < commitDelayFactor*interval && !l.needsHeartbeat(l.expectedIndex)
 	l.expectedIndex = r.log.last.Index
-	isIdleHeartbeatDue := h.now >= l.idleHeartbeatTime
+	isIdleHeartbeatDue := r.host.now >= l.idleHeartbeatTime
 	if isIdleHeartbeatDue {
-		l.idleHeartbeatTime = h.alignWithPings(h.now + h.tuning.IdleHeartbeatInterval)
-		h.truncateIdleLog(r)
+		l.idleHeartbeatTime = r.host.peers.alignWithPings(r.host.now + r.host.tuning.IdleHeartbeatInterval)
+		r.truncateIdleLog()
 	}
 	if isIdleHeartbeatDue || (!isQuiescent && !isFlowing) {
-		h.stepLocal(r, raftpb.MsgBeat)
-		h.repeatTransfer(r)
+		r.raft.sendHeartbeats()
+		l.repeatTransfer()
 		l.retryCount++
 	}
 	if isQuiescent {
 		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
 	} else {
-		l.heartbeatTime = h.scheduleScan(h.now + interval<<min(l.retryCount/4, 3))
+		l.heartbeatTime = r.host.scheduleScan(r.host.now + interval<<min(l.retryCount/4, 3))
 	}
 }
 

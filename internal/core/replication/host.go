@@ -87,7 +87,9 @@ type MetadataChange struct {
 	Values  []storage.Value
 }
 
-// Host runs the replicas of one node.
+// Host runs the replicas of one node. It routes inputs to them and to the parts that they share:
+// peerTable, lanes, diskOrigin, snapshotSender and snapshotReceiver. A replica in turn has an
+// election, a recovery, a reconfiguration, a checkpoint and, while it leads, a leaderState.
 type Host struct {
 	nodeID      uint64
 	incarnation uint64
@@ -98,24 +100,19 @@ type Host struct {
 	clock    deadline.Clock
 	now      time.Duration
 	scanTime time.Duration
-	pingTime time.Duration
 
 	replicas      orderedMap[*replica]
 	dirtyReplicas []*replica
 	// remnants holds what is known of groups whose replica was removed or damaged.
-	remnants  map[uint64]*remnant
-	peers     orderedMap[*peer]
-	hasOutbox bool
-	origin    diskOrigin
-	// removedNodes lists the nodes that an operator has removed from the cluster.
-	removedNodes []uint64
-	// silentNodes lists the peers that have been out of contact for Tuning.ExclusionDelay.
-	silentNodes []uint64
-	lossLog     lossLog
+	remnants map[uint64]*remnant
+	peers    peerTable
+	origin   diskOrigin
+	lossLog  lossLog
 
-	lanes     lanes
-	disk      diskHealth
-	snapshots snapshotTransfers
+	lanes            lanes
+	disk             diskHealth
+	snapshotSender   snapshotSender
+	snapshotReceiver snapshotReceiver
 	// cacheSize is the size of the entries in memory, for all groups.
 	cacheSize int
 
@@ -141,8 +138,9 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	}
 	h.clock = deadline.NewClock(now, 2*h.tuning.PingInterval)
 	h.incarnation = h.DrawNonce()
-	h.lanes.barrierCounts = map[uint64]int{}
+	h.lanes = lanes{host: h, barrierCounts: map[uint64]int{}}
 	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
+	h.origin.host, h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h, h
 	h.restoreGroups(stored, config.InitialGroups)
 	return h, nil
 }
@@ -160,12 +158,12 @@ func (h *Host) Flush(now time.Time) Output {
 	for index := 0; index < len(h.dirtyReplicas); index++ {
 		r := h.dirtyReplicas[index]
 		r.isDirty = false
-		h.processReplica(r)
+		r.process()
 	}
 	clear(h.dirtyReplicas)
 	h.dirtyReplicas = h.dirtyReplicas[:0]
-	h.startTasks()
-	h.sealEnvelopes()
+	h.lanes.startTasks()
+	h.peers.sealEnvelopes()
 	output := h.output
 	h.output = Output{}
 	return output
@@ -173,7 +171,7 @@ func (h *Host) Flush(now time.Time) Output {
 
 // Deadline returns the time of the next Flush in the absence of further input.
 func (h *Host) Deadline() time.Time {
-	if h.hasOutbox || len(h.dirtyReplicas) > 0 || len(h.output.Controls) > 0 {
+	if h.peers.hasOutbox || len(h.dirtyReplicas) > 0 || len(h.output.Controls) > 0 {
 		return h.clock.ConvertToTime(h.now)
 	}
 	return h.clock.ConvertToTime(h.scanTime)
@@ -183,19 +181,20 @@ func (h *Host) Deadline() time.Time {
 // replica, less than maintaining a heap on the path of every proposal.
 func (h *Host) runTimers() {
 	h.scanTime = h.now + h.tuning.PingInterval
-	h.runPeerTimers()
-	h.findSilentNodes()
-	h.runOriginTimers()
+	h.peers.runTimers()
+	h.peers.findSilentNodes()
+	h.origin.runTimers()
 	h.logStoppedGroups()
 	shouldHandOver := h.avoidsLeadership
 	for _, r := range h.replicas.values {
 		if r.leader != nil {
-			h.runLeaderTimers(r, shouldHandOver)
+			r.leader.runTimers(shouldHandOver)
 		} else {
-			h.runFollowerTimers(r)
+			r.election.runTimers()
 		}
 	}
-	h.runSnapshotTimers()
+	h.snapshotSender.runTimers()
+	h.snapshotReceiver.runTimers()
 }
 
 // scheduleScan makes runTimers run at about deadline, and returns deadline.

@@ -13,6 +13,7 @@ import (
 
 // leaderState is the state of a replica for one term in which it leads.
 type leaderState struct {
+	replica   *replica
 	term      uint64
 	followers []*follower
 	isReady   bool
@@ -61,46 +62,48 @@ func (l *leaderState) findFollower(nodeID uint64) *follower {
 	return nil
 }
 
-func (h *Host) beginLeadership(r *replica) {
-	h.counters.ElectionCount++
+func (r *replica) beginLeadership() {
+	r.host.counters.ElectionCount++
 	r.leader = &leaderState{
+		replica:           r,
 		term:              r.hardState.GetTerm(),
-		contactTime:       h.now,
-		heartbeatTime:     h.scheduleScan(h.now + h.tuning.HeartbeatInterval),
-		idleHeartbeatTime: h.alignWithPings(h.now + h.drawJitter(h.tuning.IdleHeartbeatInterval)),
-		checkpointTime:    h.now + h.tuning.CheckpointInterval/10 + h.drawJitter(h.tuning.CheckpointInterval),
+		contactTime:       r.host.now,
+		heartbeatTime:     r.host.scheduleScan(r.host.now + r.host.tuning.HeartbeatInterval),
+		idleHeartbeatTime: r.host.peers.alignWithPings(r.host.now + r.host.drawJitter(r.host.tuning.IdleHeartbeatInterval)),
+		checkpointTime:    r.host.now + r.host.tuning.CheckpointInterval/10 + r.host.drawJitter(r.host.tuning.CheckpointInterval),
 	}
-	h.updateFollowers(r)
+	r.leader.updateFollowers()
 }
 
-func (h *Host) endLeadership(r *replica) {
-	h.failReads(r)
-	h.cancelOutgoingSnapshots(r)
+func (r *replica) endLeadership() {
+	r.leader.failReads()
+	r.host.snapshotSender.cancel(r)
 	r.leader = nil
 }
 
 // updateFollowers makes the leader's followers match its membership.
-func (h *Host) updateFollowers(r *replica) {
+func (l *leaderState) updateFollowers() {
+	r := l.replica
 	var followers []*follower
 	for _, member := range r.members.listReplicas() {
 		id := replicaID(member)
 		if id == r.id {
 			continue
 		}
-		f := r.leader.findFollower(id.nodeID())
+		f := l.findFollower(id.nodeID())
 		if f == nil || f.id != id {
-			f = &follower{id: id, peer: h.getPeer(id.nodeID())}
+			f = &follower{id: id, peer: r.host.peers.getPeer(id.nodeID())}
 		}
 		f.isVoter = r.members.hasVoter(id)
 		followers = append(followers, f)
 	}
-	for _, f := range r.leader.followers {
+	for _, f := range l.followers {
 		if !slices.Contains(followers, f) {
 			// Raft sends nothing more to a removed replica.
-			h.sendProbeReply(f.peer, h.describeGroup(r.group))
+			r.host.peers.sendProbeReply(f.peer, r.host.describeGroup(r.group))
 		}
 	}
-	r.leader.followers = followers
+	l.followers = followers
 }
 
 func (h *Host) findReadyLeader(operation string, group uint64) (*replica, error) {
@@ -118,7 +121,7 @@ func (h *Host) Propose(group uint64, command []byte) error {
 	if err != nil {
 		return err
 	}
-	h.markDirty(r)
+	r.markDirty()
 	// Raft may have changed its term since the last Flush.
 	if status := r.raft.BasicStatus(); status.GetTerm() != r.leader.term || r.raft.Propose(command) != nil {
 		return fmt.Errorf("propose in group %d on node %d: term %d has ended: %w", group, h.nodeID, r.leader.term, ErrNotLeader)
@@ -168,7 +171,7 @@ func (r *replica) hasContactWithMajorityOf(voters []uint64) bool {
 }
 
 // checkFollowerResponse records a response and reports whether r may step it.
-func (h *Host) checkFollowerResponse(r *replica, m *replicationpb.RaftMessage) bool {
+func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 	if r.leader == nil || m.Term != r.leader.term {
 		return true
 	}
@@ -183,9 +186,9 @@ func (h *Host) checkFollowerResponse(r *replica, m *replicationpb.RaftMessage) b
 	case !isAppendResponse:
 	case m.Reject && m.Index <= f.matchIndex && f.matchIndex > 0:
 		// Raft never lowers a follower's match index within a term.
-		h.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
-		h.counters.RollbackCount++
-		h.restartTerm(r)
+		r.host.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
+		r.host.counters.RollbackCount++
+		r.election.restartTerm()
 		return false
 	case !m.Reject && m.Index > f.matchIndex:
 		f.matchIndex, r.leader.retryCount = m.Index, 0
@@ -193,61 +196,62 @@ func (h *Host) checkFollowerResponse(r *replica, m *replicationpb.RaftMessage) b
 	return true
 }
 
-// advanceLeader acts on the progress of a leader's followers and of its own disk.
-func (h *Host) advanceLeader(r *replica) {
-	l := r.leader
+// advance acts on the progress of a leader's followers and of its own disk.
+func (l *leaderState) advance() {
+	r := l.replica
 	l.isReady = r.applied.Term == l.term && l.transferee == 0
 	r.replicatedIndex = r.applied.Index
 	for _, f := range l.followers {
 		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
 	}
-	h.evictEntries(r, 0)
-	h.finishReads(r)
-	h.reconcileMembers(r)
+	r.evictEntries(0)
+	l.finishReads()
+	r.reconfiguration.reconcileMembers()
 }
 
 // resetFollower handles a change in the liveness of a node, which may have lost messages.
-func (h *Host) resetFollower(r *replica, nodeID uint64) {
-	f := r.leader.findFollower(nodeID)
+func (l *leaderState) resetFollower(nodeID uint64) {
+	r := l.replica
+	f := l.findFollower(nodeID)
 	if f == nil {
-		if slices.Contains(r.target, nodeID) {
+		if slices.Contains(r.reconfiguration.target, nodeID) {
 			// The node becomes a learner once it is live.
-			h.markDirty(r)
+			r.markDirty()
 		}
 		return
 	}
 	f.isResponsive = false
 	if f.peer.isLive {
-		h.wakeGroup(r)
+		l.wakeGroup()
 	} else {
 		r.raft.ReportUnreachable(uint64(f.id))
 	}
 }
 
-func (h *Host) runLeaderTimers(r *replica, shouldHandOver bool) {
-	l := r.leader
+func (l *leaderState) runTimers(shouldHandOver bool) {
+	r := l.replica
 	if r.hasMajorityContact() {
-		l.contactTime = h.now
-	} else if h.now-l.contactTime > h.tuning.PeerTimeout {
-		h.stepDown(r)
+		l.contactTime = r.host.now
+	} else if r.host.now-l.contactTime > r.host.tuning.PeerTimeout {
+		r.election.stepDown()
 		return
 	}
-	if l.transferee != 0 && h.isDue(l.transferDeadline) {
+	if l.transferee != 0 && r.host.isDue(l.transferDeadline) {
 		// The caller has dropped its proposals' state, so the term cannot resume.
-		r.transferTime = h.now + transferBackoffFactor*h.tuning.PeerTimeout
-		h.restartTerm(r)
+		r.transferTime = r.host.now + transferBackoffFactor*r.host.tuning.PeerTimeout
+		r.election.restartTerm()
 		return
 	}
 	if shouldHandOver && l.transferee == 0 {
-		h.startTransfer(r, 0)
+		l.startTransfer(0)
 	}
-	if h.findFollowerToExclude(r) != nil {
-		h.markDirty(r)
+	if r.reconfiguration.findFollowerToExclude() != nil {
+		r.markDirty()
 	}
-	if h.now >= l.checkpointTime {
-		h.proposeCheckpoint(r)
+	if r.host.now >= l.checkpointTime {
+		r.checkpoint.propose()
 	}
-	if h.isDue(l.heartbeatTime) {
-		h.runHeartbeatTimer(r)
+	if r.host.isDue(l.heartbeatTime) {
+		l.runHeartbeatTimer()
 	}
 }

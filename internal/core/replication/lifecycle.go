@@ -93,7 +93,7 @@ func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *repl
 	r := h.createReplica(group.ID, id, log, start, h.origin.getDataState(record))
 	r.hasData = false
 	update := storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: log.hardState, Metadata: mustMarshal(record)}
-	h.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
+	h.lanes.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
 	return r
 }
 
@@ -105,26 +105,26 @@ func (h *Host) createEmptyReplica(group uint64, id replicaID) *replica {
 	return r
 }
 
-// closeReplica stops r and leaves its data on disk.
-func (h *Host) closeReplica(r *replica) {
+// close stops r and leaves its data on disk.
+func (r *replica) close() {
 	if r.leader != nil {
-		h.endLeadership(r)
+		r.endLeadership()
 	}
-	h.cancelIncomingSnapshot(r)
-	h.countSharedGroup(r.members, -1)
-	h.cacheSize -= r.log.cacheSize
-	h.replicas.remove(r.group)
+	r.host.snapshotReceiver.cancel(r)
+	r.host.countSharedGroup(r.members, -1)
+	r.host.cacheSize -= r.log.cacheSize
+	r.host.replicas.remove(r.group)
 	r.isClosed, r.leaderID, r.pendingApplies = true, 0, nil
-	h.reportLeadership(r)
+	r.reportLeadership()
 }
 
-// removeReplica deletes a replica whose removal is committed, and leaves a tombstone.
-func (h *Host) removeReplica(r *replica) {
-	h.logger.Debug("removing replica", "group", r.group)
-	h.closeReplica(r)
-	known := h.getRemnant(r.group)
+// remove deletes a replica whose removal is committed, and leaves a tombstone.
+func (r *replica) remove() {
+	r.host.logger.Debug("removing replica", "group", r.group)
+	r.close()
+	known := r.host.getRemnant(r.group)
 	*known = remnant{removedID: r.id, members: selectNewerMembership(known.members, r.getNewestMembership())}
-	h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
+	r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
 }
 
 // ReportDamage tells the Host that the local data of group failed a check. The replica
@@ -138,17 +138,17 @@ func (h *Host) ReportDamage(group uint64, damage error) {
 		h.logger.Error("the only replica of a group is damaged", "group", group, "error", damage)
 		return
 	}
-	h.discardReplica(r, damage)
+	r.discard(damage)
 }
 
-// discardReplica replaces r by an empty replica. Its data is deleted only once a
+// discard replaces r by an empty replica. Its data is deleted only once a
 // snapshot has arrived, so damage on every replica destroys nothing.
-func (h *Host) discardReplica(r *replica, damage error) {
+func (r *replica) discard(damage error) {
 	if r.isClosed {
 		return
 	}
-	h.closeReplica(r)
-	h.recordDamage(r.group, r.id, remnant{
+	r.close()
+	r.host.recordDamage(r.group, r.id, remnant{
 		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(),
 	})
 }

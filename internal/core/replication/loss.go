@@ -23,13 +23,14 @@ func CanCommitAlone(count, voterCount int) bool {
 	return voterCount > 0 && 2*count >= voterCount && count >= min(voterCount, 2)
 }
 
-// getDataState returns what r knows of the replica on nodeID. It is unspecified without an answer.
-func (h *Host) getDataState(r *replica, nodeID uint64) replicationpb.DataState {
-	answer := r.recovery.answers[nodeID]
+// getDataState returns what the replica knows of the replica on nodeID. It is unspecified without an answer.
+func (c *recovery) getDataState(nodeID uint64) replicationpb.DataState {
+	r := c.replica
+	answer := c.answers[nodeID]
 	switch {
-	case nodeID == h.nodeID:
+	case nodeID == r.host.nodeID:
 		return r.dataState
-	case answer == nil && h.isRemovedAndSilent(nodeID):
+	case answer == nil && r.host.peers.isRemovedAndSilent(nodeID):
 		return dataLost
 	case answer != nil && answer.DataState == replicationpb.DataState_DATA_STATE_UNSPECIFIED && answer.LastIndex <= initialEntry.Index:
 		// A node of an earlier version shows a loss only by an empty log.
@@ -39,33 +40,34 @@ func (h *Host) getDataState(r *replica, nodeID uint64) replicationpb.DataState {
 }
 
 // findQuorum returns the voters that are in one of states, or nil if they cannot have committed alone.
-func (h *Host) findQuorum(r *replica, states ...replicationpb.DataState) []uint64 {
-	voters := r.getNewestMembership().voters
-	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, h.getDataState(r, nodeID)) })
+func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
+	voters := c.replica.getNewestMembership().voters
+	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) })
 	if !CanCommitAlone(len(found), len(voters)) {
 		return nil
 	}
 	return found
 }
 
-// mayLackCommittedEntries reports whether a committed entry may be in no log that r has heard of.
-// The answers then give no floor, so r neither ends its comparison nor lowers the floor that it has.
-func (h *Host) mayLackCommittedEntries(r *replica) bool {
-	return h.origin.stored.HasConflict || h.findQuorum(r, dataLost, dataUndecided) != nil
+// mayLackCommittedEntries reports whether a committed entry may be in no log that the replica has heard of.
+// The answers then give no floor, so the replica neither ends its comparison nor lowers the floor that it has.
+func (c *recovery) mayLackCommittedEntries() bool {
+	return c.replica.host.origin.stored.HasConflict || c.findQuorum(dataLost, dataUndecided) != nil
 }
 
-// listLostVoters returns the voters whose loss has stopped the group of r, or nil.
-func (h *Host) listLostVoters(r *replica) []uint64 {
+// listLostVoters returns the voters whose loss has stopped the group of the replica, or nil.
+func (c *recovery) listLostVoters() []uint64 {
+	r := c.replica
 	if r.leaderID != 0 || r.isCaughtUp() {
 		return nil
 	}
-	return h.findQuorum(r, dataLost)
+	return c.findQuorum(dataLost)
 }
 
 // ListLostNodes returns the nodes whose loss of data has stopped group, or only this node if it has no replica.
 func (h *Host) ListLostNodes(group uint64) []uint64 {
 	if r := h.replicas.get(group); r != nil {
-		return h.listLostVoters(r)
+		return r.recovery.listLostVoters()
 	}
 	return []uint64{h.nodeID}
 }
@@ -80,13 +82,14 @@ func (r *replica) mayBeVoter() bool {
 	return r.getNewestMembership().hasVoter(r.id)
 }
 
-// markComplete records that no commit relies on data that r has lost. Its later acknowledgements wait for that write.
-func (h *Host) markComplete(r *replica) {
+// markComplete records that no commit relies on data that the replica has lost. Its later acknowledgements wait for that write.
+func (c *recovery) markComplete() {
+	r := c.replica
 	if r.dataState == dataComplete {
 		return
 	}
 	if r.dataState = dataComplete; !r.isEmpty() {
-		h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
+		r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
 	}
 }
 
@@ -104,7 +107,7 @@ func (h *Host) logStoppedGroups() {
 	var nodeIDs []uint64
 	groupCount := 0
 	for _, r := range h.replicas.values {
-		if lost := h.listLostVoters(r); lost != nil {
+		if lost := r.recovery.listLostVoters(); lost != nil {
 			nodeIDs, groupCount = append(nodeIDs, lost...), groupCount+1
 		}
 	}

@@ -9,16 +9,16 @@ import (
 )
 
 // sendRaftMessage queues a message of r for its receiver, which may be r itself.
-func (h *Host) sendRaftMessage(r *replica, message *raftpb.Message) {
+func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	to := replicaID(message.GetTo())
 	if to == r.id {
-		h.stepRaft(r, message)
+		r.raft.step(message)
 		if planted.IsActive(planted.AcknowledgeOnOneReplica) && r.leader != nil && len(r.leader.followers) > 0 && !r.leader.followers[0].peer.isLive {
-			h.stepRaft(r, &raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
+			r.raft.step(&raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
 		}
 		return
 	}
-	p := h.peers.get(to.nodeID())
+	p := r.host.peers.get(to.nodeID())
 	if p == nil || !p.isLive {
 		return
 	}
@@ -44,7 +44,7 @@ func (h *Host) sendRaftMessage(r *replica, message *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		encoded.Commit = r.hardState.GetCommit()
 	}
-	outbox := h.reserveOutbox(p, dataSize)
+	outbox := r.host.peers.reserveOutbox(p, dataSize)
 	outbox.RaftMessages = append(outbox.RaftMessages, encoded)
 }
 
@@ -78,11 +78,11 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 	isAccepted := true
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		isAccepted = h.checkLeaderMessage(r, m)
+		isAccepted = r.checkLeaderMessage(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		isAccepted = h.checkFollowerResponse(r, m)
+		isAccepted = r.checkFollowerResponse(m)
 	case raftpb.MsgPreVote:
-		isAccepted = h.checkPreVote(r, p) && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
+		isAccepted = r.election.checkPreVote(p) && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
 	case raftpb.MsgVote:
 		isAccepted = m.Term > r.recovery.termFloor && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
 	case raftpb.MsgTimeoutNow:
@@ -92,7 +92,7 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 		isAccepted = false
 	}
 	if isAccepted {
-		h.stepRaft(r, decodeRaftMessage(m))
+		r.raft.step(decodeRaftMessage(m))
 	}
 }
 
@@ -102,42 +102,42 @@ func (h *Host) findReceiver(p *peer, group uint64, id replicaID, isRequest bool)
 	r := h.replicas.get(group)
 	if isRequest && id.nodeID() == h.nodeID && id > h.remnants[group].getRemovedID() && (r == nil || id > r.id) {
 		if r != nil {
-			h.removeReplica(r)
+			r.remove()
 		}
 		r = h.createEmptyReplica(group, id)
 	}
 	if r == nil || r.id != id {
 		if r != nil && isRequest && id < r.id {
 			// After a reset, replicas on disks that have returned may have a leader, and then send no probes.
-			h.sendProbeReply(p, h.describeGroup(group))
+			h.peers.sendProbeReply(p, h.describeGroup(group))
 		}
 		return nil
 	}
 	if r.recovery.isComparing {
-		h.addProbeHint(r, p.nodeID)
+		r.recovery.addProbeHint(p.nodeID)
 		return nil
 	}
 	return r
 }
 
 // checkLeaderMessage reports whether r may step an append or a heartbeat.
-func (h *Host) checkLeaderMessage(r *replica, m *replicationpb.RaftMessage) bool {
+func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	if m.Term < r.hardState.GetTerm() {
 		return true
 	}
-	r.leaderTime = h.now
+	r.leaderTime = r.host.now
 	r.replicatedIndex = m.ReplicatedIndex
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		return len(m.Entries) == 0 || h.cacheSize < h.tuning.MaxBacklogSize || !h.lanes.isWriting()
+		return len(m.Entries) == 0 || r.host.cacheSize < r.host.tuning.MaxBacklogSize || !r.host.lanes.isWriting()
 	}
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.
 	if m.Commit > r.hardState.GetCommit() && r.log.findTerm(m.Commit) != m.LogTerm {
-		h.sendRaftMessage(r, &raftpb.Message{
+		r.sendRaftMessage(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), To: &m.From, Term: &m.Term, Index: new(m.Commit), Reject: new(true),
 		})
 		m.Commit = 0
 	}
-	h.truncateIdleLog(r)
+	r.truncateIdleLog()
 	return true
 }

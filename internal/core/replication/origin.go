@@ -48,6 +48,7 @@ type nodeRecord struct {
 // return it in every envelope. An initial node's directory is original once all other initial
 // nodes, or one that is original itself, have returned its ID. It is not if any node returns another.
 type diskOrigin struct {
+	host *Host
 	// stored is durable, and next includes the later changes. Only stored has any effect.
 	stored, next nodeRecord
 	isChanged    bool
@@ -172,13 +173,13 @@ func (o *diskOrigin) takeChange() *nodeRecord {
 	return &record
 }
 
-func (h *Host) receiveOrigin(p *peer, envelope *replicationpb.Envelope) {
-	h.origin.rememberPeer(p.nodeID, envelope)
-	if h.origin.recordConfirmation(p.nodeID, envelope); h.origin.next.Origin == originUndecided && len(h.origin.unconfirmedNodes) == 0 {
-		h.scheduleScan(h.origin.decisionTime)
+func (o *diskOrigin) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
+	o.rememberPeer(p.nodeID, envelope)
+	if o.recordConfirmation(p.nodeID, envelope); o.next.Origin == originUndecided && len(o.unconfirmedNodes) == 0 {
+		o.host.scheduleScan(o.decisionTime)
 	}
 	if p.diskOrigin == originUndecided && envelope.DiskOrigin != originUndecided {
-		h.repeatProbes()
+		o.host.repeatProbes()
 	}
 	p.diskOrigin = envelope.DiskOrigin
 }
@@ -186,53 +187,52 @@ func (h *Host) receiveOrigin(p *peer, envelope *replicationpb.Envelope) {
 // repeatProbes renews the answers that said that a disk was undecided.
 func (h *Host) repeatProbes() {
 	for _, r := range h.replicas.values {
-		r.probeTime, r.probeCount = h.scheduleScan(h.now), 0
+		r.recovery.probeTime, r.recovery.probeCount = h.scheduleScan(h.now), 0
 	}
 }
 
-func (h *Host) runOriginTimers() {
-	o := &h.origin
+func (o *diskOrigin) runTimers() {
 	o.unknownNodes = slices.DeleteFunc(o.unknownNodes, func(nodeID uint64) bool {
-		return o.next.PeerDiskIDs[nodeID] != 0 || slices.Contains(h.removedNodes, nodeID)
+		return o.next.PeerDiskIDs[nodeID] != 0 || slices.Contains(o.host.peers.removedNodes, nodeID)
 	})
 	for _, nodeID := range o.unknownNodes {
-		h.watchPeer(nodeID)
+		o.host.peers.watchPeer(nodeID)
 	}
 	switch {
 	case o.next.Origin == originUndecided && len(o.unconfirmedNodes) > 0:
 		for _, nodeID := range o.unconfirmedNodes {
-			h.watchPeer(nodeID)
+			o.host.peers.watchPeer(nodeID)
 		}
-	case o.next.Origin == originUndecided && h.isDue(o.decisionTime):
+	case o.next.Origin == originUndecided && o.host.isDue(o.decisionTime):
 		o.next.Origin, o.isChanged = originOriginal, true
-	case o.next.HasConflict && o.conflictingNode == 0 && h.isDue(o.decisionTime):
+	case o.next.HasConflict && o.conflictingNode == 0 && o.host.isDue(o.decisionTime):
 		o.next.HasConflict, o.isChanged = false, true
 	}
 }
 
-func (h *Host) completeNodeRecord(record *nodeRecord) error {
-	previous := h.origin.stored
-	if h.origin.stored = *record; record.HasConflict && h.origin.conflictingNode != 0 {
+func (o *diskOrigin) completeWrite(record *nodeRecord) error {
+	previous := o.stored
+	if o.stored = *record; record.HasConflict && o.conflictingNode != 0 {
 		return fmt.Errorf("%w: node %d knows node %d with an earlier data directory. Start the initial nodes on their earlier directories, or on empty ones if those are lost. "+
-			"To keep the new cluster instead, stop node %[2]d and the other nodes that had joined the earlier one", ErrSecondCluster, h.origin.conflictingNode, h.nodeID)
+			"To keep the new cluster instead, stop node %[2]d and the other nodes that had joined the earlier one", ErrSecondCluster, o.conflictingNode, o.host.nodeID)
 	}
-	for _, p := range h.peers.values {
+	for _, p := range o.host.peers.values {
 		if p.isReceiving {
-			h.reserveOutbox(p, 0)
+			o.host.peers.reserveOutbox(p, 0)
 		}
 	}
 	if record.Origin == previous.Origin {
 		return nil
 	}
-	if record.Origin == originAdded && len(h.origin.initialNodes) > 0 {
-		h.logger.Warn("the data directory lacks the data that this node has held; it is refilled where other nodes are certain to have all of it")
+	if record.Origin == originAdded && len(o.initialNodes) > 0 {
+		o.host.logger.Warn("the data directory lacks the data that this node has held; it is refilled where other nodes are certain to have all of it")
 	}
-	for _, r := range h.replicas.values {
+	for _, r := range o.host.replicas.values {
 		if r.dataState == dataUndecided {
-			r.dataState = h.origin.getInitialDataState()
+			r.dataState = o.getInitialDataState()
 		}
 	}
-	h.repeatProbes()
+	o.host.repeatProbes()
 	return nil
 }
 

@@ -28,7 +28,7 @@ type peer struct {
 	isLive      bool
 	receiveTime time.Duration
 	holdTime    time.Duration
-	// contactTime is the last time at which the peer was live or not watched. silentNodes is its own Host.silentNodes.
+	// contactTime is the last time at which the peer was live or not watched. silentNodes is its own peerTable.silentNodes.
 	contactTime time.Duration
 	silentNodes []uint64
 
@@ -47,25 +47,39 @@ type peer struct {
 	sendTime     time.Duration
 }
 
-func (h *Host) getPeer(nodeID uint64) *peer {
-	p := h.peers.get(nodeID)
+// peerTable holds the other nodes, and sends them envelopes and pings.
+type peerTable struct {
+	host *Host
+	orderedMap[*peer]
+	hasOutbox bool
+	pingTime  time.Duration
+	// silentNodes lists the peers that have been out of contact for Tuning.ExclusionDelay.
+	silentNodes []uint64
+	// removedNodes lists the nodes that an operator has removed from the cluster.
+	removedNodes []uint64
+}
+
+func (t *peerTable) getPeer(nodeID uint64) *peer {
+	p := t.get(nodeID)
 	if p == nil {
-		p = &peer{nodeID: nodeID, contactTime: h.now}
-		h.peers.insert(nodeID, p)
+		p = &peer{nodeID: nodeID, contactTime: t.host.now}
+		t.insert(nodeID, p)
 	}
 	return p
 }
 
-func (h *Host) isWatching(p *peer) bool { return p.sharedGroupCount > 0 || h.now < p.watchTime }
+func (t *peerTable) isWatching(p *peer) bool {
+	return p.sharedGroupCount > 0 || t.host.now < p.watchTime
+}
 
 // watchPeer starts or prolongs the pings to a node.
-func (h *Host) watchPeer(nodeID uint64) *peer {
-	p := h.getPeer(nodeID)
-	if !h.isWatching(p) {
-		h.reserveOutbox(p, 0)
-		h.scheduleScan(h.now)
+func (t *peerTable) watchPeer(nodeID uint64) *peer {
+	p := t.getPeer(nodeID)
+	if !t.isWatching(p) {
+		t.reserveOutbox(p, 0)
+		t.host.scheduleScan(t.host.now)
 	}
-	p.watchTime = h.now + watchDuration
+	p.watchTime = t.host.now + watchDuration
 	return p
 }
 
@@ -88,34 +102,34 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 	h.logger.Debug("peer liveness changed", "peer", p.nodeID, "is_live", isLive)
 	for _, r := range h.replicas.values {
 		if r.leader != nil {
-			h.resetFollower(r, p.nodeID)
+			r.leader.resetFollower(p.nodeID)
 		} else if r.leaderID.nodeID() == p.nodeID && !isLive {
-			h.forgetLeader(r)
+			r.election.forgetLeader()
 		} else if r.leaderID == 0 && isLive {
-			r.probeTime = h.scheduleScan(h.now)
-			r.probeCount = 0
+			r.recovery.probeTime = h.scheduleScan(h.now)
+			r.recovery.probeCount = 0
 		}
 	}
 }
 
 // alignWithPings returns the time of the first pings after deadline. Work that is due then shares their envelopes.
-func (h *Host) alignWithPings(deadline time.Duration) time.Duration {
-	return deadline.Truncate(h.tuning.PingInterval) + h.tuning.PingInterval
+func (t *peerTable) alignWithPings(deadline time.Duration) time.Duration {
+	return deadline.Truncate(t.host.tuning.PingInterval) + t.host.tuning.PingInterval
 }
 
-func (h *Host) runPeerTimers() {
-	isPingDue := h.isDue(h.pingTime)
+func (t *peerTable) runTimers() {
+	isPingDue := t.host.isDue(t.pingTime)
 	if isPingDue {
-		h.pingTime = h.scheduleScan(h.alignWithPings(h.now))
+		t.pingTime = t.host.scheduleScan(t.alignWithPings(t.host.now))
 	}
-	for _, p := range h.peers.values {
-		if p.isReceiving && h.isDue(p.receiveTime+h.tuning.PeerTimeout) {
+	for _, p := range t.values {
+		if p.isReceiving && t.host.isDue(p.receiveTime+t.host.tuning.PeerTimeout) {
 			p.isReceiving = false
-			h.setPeerLive(p, false)
+			t.host.setPeerLive(p, false)
 		}
-		isSilent := p.sendSequence == 0 || h.now-p.sendTime >= h.tuning.PingInterval/4
-		if isPingDue && isSilent && (h.isWatching(p) || h.now < p.watchedTime) {
-			h.reserveOutbox(p, 0)
+		isSilent := p.sendSequence == 0 || t.host.now-p.sendTime >= t.host.tuning.PingInterval/4
+		if isPingDue && isSilent && (t.isWatching(p) || t.host.now < p.watchedTime) {
+			t.reserveOutbox(p, 0)
 		}
 	}
 }
@@ -133,11 +147,11 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	if from == 0 || from > MaxNodeID || from == h.nodeID {
 		return fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
-	p := h.getPeer(from)
+	p := h.peers.getPeer(from)
 	if !h.origin.checkPeer(from, envelope) {
 		return nil
 	}
-	h.receiveHeader(p, envelope)
+	h.peers.receiveHeader(p, envelope)
 	for _, probe := range envelope.Probes {
 		h.receiveProbe(p, probe)
 	}
@@ -151,10 +165,10 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		h.receiveDigest(p, digest)
 	}
 	for _, chunk := range envelope.SnapshotChunks {
-		h.receiveSnapshotChunk(p, chunk)
+		h.snapshotReceiver.receiveChunk(p, chunk)
 	}
 	for _, ack := range envelope.SnapshotAcks {
-		h.receiveSnapshotAck(ack)
+		h.snapshotSender.receiveAck(ack)
 	}
 	for _, control := range envelope.Controls {
 		h.output.Controls = append(h.output.Controls, Control{From: from, Data: control})
@@ -162,27 +176,27 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	return nil
 }
 
-func (h *Host) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
+func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	isRestart := envelope.Incarnation != p.incarnation
 	if envelope.Sequence == 0 || (!isRestart && envelope.Sequence <= p.sequence) {
 		return
 	}
 	if isRestart {
-		h.setPeerLive(p, false)
+		t.host.setPeerLive(p, false)
 		p.incarnation, p.holdTime = envelope.Incarnation, 0
 	}
-	if (isRestart || !p.isReceiving) && (envelope.IsWatching || h.isWatching(p)) {
+	if (isRestart || !p.isReceiving) && (envelope.IsWatching || t.isWatching(p)) {
 		// The peer counts this node as live only once it knows that it is heard.
-		h.reserveOutbox(p, 0)
+		t.reserveOutbox(p, 0)
 	}
-	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, h.now
-	h.receiveOrigin(p, envelope)
+	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, t.host.now
+	t.host.origin.receiveHeader(p, envelope)
 	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership = envelope.AvoidsLeadership
 	if envelope.IsWatching {
-		p.watchedTime = h.now + 2*h.tuning.PeerTimeout
+		p.watchedTime = t.host.now + 2*t.host.tuning.PeerTimeout
 	}
-	h.setPeerLive(p, envelope.IsReceiving && h.now >= p.holdTime)
+	t.host.setPeerLive(p, envelope.IsReceiving && t.host.now >= p.holdTime)
 }
 
 // SendControl sends data to another node, where it appears in Output.Controls. It may be lost.
@@ -190,49 +204,49 @@ func (h *Host) SendControl(to uint64, data []byte) {
 	if to == h.nodeID {
 		h.output.Controls = append(h.output.Controls, Control{From: to, Data: data})
 	} else {
-		outbox := h.reserveOutbox(h.getPeer(to), len(data))
+		outbox := h.peers.reserveOutbox(h.peers.getPeer(to), len(data))
 		outbox.Controls = append(outbox.Controls, data)
 	}
 }
 
 // reserveOutbox returns the envelope to which a message with dataSize bytes of data may be added.
-func (h *Host) reserveOutbox(p *peer, dataSize int) *replicationpb.Envelope {
+func (t *peerTable) reserveOutbox(p *peer, dataSize int) *replicationpb.Envelope {
 	if p.outbox != nil && p.outboxSize+dataSize > maxEnvelopeSize {
-		h.sealEnvelope(p)
+		t.sealEnvelope(p)
 	}
 	if p.outbox == nil {
-		p.outbox, h.hasOutbox = &replicationpb.Envelope{Version: formatVersion}, true
+		p.outbox, t.hasOutbox = &replicationpb.Envelope{Version: formatVersion}, true
 	}
 	p.outboxSize += dataSize + messageOverhead
 	return p.outbox
 }
 
-func (h *Host) sealEnvelopes() {
-	if !h.hasOutbox {
+func (t *peerTable) sealEnvelopes() {
+	if !t.hasOutbox {
 		return
 	}
-	h.hasOutbox = false
-	for _, p := range h.peers.values {
+	t.hasOutbox = false
+	for _, p := range t.values {
 		if p.outbox != nil {
-			h.sealEnvelope(p)
+			t.sealEnvelope(p)
 		}
 	}
 }
 
-func (h *Host) sealEnvelope(p *peer) {
+func (t *peerTable) sealEnvelope(p *peer) {
 	p.sendSequence++
 	envelope := p.outbox
-	envelope.Incarnation = h.incarnation
+	envelope.Incarnation = t.host.incarnation
 	envelope.Sequence = p.sendSequence
-	h.origin.fillHeader(p.nodeID, envelope)
-	envelope.SilentNodes = h.silentNodes
+	t.host.origin.fillHeader(p.nodeID, envelope)
+	envelope.SilentNodes = t.silentNodes
 	envelope.IsReceiving = p.isReceiving
-	envelope.IsWatching = h.isWatching(p)
-	envelope.AvoidsLeadership = h.avoidsLeadership
+	envelope.IsWatching = t.isWatching(p)
+	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	// Only nodes of the first release read it, to choose whom to hand over to.
-	envelope.DiskDelayMs = uint32(h.measureDiskDelay().Milliseconds())
-	h.output.Envelopes = append(h.output.Envelopes, Envelope{To: p.nodeID, Data: encodeEnvelope(envelope)})
-	p.outbox, p.outboxSize, p.sendTime = nil, 0, h.now
+	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())
+	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: encodeEnvelope(envelope)})
+	p.outbox, p.outboxSize, p.sendTime = nil, 0, t.host.now
 }
 
 func encodeEnvelope(envelope *replicationpb.Envelope) []byte {

@@ -25,19 +25,19 @@ type pendingRead struct {
 func (h *Host) ReadIndex(group, requestID uint64) error {
 	r, err := h.findReadyLeader("read", group)
 	if err == nil {
-		h.queueRead(r, pendingRead{requestID: requestID})
+		r.leader.queueRead(pendingRead{requestID: requestID})
 	}
 	return err
 }
 
-func (h *Host) queueRead(r *replica, read pendingRead) {
-	r.leader.reads = append(r.leader.reads, read)
-	h.expectResponses(r)
-	h.markDirty(r)
+func (l *leaderState) queueRead(read pendingRead) {
+	l.reads = append(l.reads, read)
+	l.expectResponses()
+	l.replica.markDirty()
 }
 
-func (h *Host) startReads(r *replica) {
-	l := r.leader
+func (l *leaderState) startReads() {
+	r := l.replica
 	if len(l.reads) == 0 || l.reads[len(l.reads)-1].batch != 0 || r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
@@ -59,25 +59,27 @@ func (l *leaderState) confirmReads(states []raft.ReadState) {
 	}
 }
 
-func (h *Host) finishReads(r *replica) {
-	r.leader.reads = slices.DeleteFunc(r.leader.reads, func(read pendingRead) bool {
+func (l *leaderState) finishReads() {
+	r := l.replica
+	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool {
 		if read.index == 0 || read.index > r.applied.Index {
 			return false
 		}
 		if read.probe != nil {
-			h.confirmLearner(r, read.probe)
+			r.recovery.confirmLearner(read.probe)
 		} else {
-			h.output.Reads = append(h.output.Reads, ReadResult{Group: r.group, RequestID: read.requestID})
+			r.host.output.Reads = append(r.host.output.Reads, ReadResult{Group: r.group, RequestID: read.requestID})
 		}
 		return true
 	})
 }
 
-func (h *Host) failReads(r *replica) {
-	for _, read := range r.leader.reads {
+func (l *leaderState) failReads() {
+	r := l.replica
+	for _, read := range l.reads {
 		if read.probe == nil {
-			err := fmt.Errorf("read in group %d on node %d: term %d has ended: %w", r.group, h.nodeID, r.leader.term, ErrNotLeader)
-			h.output.Reads = append(h.output.Reads, ReadResult{Group: r.group, RequestID: read.requestID, Err: err})
+			err := fmt.Errorf("read in group %d on node %d: term %d has ended: %w", r.group, r.host.nodeID, l.term, ErrNotLeader)
+			r.host.output.Reads = append(r.host.output.Reads, ReadResult{Group: r.group, RequestID: read.requestID, Err: err})
 		}
 	}
 }

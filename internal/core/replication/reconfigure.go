@@ -6,62 +6,71 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// reconfiguration moves the membership of a replica's group towards its target.
+type reconfiguration struct {
+	replica *replica
+	// target lists the nodes that should hold the group, or is nil.
+	target          []uint64
+	shouldReconcile bool
+}
+
 // SetTarget names the nodes that should hold group. A replica without a leader
 // probes them. If shouldReconcile, a leader changes the membership, one replica at
 // a time, until it matches.
 func (h *Host) SetTarget(group uint64, nodeIDs []uint64, shouldReconcile bool) {
-	if r := h.replicas.get(group); r != nil && (!slices.Equal(r.target, nodeIDs) || r.shouldReconcile != shouldReconcile) {
-		r.target, r.shouldReconcile = nodeIDs, shouldReconcile
-		h.markDirty(r)
+	if r := h.replicas.get(group); r != nil && (!slices.Equal(r.reconfiguration.target, nodeIDs) || r.reconfiguration.shouldReconcile != shouldReconcile) {
+		r.reconfiguration.target, r.reconfiguration.shouldReconcile = nodeIDs, shouldReconcile
+		r.markDirty()
 	}
 }
 
 // reconcileMembers proposes the next step from the membership towards the target.
 // A voter leaves only once its replacement has caught up.
-func (h *Host) reconcileMembers(r *replica) {
+func (c *reconfiguration) reconcileMembers() {
+	r := c.replica
 	l := r.leader
 	switch {
 	case !l.isReady || r.applied.Index < l.changeIndex:
 		return
 	case r.isJoint():
 		// The empty change ends the joint configuration.
-		h.proposeChange(r, &raftpb.ConfChangeV2{})
+		c.proposeChange(&raftpb.ConfChangeV2{})
 		return
-	case h.excludeSilentFollower(r) || h.readmitLearner(r) || !r.shouldReconcile:
+	case c.excludeSilentFollower() || c.readmitLearner() || !c.shouldReconcile:
 		return
 	}
 	var surplusVoter, readyLearner *follower
 	isComplete := true
 	for _, f := range l.followers {
-		isTarget := slices.Contains(r.target, f.peer.nodeID)
+		isTarget := slices.Contains(c.target, f.peer.nodeID)
 		switch {
 		case !isTarget && !f.isVoter:
-			h.proposeLearnerChange(r, raftpb.ConfChangeRemoveNode, f.id)
+			c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
 			return
 		case !isTarget && (surplusVoter == nil || !f.isResponsive):
 			surplusVoter = f
-		case h.canPromote(r, f):
+		case c.canPromote(f):
 			readyLearner = f
 		}
 		isComplete = isComplete && f.isVoter
 	}
-	for _, nodeID := range r.target {
-		if nodeID == h.nodeID || l.findFollower(nodeID) != nil {
+	for _, nodeID := range c.target {
+		if nodeID == r.host.nodeID || l.findFollower(nodeID) != nil {
 			continue
 		}
-		if isComplete = false; h.watchPeer(nodeID).isLive {
-			h.proposeLearnerChange(r, raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
+		if isComplete = false; r.host.peers.watchPeer(nodeID).isLive {
+			c.proposeLearnerChange(raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.log.last.Index+1, nodeID))
 			return
 		}
 	}
 	switch {
-	case surplusVoter != nil && len(r.members.voters) > len(r.target) && r.canRemove(surplusVoter):
-		h.proposeVoterChange(r, nil, surplusVoter)
+	case surplusVoter != nil && len(r.members.voters) > len(c.target) && r.canRemove(surplusVoter):
+		c.proposeVoterChange(nil, surplusVoter)
 	case readyLearner != nil:
-		h.proposeVoterChange(r, readyLearner, surplusVoter)
-	case isComplete && !slices.Contains(r.target, h.nodeID):
+		c.proposeVoterChange(readyLearner, surplusVoter)
+	case isComplete && !slices.Contains(c.target, r.host.nodeID):
 		// A leader never proposes its own demotion; its successor does.
-		_ = slices.ContainsFunc(r.target, func(nodeID uint64) bool { return h.startTransfer(r, nodeID) })
+		_ = slices.ContainsFunc(c.target, func(nodeID uint64) bool { return r.leader.startTransfer(nodeID) })
 	}
 }
 
@@ -81,8 +90,8 @@ func buildChange(changeType raftpb.ConfChangeType, id replicaID) *raftpb.ConfCha
 }
 
 // proposeLearnerChange adds or removes a learner, which no majority depends on.
-func (h *Host) proposeLearnerChange(r *replica, changeType raftpb.ConfChangeType, id replicaID) {
-	h.proposeChange(r, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{buildChange(changeType, id)}})
+func (c *reconfiguration) proposeLearnerChange(changeType raftpb.ConfChangeType, id replicaID) {
+	c.proposeChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{buildChange(changeType, id)}})
 }
 
 // proposeVoterChange enters a joint configuration, in which commits and elections need a
@@ -91,7 +100,7 @@ func (h *Host) proposeLearnerChange(r *replica, changeType raftpb.ConfChangeType
 // Recovery needs a committed entry on a majority of replicas that know themselves to be
 // voters. A change of one voter in one step, though safe in plain Raft, breaks that: the
 // entry may be on a demoted replica, or on a promoted one that has not seen the commit.
-func (h *Host) proposeVoterChange(r *replica, promoted, demoted *follower) {
+func (c *reconfiguration) proposeVoterChange(promoted, demoted *follower) {
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
 	if promoted != nil {
 		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddNode, promoted.id))
@@ -101,29 +110,31 @@ func (h *Host) proposeVoterChange(r *replica, promoted, demoted *follower) {
 		// entry commits, it can be elected by voters that have not applied its demotion.
 		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddLearnerNode, demoted.id))
 	}
-	h.proposeChange(r, change)
+	c.proposeChange(change)
 }
 
 // proposeChange must directly follow the processing of Raft's output, so that r.log.last is exact.
-func (h *Host) proposeChange(r *replica, change *raftpb.ConfChangeV2) {
+func (c *reconfiguration) proposeChange(change *raftpb.ConfChangeV2) {
+	r := c.replica
 	if r.raft.ProposeConfChange(change) == nil {
 		r.leader.changeIndex = r.log.last.Index + 1
-		h.expectResponses(r)
-		h.markDirty(r)
+		r.leader.expectResponses()
+		r.markDirty()
 	}
 }
 
-// applyMembershipChange applies a committed change and returns the new configuration.
-func (h *Host) applyMembershipChange(r *replica, entry *raftpb.Entry) *raftpb.ConfState {
+// applyChange applies a committed change and returns the new configuration.
+func (c *reconfiguration) applyChange(entry *raftpb.Entry) *raftpb.ConfState {
+	r := c.replica
 	state := r.raft.ApplyConfChange(decodeMembershipChange(entry))
 	r.log.confState = state
-	h.setMembers(r, makeMembership(getEntryID(entry), state))
+	r.setMembers(makeMembership(getEntryID(entry), state))
 	if r.leader != nil {
-		h.counters.MembershipChangeCount++
-		h.updateFollowers(r)
+		r.host.counters.MembershipChangeCount++
+		r.leader.updateFollowers()
 		r.persistExclusion()
-		h.stepLocal(r, raftpb.MsgBeat)
-		h.expectResponses(r)
+		r.raft.sendHeartbeats()
+		r.leader.expectResponses()
 	}
 	return state
 }

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
@@ -30,6 +27,11 @@ import (
 // A replica that has never been a voter has nothing to forget, so the word of a
 // confirmed leader is enough for it. That lets a learner replace a dead voter.
 type recovery struct {
+	replica *replica
+	// Without a leader, the replica probes at probeTime.
+	probeTime  time.Duration
+	probeCount int
+
 	isComparing bool
 	nonce       uint64
 	startTime   time.Duration
@@ -70,53 +72,56 @@ func (r *replica) listRequiredNodes() []uint64 {
 	return listNodes(members)
 }
 
-// listAwaitedNodes returns the nodes whose answers r still needs.
-func (h *Host) listAwaitedNodes(r *replica) []uint64 {
+// listAwaitedNodes returns the nodes whose answers the replica still needs.
+func (c *recovery) listAwaitedNodes() []uint64 {
+	r := c.replica
 	nodeIDs := r.listRequiredNodes()
-	if slices.ContainsFunc(nodeIDs, h.isRemovedAndSilent) {
+	if slices.ContainsFunc(nodeIDs, r.host.peers.isRemovedAndSilent) {
 		// The removed node may have been the last one to know that the group has moved.
-		nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, r.target...))))
+		nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, r.reconfiguration.target...))))
 	}
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
-		return nodeID == h.nodeID || r.recovery.answers[nodeID] != nil || h.isRemovedAndSilent(nodeID) ||
-			(planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(h.silentNodes, nodeID))
+		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
+			(planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(r.host.peers.silentNodes, nodeID))
 	})
 }
 
 // SetRemovedNodes names the nodes that have left the cluster for good. The targets of the same map must be set with it.
-func (h *Host) SetRemovedNodes(nodeIDs []uint64) { h.removedNodes = nodeIDs }
+func (h *Host) SetRemovedNodes(nodeIDs []uint64) { h.peers.removedNodes = nodeIDs }
 
 // isRemovedAndSilent leaves a removed node that still runs the time to answer.
-func (h *Host) isRemovedAndSilent(nodeID uint64) bool {
-	if nodeID == h.nodeID || h.now < h.tuning.PeerTimeout || !slices.Contains(h.removedNodes, nodeID) {
+func (t *peerTable) isRemovedAndSilent(nodeID uint64) bool {
+	if nodeID == t.host.nodeID || t.host.now < t.host.tuning.PeerTimeout || !slices.Contains(t.removedNodes, nodeID) {
 		return false
 	}
-	p := h.peers.get(nodeID)
+	p := t.get(nodeID)
 	return p == nil || !p.isLive
 }
 
-func (h *Host) addProbeHint(r *replica, nodeID uint64) {
-	if !slices.Contains(r.recovery.hints, nodeID) {
-		r.recovery.hints = append(r.recovery.hints, nodeID)
-		r.probeTime = h.scheduleScan(h.now)
+func (c *recovery) addProbeHint(nodeID uint64) {
+	r := c.replica
+	if !slices.Contains(c.hints, nodeID) {
+		c.hints = append(c.hints, nodeID)
+		c.probeTime = r.host.scheduleScan(r.host.now)
 	}
 }
 
 // sendProbes asks every node that may know the group. Besides recovery, this is
 // how a replica without a leader finds one, or learns that it was removed.
-func (h *Host) sendProbes(r *replica) {
-	nodeIDs := slices.Concat(r.listRequiredNodes(), r.recovery.hints, r.target)
+func (c *recovery) sendProbes() {
+	r := c.replica
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
-	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: r.recovery.nonce, IsComparing: r.recovery.isComparing}
+	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
-		if nodeID != h.nodeID && h.watchPeer(nodeID).isLive {
-			outbox := h.reserveOutbox(h.getPeer(nodeID), 0)
+		if nodeID != r.host.nodeID && r.host.peers.watchPeer(nodeID).isLive {
+			outbox := r.host.peers.reserveOutbox(r.host.peers.getPeer(nodeID), 0)
 			outbox.Probes = append(outbox.Probes, probe)
 		}
 	}
-	r.probeTime = h.scheduleScan(h.now + 2*h.tuning.HeartbeatInterval<<min(r.probeCount, 3))
-	r.probeCount++
-	h.evaluateAnswers(r)
+	c.probeTime = r.host.scheduleScan(r.host.now + 2*r.host.tuning.HeartbeatInterval<<min(c.probeCount, 3))
+	c.probeCount++
+	c.evaluateAnswers()
 }
 
 // describeGroup returns what this node knows of group, with or without a replica.
@@ -144,8 +149,8 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 	return reply
 }
 
-func (h *Host) sendProbeReply(p *peer, reply *replicationpb.ProbeReply) {
-	outbox := h.reserveOutbox(p, messageOverhead)
+func (t *peerTable) sendProbeReply(p *peer, reply *replicationpb.ProbeReply) {
+	outbox := t.reserveOutbox(p, messageOverhead)
 	outbox.ProbeReplies = append(outbox.ProbeReplies, reply)
 }
 
@@ -156,15 +161,15 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	}
 	r := h.replicas.get(probe.Group)
 	if r != nil {
-		h.processReplica(r)
+		r.process()
 	}
 	reply := h.describeGroup(probe.Group)
 	reply.Nonce = probe.Nonce
-	h.sendProbeReply(p, reply)
+	h.peers.sendProbeReply(p, reply)
 	if r == nil || r.isClosed {
 		return
 	}
-	h.handleLeaderlessPeer(r, p)
+	r.election.handleLeaderlessPeer(p)
 	if r.leader == nil || !probe.IsComparing {
 		return
 	}
@@ -172,18 +177,19 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 		f.isResponsive = false
 	}
 	if r.leader.isReady && r.members.hasLearner(id) {
-		h.queueRead(r, pendingRead{probe: probe})
+		r.leader.queueRead(pendingRead{probe: probe})
 	}
 }
 
-// confirmLearner answers a probe after a majority has confirmed r's leadership.
-func (h *Host) confirmLearner(r *replica, probe *replicationpb.Probe) {
+// confirmLearner answers a probe after a majority has confirmed the replica's leadership.
+func (c *recovery) confirmLearner(probe *replicationpb.Probe) {
+	r := c.replica
 	id := replicaID(probe.ReplicaId)
-	reply := h.describeGroup(r.group)
+	reply := r.host.describeGroup(r.group)
 	reply.Nonce = probe.Nonce
-	reply.IsLearnerConfirmed = r.members.hasLearner(id) && slices.Contains(r.target, id.nodeID()) &&
+	reply.IsLearnerConfirmed = r.members.hasLearner(id) && slices.Contains(r.reconfiguration.target, id.nodeID()) &&
 		!slices.Contains(reply.PendingMembers, probe.ReplicaId)
-	h.sendProbeReply(h.getPeer(id.nodeID()), reply)
+	r.host.peers.sendProbeReply(r.host.peers.getPeer(id.nodeID()), reply)
 }
 
 func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
@@ -196,13 +202,13 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	previous := r.getNewestMembership()
 	r.recovery.newest = selectNewerMembership(previous, members)
 	if members.hasRemoved(r.id) {
-		h.removeReplica(r)
+		r.remove()
 		return
 	}
 	if !slices.Equal(previous.listReplicas(), r.recovery.newest.listReplicas()) {
-		r.probeTime = h.scheduleScan(h.now)
+		r.recovery.probeTime = h.scheduleScan(h.now)
 	}
-	h.learnCommit(r, members.entry)
+	r.recovery.learnCommit(members.entry)
 	if reply.Nonce != r.recovery.nonce || r.isClosed || r.isCaughtUp() {
 		return
 	}
@@ -211,64 +217,61 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	}
 	r.recovery.answers[p.nodeID] = reply
 	if (reply.IsLearnerConfirmed || reply.IsReset) && r.recovery.isComparing {
-		h.markComplete(r)
-		h.endComparison(r)
+		r.recovery.markComplete()
+		r.recovery.endComparison()
 	}
-	h.evaluateAnswers(r)
+	r.recovery.evaluateAnswers()
 }
 
 // learnCommit advances the commit index of a replica without a leader. Otherwise
 // it could wait for the vote of a replica whose removal is already committed.
-func (h *Host) learnCommit(r *replica, committed storage.EntryID) {
-	h.processReplica(r)
+func (c *recovery) learnCommit(committed storage.EntryID) {
+	r := c.replica
+	r.process()
 	if r.isClosed || r.leaderID != 0 || committed.Index <= r.hardState.GetCommit() || r.log.findTerm(committed.Index) != committed.Term {
 		return
 	}
-	// Raft has no other way to accept a commit index than a heartbeat.
-	h.stepRaft(r, &raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(r.hardState.GetTerm()), Commit: &committed.Index,
-	})
-	h.stepLocal(r, raftpb.MsgForgetLeader)
+	r.raft.advanceCommit(committed.Index)
 }
 
-func (h *Host) evaluateAnswers(r *replica) {
-	if r.isCaughtUp() || r.reset != nil || h.mayLackCommittedEntries(r) {
+func (c *recovery) evaluateAnswers() {
+	r := c.replica
+	if r.isCaughtUp() || r.reset != nil || c.mayLackCommittedEntries() {
 		return
 	}
-	h.updateLogFloor(r)
-	if r.recovery.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(h.listAwaitedNodes(r)) == 0 {
+	c.updateLogFloor()
+	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 {
 		if !r.mayBeVoter() {
-			h.markComplete(r)
+			c.markComplete()
 		}
-		h.endComparison(r)
+		c.endComparison()
 	}
-	h.markDirty(r)
+	r.markDirty()
 }
 
 // updateLogFloor follows the latest answers, downwards too: the most complete log
 // may have ended in entries that were never committed and no longer exist.
-func (h *Host) updateLogFloor(r *replica) {
-	c := &r.recovery
+func (c *recovery) updateLogFloor() {
 	c.logFloor = c.newest.entry
-	for _, nodeID := range r.listRequiredNodes() {
+	for _, nodeID := range c.replica.listRequiredNodes() {
 		c.logFloor = selectMoreComplete(c.logFloor, storage.EntryID{Index: c.answers[nodeID].GetLastIndex(), Term: c.answers[nodeID].GetLastTerm()})
 	}
 }
 
-// endComparison lets r take part in Raft, under rules 2 and 3.
-func (h *Host) endComparison(r *replica) {
-	h.updateLogFloor(r)
-	c := &r.recovery
-	c.termFloor = h.describeGroup(r.group).Term
+// endComparison lets the replica take part in Raft, under rules 2 and 3.
+func (c *recovery) endComparison() {
+	r := c.replica
+	c.updateLogFloor()
+	c.termFloor = r.host.describeGroup(r.group).Term
 	for _, answer := range c.answers {
 		c.termFloor = max(c.termFloor, answer.Term)
 	}
 	c.isComparing = false
-	h.adoptTerm(r, c.termFloor)
-	h.scheduleElection(r)
+	r.raft.adoptTerm(c.termFloor)
+	r.election.schedule()
 	if !r.canCampaign() {
 		// No pre-vote will tell the leader that this replica now listens.
-		r.probeTime = h.scheduleScan(h.now)
+		c.probeTime = r.host.scheduleScan(r.host.now)
 	}
 }
 
@@ -279,9 +282,9 @@ func (h *Host) endComparison(r *replica) {
 func (h *Host) AssertDiskIsCurrent() int {
 	releasedCount := 0
 	for _, r := range h.replicas.values {
-		if h.canAssert(r) {
-			maps.DeleteFunc(r.recovery.answers, func(nodeID uint64, _ *replicationpb.ProbeReply) bool { return !h.getPeer(nodeID).isLive })
-			h.endComparison(r)
+		if r.recovery.canAssert() {
+			maps.DeleteFunc(r.recovery.answers, func(nodeID uint64, _ *replicationpb.ProbeReply) bool { return !h.peers.getPeer(nodeID).isLive })
+			r.recovery.endComparison()
 			releasedCount++
 		}
 	}
@@ -289,6 +292,7 @@ func (h *Host) AssertDiskIsCurrent() int {
 	return releasedCount
 }
 
-func (h *Host) canAssert(r *replica) bool {
-	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !h.mayLackCommittedEntries(r)
+func (c *recovery) canAssert() bool {
+	r := c.replica
+	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !c.mayLackCommittedEntries()
 }

@@ -13,9 +13,10 @@ import (
 
 // replica is this node's member of one Raft group.
 type replica struct {
+	host  *Host
 	group uint64
 	id    replicaID
-	raft  *raft.RawNode
+	raft  raftNode
 	log   *raftLog
 	// hardState is Raft's latest. A change of the commit index alone is not written.
 	hardState        *raftpb.HardState
@@ -36,11 +37,7 @@ type replica struct {
 	// leaderTime is the time of the leader's last message, and appendTime of the last new entry.
 	leaderTime time.Duration
 	appendTime time.Duration
-	// Without a leader, the replica campaigns at electionTime and probes at probeTime.
-	electionTime  time.Duration
-	electionCount int
-	probeTime     time.Duration
-	probeCount    int
+	election   election
 
 	// transferTime is the earliest time for another handover after one that failed.
 	transferTime time.Duration
@@ -48,10 +45,8 @@ type replica struct {
 	recovery  recovery
 	dataState replicationpb.DataState
 	// reset is set while the replica applies the rest of its log for Host.ResetGroup.
-	reset *Reset
-	// target lists the nodes that should hold the group, or is nil.
-	target          []uint64
-	shouldReconcile bool
+	reset           *Reset
+	reconfiguration reconfiguration
 	// replicatedIndex is an index up to which every replica has the log.
 	replicatedIndex uint64
 
@@ -68,122 +63,101 @@ func (r *replica) isEmpty() bool { return r.log.last.Index == 0 }
 
 // createReplica starts a replica from its durable state. It begins by comparing.
 func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied storage.EntryID, dataState replicationpb.DataState) *replica {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(id), Storage: log, Applied: applied.Index, Logger: raftLogger{h.logger, group},
-		// Tick is never called: Raft's own timers cannot be seeded.
-		ElectionTick: 2, HeartbeatTick: 1,
-		MaxSizePerMsg: maxMessageSize, MaxCommittedSizePerReady: maxApplyingSize,
-		MaxInflightMsgs: maxInflightMessageCount, MaxInflightBytes: maxInflightSize,
-		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-	})
-	if err != nil {
-		// NewRawNode reports invalid arguments by panicking.
-		panic(err)
-	}
 	r := &replica{
-		group: group, id: id, raft: node, log: log, hardState: log.hardState, dataState: dataState,
+		host: h, group: group, id: id, log: log, hardState: log.hardState, dataState: dataState,
 		applied: applied, hasData: applied.Index > 0, reported: Leadership{Group: group},
-		appendTime: -busyDuration, probeTime: h.scheduleScan(h.now),
-		recovery: recovery{isComparing: true, nonce: h.DrawNonce(), startTime: h.now},
+		appendTime: -busyDuration,
 	}
+	r.raft = newRaftNode(id, log, applied.Index, raftLogger{h.logger, group}, r.markDirty)
+	r.recovery = recovery{replica: r, isComparing: true, nonce: h.DrawNonce(), startTime: h.now, probeTime: h.scheduleScan(h.now)}
+	r.election.replica, r.reconfiguration.replica, r.checkpoint.replica = r, r, r
 	if isWiped := applied.Index <= initialEntry.Index; (isWiped && planted.IsActive(planted.VoteWithWipedDisk)) || (!isWiped && planted.IsActive(planted.VoteWithOldDisk)) {
 		r.recovery.isComparing = false
 	}
 	h.replicas.insert(group, r)
 	h.cacheSize += log.cacheSize
-	h.setMembers(r, makeMembership(applied, log.confState))
-	h.markDirty(r)
+	r.setMembers(makeMembership(applied, log.confState))
+	r.markDirty()
 	return r
 }
 
-func (h *Host) setMembers(r *replica, members membership) {
-	h.countSharedGroup(r.members, -1)
+func (r *replica) setMembers(members membership) {
+	r.host.countSharedGroup(r.members, -1)
 	r.members = members
-	h.countSharedGroup(r.members, 1)
+	r.host.countSharedGroup(r.members, 1)
 }
 
 func (h *Host) countSharedGroup(members membership, difference int) {
 	for _, nodeID := range listNodes(members.listReplicas()) {
 		if nodeID != h.nodeID {
-			h.getPeer(nodeID).sharedGroupCount += difference
+			h.peers.getPeer(nodeID).sharedGroupCount += difference
 		}
 	}
 }
 
-func (h *Host) markDirty(r *replica) {
+func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		h.dirtyReplicas = append(h.dirtyReplicas, r)
+		r.host.dirtyReplicas = append(r.host.dirtyReplicas, r)
 	}
 }
 
-func (h *Host) stepRaft(r *replica, message *raftpb.Message) {
-	// The only error is a response from a replica that has left the group.
-	_ = r.raft.Step(message)
-	h.markDirty(r)
-}
-
-// stepLocal passes Raft a message that its own timers would create.
-func (h *Host) stepLocal(r *replica, messageType raftpb.MessageType) {
-	h.stepRaft(r, &raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
-}
-
-// processReplica turns the pending effects of r into messages, disk work and events.
-func (h *Host) processReplica(r *replica) {
+// process turns the pending effects of r into messages, disk work and events.
+func (r *replica) process() {
 	if r.leader != nil && !r.isClosed {
-		h.startReads(r)
+		r.leader.startReads()
 	}
 	for !r.isClosed && r.raft.HasReady() {
-		h.processReady(r, r.raft.Ready())
+		r.processReady(r.raft.Ready())
 	}
 	if r.isClosed {
 		return
 	}
 	if r.reset != nil {
-		h.advanceReset(r)
+		r.advanceReset()
 		return
 	}
 	if r.members.hasRemoved(r.id) {
-		h.removeReplica(r)
+		r.remove()
 		return
 	}
 	if r.log.missingIndex != 0 {
-		h.queueFetch(r)
+		r.host.lanes.queueFetch(r)
 	}
 	if r.leader != nil {
-		h.advanceLeader(r)
+		r.leader.advance()
 	}
 	if !r.recovery.isComparing && r.recovery.answers != nil && r.isCaughtUp() {
 		r.recovery.finish()
 	}
 	if r.dataState != dataComplete && r.isCaughtUp() && !r.isEmpty() {
-		h.markComplete(r)
+		r.recovery.markComplete()
 	}
-	h.reportLeadership(r)
+	r.reportLeadership()
 }
 
-func (h *Host) processReady(r *replica, ready raft.Ready) {
+func (r *replica) processReady(ready raft.Ready) {
 	isNewTerm := false
 	if ready.HardState != nil {
 		isNewTerm = ready.GetTerm() != r.hardState.GetTerm()
 		r.hardState, r.isHardStateDirty = ready.HardState, true
 	}
 	write := writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Entries: ready.Entries}, shouldSync: ready.MustSync}
-	h.cacheSize -= r.log.cacheSize
+	r.host.cacheSize -= r.log.cacheSize
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		h.beginSnapshotWrite(r, ready.Snapshot, &write)
+		r.beginSnapshotWrite(ready.Snapshot, &write)
 	}
 	if len(ready.Entries) > 0 {
 		r.log.appendEntries(ready.Entries)
-		r.appendTime = h.now
+		r.appendTime = r.host.now
 		if r.leader != nil {
 			// A timer that ran between the proposal and now has found the group quiescent.
-			h.expectResponses(r)
+			r.leader.expectResponses()
 		}
 	}
-	h.cacheSize += r.log.cacheSize
+	r.host.cacheSize += r.log.cacheSize
 	if ready.SoftState != nil || isNewTerm {
-		h.updateRole(r)
+		r.election.updateRole()
 	}
 	for _, message := range ready.Messages {
 		switch message.GetType() {
@@ -195,28 +169,28 @@ func (h *Host) processReady(r *replica, ready raft.Ready) {
 			write.responses = append(write.responses, message)
 		case raftpb.MsgApp:
 			if r.leader == nil || !r.leader.isRedundantAppend(message) {
-				h.sendRaftMessage(r, message)
+				r.sendRaftMessage(message)
 			}
 		case raftpb.MsgSnap:
-			h.queueSnapshot(r, replicaID(message.GetTo()))
+			r.host.snapshotSender.queue(r, replicaID(message.GetTo()))
 		default:
-			h.sendRaftMessage(r, message)
+			r.sendRaftMessage(message)
 		}
 	}
 	if r.leaderID == 0 {
-		h.postponeElectionAfterVote(r, write.responses)
+		r.election.postponeAfterVote(write.responses)
 	}
-	h.queueWrite(write)
-	h.queueApplies(r, ready.CommittedEntries)
+	r.host.lanes.queueWrite(write)
+	r.host.lanes.queueApplies(r, ready.CommittedEntries)
 	if r.leader != nil {
 		r.leader.confirmReads(ready.ReadStates)
 	}
 }
 
-func (h *Host) reportLeadership(r *replica) {
+func (r *replica) reportLeadership() {
 	if leadership := r.getLeadership(); leadership != r.reported {
 		r.reported = leadership
-		h.output.Leaderships = append(h.output.Leaderships, leadership)
+		r.host.output.Leaderships = append(r.host.output.Leaderships, leadership)
 	}
 }
 
@@ -239,54 +213,54 @@ func (h *Host) HasReplica(group uint64) bool {
 }
 
 // evictEntries drops from memory the applied entries that no live follower is about to need.
-func (h *Host) evictEntries(r *replica, minimumIndex uint64) {
+func (r *replica) evictEntries(minimumIndex uint64) {
 	index := r.applied.Index
-	if r.leader != nil && r.log.cacheSize < maxGroupCacheSize && h.cacheSize < h.tuning.CacheSize {
+	if r.leader != nil && r.log.cacheSize < maxGroupCacheSize && r.host.cacheSize < r.host.tuning.CacheSize {
 		for _, f := range r.leader.followers {
 			if f.peer.isLive && f.isResponsive {
 				index = min(index, f.matchIndex)
 			}
 		}
 	}
-	h.cacheSize -= r.log.cacheSize
-	r.log.evictEntries(max(index, minimumIndex), h.tuning.RetainedLogSize)
-	h.cacheSize += r.log.cacheSize
+	r.host.cacheSize -= r.log.cacheSize
+	r.log.evictEntries(max(index, minimumIndex), r.host.tuning.RetainedLogSize)
+	r.host.cacheSize += r.log.cacheSize
 }
 
 // truncateBusyLog truncates up to checkpointIndex at once, before storage moves those entries
 // to its tables. Beyond it the steps are large, because each makes storage write its buffered state.
-func (h *Host) truncateBusyLog(r *replica, checkpointIndex uint64) {
+func (r *replica) truncateBusyLog(checkpointIndex uint64) {
 	if checkpointIndex > r.log.truncated.Index && checkpointIndex <= r.replicatedIndex {
-		h.truncateEntries(r, checkpointIndex)
+		r.truncateEntries(checkpointIndex)
 	}
 	if len(r.log.retentionMarks) > 0 && r.log.retentionMarks[0] <= max(r.replicatedIndex, r.log.findRetentionLimit(retentionMarkCount)) {
-		h.truncateLog(r, 1)
+		r.truncateLog(1)
 	} else {
-		h.truncateLog(r, h.tuning.TruncationEntryCount)
+		r.truncateLog(r.host.tuning.TruncationEntryCount)
 	}
 }
 
-func (h *Host) truncateIdleLog(r *replica) {
-	if h.now-r.appendTime >= h.tuning.IdleHeartbeatInterval/4 {
-		h.truncateLog(r, 1)
+func (r *replica) truncateIdleLog() {
+	if r.host.now-r.appendTime >= r.host.tuning.IdleHeartbeatInterval/4 {
+		r.truncateLog(1)
 	}
 }
 
 // truncateLog deletes the applied entries that every replica has, or that exceed
 // the retained size, if there are at least minimumCount.
-func (h *Host) truncateLog(r *replica, minimumCount int) {
+func (r *replica) truncateLog(minimumCount int) {
 	markCount := retentionMarkCount
-	if h.snapshots.isSending(r) {
+	if r.host.snapshotSender.isSending(r) {
 		markCount *= 4
 	}
 	index := min(r.applied.Index, max(r.replicatedIndex, r.log.findRetentionLimit(markCount)))
 	if index >= r.log.truncated.Index+uint64(minimumCount) {
-		h.truncateEntries(r, index)
+		r.truncateEntries(index)
 	}
 }
 
-func (h *Host) truncateEntries(r *replica, index uint64) {
-	h.evictEntries(r, index)
+func (r *replica) truncateEntries(index uint64) {
+	r.evictEntries(index)
 	r.log.truncateEntries(index)
-	h.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Truncate: r.log.truncated}})
+	r.host.lanes.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Truncate: r.log.truncated}})
 }

@@ -37,7 +37,7 @@ func (h *Host) ResetGroup(reset Reset) error {
 	var last storage.EntryID
 	r := h.replicas.get(reset.Group)
 	if r != nil {
-		h.processReplica(r)
+		r.process()
 		last = r.log.last
 	}
 	if last != reset.Last || !slices.Contains(reset.Voters, h.nodeID) || (r != nil && (r.isClosed || r.leaderID != 0)) {
@@ -49,16 +49,16 @@ func (h *Host) ResetGroup(reset Reset) error {
 	}
 	r.reset, r.recovery.isComparing = &reset, true
 	// An entry that the leader has acknowledged may not be known here as committed.
-	h.learnCommit(r, last)
-	h.markDirty(r)
+	r.recovery.learnCommit(last)
+	r.markDirty()
 	return nil
 }
 
 // advanceReset replaces r once it has applied its whole log.
-func (h *Host) advanceReset(r *replica) {
+func (r *replica) advanceReset() {
 	if r.applied == r.log.last {
-		h.closeReplica(r)
-		h.startResetReplica(r.reset)
+		r.close()
+		r.host.startResetReplica(r.reset)
 	}
 }
 
@@ -68,8 +68,8 @@ func (h *Host) startResetReplica(reset *Reset) {
 	if known := h.remnants[r.group]; known != nil && known.damage != nil {
 		// The tombstone may be what is damaged.
 		known.damage = nil
-		h.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Tombstone: known.encodeTombstone()}})
+		h.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Tombstone: known.encodeTombstone()}})
 	}
 	r.recovery.resetIndex = start.Index
-	h.endComparison(r)
+	r.recovery.endComparison()
 }

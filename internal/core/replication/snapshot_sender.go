@@ -26,16 +26,16 @@ type snapshotOperation interface {
 	complete(h *Host)
 }
 
-// snapshotTransfers holds the snapshots that a node sends and receives.
-type snapshotTransfers struct {
+// snapshotSender holds the snapshots that a node sends.
+type snapshotSender struct {
+	host     *Host
 	waiting  []*outgoingSnapshot
 	outgoing []*outgoingSnapshot
-	incoming []*incomingSnapshot
 	// readTime is the time before which reading more would exceed Tuning.SnapshotRate.
 	readTime time.Duration
 }
 
-func (s *snapshotTransfers) isSending(r *replica) bool {
+func (s *snapshotSender) isSending(r *replica) bool {
 	return slices.ContainsFunc(s.outgoing, func(t *outgoingSnapshot) bool { return t.replica == r })
 }
 
@@ -55,40 +55,36 @@ type outgoingSnapshot struct {
 	source *storage.Snapshot
 }
 
-// queueSnapshot handles Raft's request to send a snapshot to a follower.
-func (h *Host) queueSnapshot(r *replica, to replicaID) {
+// queue handles Raft's request to send a snapshot to a follower.
+func (s *snapshotSender) queue(r *replica, to replicaID) {
 	if r.leader == nil {
 		return
 	}
 	f := r.leader.findFollower(to.nodeID())
-	if f != nil && !slices.ContainsFunc(slices.Concat(h.snapshots.waiting, h.snapshots.outgoing), func(t *outgoingSnapshot) bool { return t.to == f }) {
-		h.snapshots.waiting = append(h.snapshots.waiting, &outgoingSnapshot{id: h.DrawNonce(), replica: r, to: f, term: r.leader.term})
+	if f != nil && !slices.ContainsFunc(slices.Concat(s.waiting, s.outgoing), func(t *outgoingSnapshot) bool { return t.to == f }) {
+		s.waiting = append(s.waiting, &outgoingSnapshot{id: s.host.DrawNonce(), replica: r, to: f, term: r.leader.term})
 	}
 }
 
-func (h *Host) cancelOutgoingSnapshots(r *replica) {
-	h.snapshots.waiting = slices.DeleteFunc(h.snapshots.waiting, func(t *outgoingSnapshot) bool { return t.replica == r })
-	for _, t := range slices.Clone(h.snapshots.outgoing) {
+func (s *snapshotSender) cancel(r *replica) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(t *outgoingSnapshot) bool { return t.replica == r })
+	for _, t := range slices.Clone(s.outgoing) {
 		if t.replica == r {
-			h.endOutgoingSnapshot(t, raft.SnapshotFailure)
+			s.end(t, raft.SnapshotFailure)
 		}
 	}
 }
 
-func (h *Host) endOutgoingSnapshot(t *outgoingSnapshot, status raft.SnapshotStatus) {
+func (s *snapshotSender) end(t *outgoingSnapshot, status raft.SnapshotStatus) {
 	t.isEnded, t.unacknowledged = true, nil
-	h.snapshots.outgoing = slices.DeleteFunc(h.snapshots.outgoing, func(other *outgoingSnapshot) bool { return other == t })
-	h.lanes.snapshots = append(h.lanes.snapshots, closeSourceOperation{t})
+	s.outgoing = slices.DeleteFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other == t })
+	s.host.lanes.snapshots = append(s.host.lanes.snapshots, closeSourceOperation{t})
 	t.replica.raft.ReportSnapshot(uint64(t.to.id), status)
-	h.expectResponses(t.replica)
+	t.replica.leader.expectResponses()
 }
 
-// queueSnapshotOperations fills the idle snapshot lane.
-func (h *Host) queueSnapshotOperations() {
-	s := &h.snapshots
-	for _, t := range s.incoming {
-		h.queueChunkWrites(t)
-	}
+// queueOperations fills the idle snapshot lane.
+func (s *snapshotSender) queueOperations() {
 	for len(s.outgoing) < maxOutgoingSnapshotCount && len(s.waiting) > 0 {
 		// The busiest group is the most exposed. Raft accepts only a snapshot whose membership names the receiver.
 		bestIndex := -1
@@ -102,60 +98,55 @@ func (h *Host) queueSnapshotOperations() {
 		}
 		t := s.waiting[bestIndex]
 		s.waiting = slices.Delete(s.waiting, bestIndex, bestIndex+1)
-		t.retryTime = h.now + h.tuning.PeerTimeout
+		t.retryTime = s.host.now + s.host.tuning.PeerTimeout
 		s.outgoing = append(s.outgoing, t)
 	}
 	for _, t := range s.outgoing {
-		if count := snapshotWindow - len(t.unacknowledged); count > 0 && !t.isRead && h.isDue(s.readTime) {
-			h.lanes.snapshots = append(h.lanes.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
+		if count := snapshotWindow - len(t.unacknowledged); count > 0 && !t.isRead && s.host.isDue(s.readTime) {
+			s.host.lanes.snapshots = append(s.host.lanes.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
 		}
 	}
 }
 
-func (h *Host) sendSnapshotChunks(t *outgoingSnapshot, firstOffset int) {
+func (s *snapshotSender) sendChunks(t *outgoingSnapshot, firstOffset int) {
 	for offset := firstOffset; offset < len(t.unacknowledged); offset++ {
 		chunk := &replicationpb.SnapshotChunk{
 			Group: t.replica.group, TransferId: t.id, From: uint64(t.replica.id), To: uint64(t.to.id), Term: t.term,
 			ChunkIndex: t.acknowledgedCount + uint64(offset), Data: t.unacknowledged[offset],
 		}
 		data := encodeEnvelope(&replicationpb.Envelope{Version: formatVersion, SnapshotChunks: []*replicationpb.SnapshotChunk{chunk}})
-		h.output.Envelopes = append(h.output.Envelopes, Envelope{To: t.to.peer.nodeID, Data: data, IsBulk: true})
-		h.counters.SnapshotByteCount += uint64(len(data))
+		s.host.output.Envelopes = append(s.host.output.Envelopes, Envelope{To: t.to.peer.nodeID, Data: data, IsBulk: true})
+		s.host.counters.SnapshotByteCount += uint64(len(data))
 		// The credit of one timer step keeps the rounding of deadlines from lowering the rate.
-		h.snapshots.readTime = max(h.snapshots.readTime, h.now-timerResolution) + time.Duration(len(data))*time.Second/time.Duration(h.tuning.SnapshotRate)
+		s.readTime = max(s.readTime, s.host.now-timerResolution) + time.Duration(len(data))*time.Second/time.Duration(s.host.tuning.SnapshotRate)
 	}
 }
 
-func (h *Host) receiveSnapshotAck(ack *replicationpb.SnapshotAck) {
-	index := slices.IndexFunc(h.snapshots.outgoing, func(t *outgoingSnapshot) bool { return t.id == ack.TransferId })
+func (s *snapshotSender) receiveAck(ack *replicationpb.SnapshotAck) {
+	index := slices.IndexFunc(s.outgoing, func(t *outgoingSnapshot) bool { return t.id == ack.TransferId })
 	if index < 0 {
 		return
 	}
-	switch t := h.snapshots.outgoing[index]; {
+	switch t := s.outgoing[index]; {
 	case ack.IsRefused:
-		h.endOutgoingSnapshot(t, raft.SnapshotFailure)
+		s.end(t, raft.SnapshotFailure)
 	case ack.IsComplete:
-		h.endOutgoingSnapshot(t, raft.SnapshotFinish)
+		s.end(t, raft.SnapshotFinish)
 	case ack.ChunkCount > t.acknowledgedCount && ack.ChunkCount-t.acknowledgedCount <= uint64(len(t.unacknowledged)):
 		t.unacknowledged = slices.Delete(t.unacknowledged, 0, int(ack.ChunkCount-t.acknowledgedCount))
 		t.acknowledgedCount = ack.ChunkCount
-		t.retryTime, t.retryCount = h.now+h.tuning.PeerTimeout, 0
+		t.retryTime, t.retryCount = s.host.now+s.host.tuning.PeerTimeout, 0
 	}
 }
 
-func (h *Host) runSnapshotTimers() {
-	for _, t := range slices.Clone(h.snapshots.outgoing) {
+func (s *snapshotSender) runTimers() {
+	for _, t := range slices.Clone(s.outgoing) {
 		if !t.to.peer.isLive || t.retryCount >= snapshotTimeoutCount {
-			h.endOutgoingSnapshot(t, raft.SnapshotFailure)
-		} else if h.now >= t.retryTime && (len(t.unacknowledged) > 0 || t.isRead) {
-			t.retryTime = h.now + h.tuning.PeerTimeout
+			s.end(t, raft.SnapshotFailure)
+		} else if s.host.now >= t.retryTime && (len(t.unacknowledged) > 0 || t.isRead) {
+			t.retryTime = s.host.now + s.host.tuning.PeerTimeout
 			t.retryCount++
-			h.sendSnapshotChunks(t, 0)
-		}
-	}
-	for _, t := range slices.Clone(h.snapshots.incoming) {
-		if !t.peer.isLive || h.now-t.receiveTime > snapshotTimeoutCount*h.tuning.PeerTimeout {
-			h.cancelIncomingSnapshot(t.replica)
+			s.sendChunks(t, 0)
 		}
 	}
 }
@@ -176,7 +167,7 @@ func (o *readChunksOperation) complete(h *Host) {
 		return
 	}
 	if o.err != nil {
-		h.endOutgoingSnapshot(t, raft.SnapshotFailure)
+		h.snapshotSender.end(t, raft.SnapshotFailure)
 		h.ReportDamage(o.group, o.err)
 		return
 	}
@@ -185,7 +176,7 @@ func (o *readChunksOperation) complete(h *Host) {
 		t.retryTime = h.now + h.tuning.PeerTimeout
 	}
 	t.unacknowledged, t.isRead = append(t.unacknowledged, o.chunks...), o.isRead
-	h.sendSnapshotChunks(t, sentCount)
+	h.snapshotSender.sendChunks(t, sentCount)
 }
 
 type closeSourceOperation struct{ transfer *outgoingSnapshot }

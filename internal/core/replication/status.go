@@ -119,7 +119,7 @@ func (h *Host) ListLeaderReports() []LeaderReport {
 	var reports []LeaderReport
 	for _, r := range h.replicas.values {
 		if r.leader != nil && r.leader.isReady {
-			reports = append(reports, LeaderReport{h.describeReplica(r), r.leader.load})
+			reports = append(reports, LeaderReport{r.describe(), r.leader.load})
 		}
 	}
 	return reports
@@ -137,7 +137,7 @@ func (h *Host) Status() Status {
 		}
 	}
 	for _, r := range h.replicas.values {
-		status.Groups = append(status.Groups, h.describeReplica(r))
+		status.Groups = append(status.Groups, r.describe())
 	}
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
 		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil {
@@ -147,27 +147,27 @@ func (h *Host) Status() Status {
 	return status
 }
 
-func (h *Host) describeReplica(r *replica) GroupStatus {
+func (r *replica) describe() GroupStatus {
 	members := r.getNewestMembership()
 	status := GroupStatus{
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
 		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
-		HasLostData: r.dataState == dataLost, LostNodes: h.listLostVoters(r), CanAssert: h.canAssert(r),
+		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
 	}
 	if r.isJoint() {
 		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}
 	}
-	if known := h.remnants[r.group]; known != nil && known.damage != nil {
+	if known := r.host.remnants[r.group]; known != nil && known.damage != nil {
 		status.Damage = known.damage.Error()
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:
-		status.State, status.AwaitedNodes = StateComparing, h.listAwaitedNodes(r)
+		status.State, status.AwaitedNodes = StateComparing, r.recovery.listAwaitedNodes()
 		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
-			status.AwaitedNodes = slices.Clone(h.origin.unconfirmedNodes)
+			status.AwaitedNodes = slices.Clone(r.host.origin.unconfirmedNodes)
 		}
-		status.WaitSeconds = (h.now - r.recovery.startTime).Seconds()
+		status.WaitSeconds = (r.host.now - r.recovery.startTime).Seconds()
 	case status.Damage != "":
 		status.State = StateDamaged
 	case status.LostNodes != nil:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/storage"
@@ -103,6 +102,7 @@ type fetchItem struct {
 
 // lanes holds the disk work that waits for a lane.
 type lanes struct {
+	host             *Host
 	running          [LaneCount]*Task
 	writes           []writeItem
 	applyingReplicas []*replica
@@ -115,7 +115,7 @@ type lanes struct {
 
 func (l *lanes) isWriting() bool { return l.running[LogLane] != nil || l.running[ApplyLane] != nil }
 
-func (h *Host) queueWrite(write writeItem) {
+func (l *lanes) queueWrite(write writeItem) {
 	r := write.replica
 	if r.isEmpty() {
 		write.shouldSync = write.isBarrier()
@@ -123,28 +123,28 @@ func (h *Host) queueWrite(write writeItem) {
 		write.update.HardState, r.isHardStateDirty = r.hardState, false
 	}
 	if !write.hasUpdate() && (r.pendingWriteCount == 0 || len(write.responses) == 0) {
-		h.sendResponses(r, write.responses)
+		r.sendResponses(write.responses)
 		return
 	}
 	if write.isBarrier() {
-		h.lanes.barrierCounts[r.group]++
+		l.barrierCounts[r.group]++
 	}
 	r.pendingWriteCount++
-	h.lanes.writes = append(h.lanes.writes, write)
+	l.writes = append(l.writes, write)
 }
 
-func (h *Host) sendResponses(r *replica, responses []*raftpb.Message) {
+func (r *replica) sendResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		h.sendRaftMessage(r, response)
+		r.sendRaftMessage(response)
 	}
 }
 
-func (h *Host) queueApplies(r *replica, entries []*raftpb.Entry) {
+func (l *lanes) queueApplies(r *replica, entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
 	if len(r.pendingApplies) == 0 {
-		h.lanes.applyingReplicas = append(h.lanes.applyingReplicas, r)
+		l.applyingReplicas = append(l.applyingReplicas, r)
 	}
 	for _, entry := range entries {
 		if count := len(r.pendingApplies); count == 0 || !r.pendingApplies[count-1].canGrow() {
@@ -153,16 +153,16 @@ func (h *Host) queueApplies(r *replica, entries []*raftpb.Entry) {
 		item := r.pendingApplies[len(r.pendingApplies)-1]
 		item.entries = append(item.entries, entry)
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			item.confState = h.applyMembershipChange(r, entry)
+			item.confState = r.reconfiguration.applyChange(entry)
 		}
 		r.members.entry = getEntryID(entry)
 	}
 }
 
-func (h *Host) queueFetch(r *replica) {
+func (l *lanes) queueFetch(r *replica) {
 	if low, high := r.log.missingIndex, r.log.getFirstCachedIndex(); !r.isFetching && low < high {
 		r.isFetching = true
-		h.lanes.fetches = append(h.lanes.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
+		l.fetches = append(l.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
 	}
 	r.log.missingIndex = 0
 }
@@ -170,67 +170,67 @@ func (h *Host) queueFetch(r *replica) {
 // maxFetchCount bounds the reads in one task, each of which returns up to maxMessageSize bytes.
 const maxFetchCount = 16
 
-func (h *Host) startTasks() {
-	l := &h.lanes
-	if l.running[LogLane] == nil && (len(l.writes) > 0 || h.origin.isChanged) {
-		h.startLogTask()
+func (l *lanes) startTasks() {
+	if l.running[LogLane] == nil && (len(l.writes) > 0 || l.host.origin.isChanged) {
+		l.startLogTask()
 	}
 	if l.running[ApplyLane] == nil && len(l.applyingReplicas) > 0 {
-		h.startApplyTask()
+		l.startApplyTask()
 	}
 	if offset := slices.Index(l.running[FirstLoadLane:], nil); offset >= 0 && len(l.loads) > 0 {
-		h.startTask(&Task{Lane: FirstLoadLane + offset, loads: l.loads})
+		l.startTask(&Task{Lane: FirstLoadLane + offset, loads: l.loads})
 		l.loads = nil
 	}
 	if l.running[FetchLane] == nil && len(l.fetches) > 0 {
 		count := min(len(l.fetches), maxFetchCount)
-		h.startTask(&Task{Lane: FetchLane, fetches: slices.Clone(l.fetches[:count])})
+		l.startTask(&Task{Lane: FetchLane, fetches: slices.Clone(l.fetches[:count])})
 		l.fetches = slices.Delete(l.fetches, 0, count)
 	}
 	if l.running[SnapshotLane] == nil {
-		if h.queueSnapshotOperations(); len(l.snapshots) > 0 {
-			h.startTask(&Task{Lane: SnapshotLane, snapshots: l.snapshots})
+		l.host.snapshotReceiver.queueOperations()
+		if l.host.snapshotSender.queueOperations(); len(l.snapshots) > 0 {
+			l.startTask(&Task{Lane: SnapshotLane, snapshots: l.snapshots})
 			l.snapshots = nil
 		}
 	}
 }
 
-func (h *Host) startTask(task *Task) {
-	task.startTime = h.now
-	h.lanes.running[task.Lane] = task
-	h.output.Tasks = append(h.output.Tasks, task)
+func (l *lanes) startTask(task *Task) {
+	task.startTime = l.host.now
+	l.running[task.Lane] = task
+	l.host.output.Tasks = append(l.host.output.Tasks, task)
 }
 
 // maxReservedWriteCount bounds the capacity reserved for the next batch, which tends to be as large as the last.
 const maxReservedWriteCount = 256
 
-func (h *Host) startLogTask() {
-	task := &Task{Lane: LogLane, writes: h.lanes.writes, nodeRecord: h.origin.takeChange()}
+func (l *lanes) startLogTask() {
+	task := &Task{Lane: LogLane, writes: l.writes, nodeRecord: l.host.origin.takeChange()}
 	task.ShouldSync = task.nodeRecord != nil
-	h.lanes.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
+	l.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
 	for index := range task.writes {
 		write := &task.writes[index]
-		if write.isBarrier() && h.isApplying(write.replica) {
-			task.writes, h.lanes.writes = task.writes[:index], slices.Clone(task.writes[index:])
+		if write.isBarrier() && l.isApplying(write.replica) {
+			task.writes, l.writes = task.writes[:index], slices.Clone(task.writes[index:])
 			break
 		}
 		task.ShouldSync = task.ShouldSync || write.shouldSync
 	}
 	if len(task.writes) > 0 || task.nodeRecord != nil {
-		h.startTask(task)
+		l.startTask(task)
 	}
 }
 
 // isApplying reports whether entries of r's group, also of an earlier replica, are yet to be applied.
-func (h *Host) isApplying(r *replica) bool {
-	task := h.lanes.running[ApplyLane]
+func (l *lanes) isApplying(r *replica) bool {
+	task := l.running[ApplyLane]
 	return len(r.pendingApplies) > 0 ||
 		(task != nil && slices.ContainsFunc(task.applies, func(item *applyItem) bool { return item.group == r.group }))
 }
 
-func (h *Host) startApplyTask() {
+func (l *lanes) startApplyTask() {
 	task := &Task{Lane: ApplyLane}
-	h.lanes.applyingReplicas = slices.DeleteFunc(h.lanes.applyingReplicas, func(r *replica) bool {
+	l.applyingReplicas = slices.DeleteFunc(l.applyingReplicas, func(r *replica) bool {
 		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
@@ -238,7 +238,7 @@ func (h *Host) startApplyTask() {
 		return len(r.pendingApplies) == 0
 	})
 	if len(task.applies) > 0 {
-		h.startTask(task)
+		l.startTask(task)
 	}
 }
 
@@ -254,22 +254,22 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 		h.recordWriteDuration(h.now - task.startTime)
 	}
 	if task.nodeRecord != nil {
-		if err := h.completeNodeRecord(task.nodeRecord); err != nil {
+		if err := h.origin.completeWrite(task.nodeRecord); err != nil {
 			return err
 		}
 	}
 	for index := range task.writes {
-		h.completeWrite(&task.writes[index])
+		h.lanes.completeWrite(&task.writes[index])
 	}
 	h.output.Applied = append(h.output.Applied, task.results...)
 	for _, item := range task.applies {
-		h.completeApply(item)
+		h.lanes.completeApply(item)
 	}
 	for _, item := range task.loads {
 		item.isLoading, item.missing = false, nil
 	}
 	for _, item := range task.fetches {
-		h.completeFetch(item)
+		h.lanes.completeFetch(item)
 	}
 	for _, operation := range task.snapshots {
 		operation.complete(h)
@@ -277,51 +277,51 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	return nil
 }
 
-func (h *Host) completeWrite(write *writeItem) {
+func (l *lanes) completeWrite(write *writeItem) {
 	r := write.replica
 	r.pendingWriteCount--
 	if write.isBarrier() {
-		if h.lanes.barrierCounts[r.group]--; h.lanes.barrierCounts[r.group] == 0 {
-			delete(h.lanes.barrierCounts, r.group)
+		if l.barrierCounts[r.group]--; l.barrierCounts[r.group] == 0 {
+			delete(l.barrierCounts, r.group)
 		}
 	}
 	if write.damage != nil {
-		h.discardReplica(r, write.damage)
+		r.discard(write.damage)
 	}
 	if r.isClosed {
 		return
 	}
 	r.hasData = r.hasData || write.isBarrier()
 	if write.update.Install != nil {
-		h.completeSnapshotWrite(r, write)
+		r.completeSnapshotWrite(write)
 	}
 	if bootstrap := write.update.Bootstrap; bootstrap != nil && len(bootstrap.Values) > 0 {
-		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
+		l.host.output.MetadataChanges = append(l.host.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
 	}
-	h.sendResponses(r, write.responses)
+	r.sendResponses(write.responses)
 }
 
-func (h *Host) completeApply(item *applyItem) {
+func (l *lanes) completeApply(item *applyItem) {
 	r := item.replica
 	if item.damage != nil {
-		h.discardReplica(r, item.damage)
+		r.discard(item.damage)
 	}
 	if r.isClosed {
 		return
 	}
 	if len(item.missing) > 0 {
-		h.deferApply(item)
+		l.host.deferApply(item)
 		return
 	}
 	r.applied = getEntryID(item.getLastEntry())
-	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: item.entries})
+	r.raft.reportApplied(item.entries)
 	if len(item.values) > 0 {
-		h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{Values: item.values})
+		l.host.output.MetadataChanges = append(l.host.output.MetadataChanges, MetadataChange{Values: item.values})
 	}
-	h.evictEntries(r, 0)
-	h.truncateBusyLog(r, item.checkpointIndex)
+	r.evictEntries(0)
+	r.truncateBusyLog(item.checkpointIndex)
 	if item.getLastEntry().GetType() == checkpointEntryType {
-		h.publishDigest(r, r.applied.Index, item.hash)
+		r.checkpoint.publishDigest(r.applied.Index, item.hash)
 	}
 }
 
@@ -335,21 +335,20 @@ func (h *Host) deferApply(item *applyItem) {
 	r.pendingApplies, h.lanes.loads = slices.Insert(r.pendingApplies, 0, item), append(h.lanes.loads, item)
 }
 
-func (h *Host) completeFetch(item *fetchItem) {
+func (l *lanes) completeFetch(item *fetchItem) {
 	r := item.replica
 	r.isFetching = false
 	if r.isClosed || r.leader == nil || item.low <= r.log.truncated.Index {
 		return
 	}
 	if item.err != nil {
-		h.ReportDamage(r.group, item.err)
+		l.host.ReportDamage(r.group, item.err)
 		return
 	}
 	r.log.fetched = item.entries
 	for _, f := range r.leader.followers {
 		if f.isResponsive && f.matchIndex < item.high {
-			// Raft answers this with an append.
-			h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(f.id)), Term: &r.leader.term})
+			r.raft.retryAppend(f.id)
 		}
 	}
 	r.log.fetched = nil

@@ -74,7 +74,7 @@ func (h *Host) SetAvoidLeadership(shouldAvoid bool) {
 // TransferLeadership hands group over to the replica on nodeID or, if that is 0, to the most complete one.
 func (h *Host) TransferLeadership(group, nodeID uint64) error {
 	r, err := h.findReadyLeader("transfer leadership", group)
-	if err == nil && !h.startTransfer(r, nodeID) {
+	if err == nil && !r.leader.startTransfer(nodeID) {
 		err = fmt.Errorf("transfer leadership of group %d to node %d: %w", group, nodeID, ErrNoTransferee)
 	}
 	return err
@@ -85,10 +85,11 @@ func (r *replica) isCloseToLeader(f *follower) bool {
 	return f.isResponsive && f.matchIndex >= r.log.truncated.Index && f.matchIndex+maxCloseLag >= r.hardState.GetCommit()
 }
 
-// startTransfer hands r over to the replica on nodeID, or any if that is 0.
-func (h *Host) startTransfer(r *replica, nodeID uint64) bool {
+// startTransfer hands the replica over to the replica on nodeID, or any if that is 0.
+func (l *leaderState) startTransfer(nodeID uint64) bool {
+	r := l.replica
 	var best *follower
-	for _, f := range r.leader.followers {
+	for _, f := range l.followers {
 		if !f.isVoter || f.peer.avoidsLeadership || !r.isCloseToLeader(f) || (nodeID != 0 && nodeID != f.peer.nodeID) {
 			continue
 		}
@@ -97,24 +98,22 @@ func (h *Host) startTransfer(r *replica, nodeID uint64) bool {
 			best = f
 		}
 	}
-	if best == nil || h.now < r.transferTime {
+	if best == nil || r.host.now < r.transferTime {
 		return false
 	}
-	h.counters.TransferCount++
-	r.leader.isReady = false
-	r.leader.transferee = best.id
-	r.leader.transferDeadline = h.scheduleScan(h.now + h.tuning.PeerTimeout)
-	h.repeatTransfer(r)
-	h.expectResponses(r)
-	h.scheduleScan(h.now)
+	r.host.counters.TransferCount++
+	l.isReady = false
+	l.transferee = best.id
+	l.transferDeadline = r.host.scheduleScan(r.host.now + r.host.tuning.PeerTimeout)
+	l.repeatTransfer()
+	l.expectResponses()
+	r.host.scheduleScan(r.host.now)
 	return true
 }
 
-// repeatTransfer makes Raft tell the transferee, if any, to campaign. Raft itself does so only once.
-func (h *Host) repeatTransfer(r *replica) {
-	if r.leader.transferee != 0 {
-		r.raft.TransferLeader(uint64(r.id))
-		r.raft.TransferLeader(uint64(r.leader.transferee))
-		h.markDirty(r)
+// repeatTransfer makes Raft tell the transferee, if any, to campaign.
+func (l *leaderState) repeatTransfer() {
+	if l.transferee != 0 {
+		l.replica.raft.repeatTransfer(l.transferee)
 	}
 }

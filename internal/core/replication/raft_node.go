@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// raftNode adds the operations that etcd raft offers only through its own timers, or not at all.
+// Each fabricates a message, so each relies on undocumented behavior and has a test in
+// raft_node_test.go. No other code may build a message for Step.
+type raftNode struct {
+	*raft.RawNode
+	// markDirty is called after each input.
+	markDirty func()
+}
+
+func newRaftNode(id replicaID, log *raftLog, appliedIndex uint64, logger raft.Logger, markDirty func()) raftNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(id), Storage: log, Applied: appliedIndex, Logger: logger,
+		// Tick is never called: Raft's own timers cannot be seeded.
+		ElectionTick: 2, HeartbeatTick: 1,
+		MaxSizePerMsg: maxMessageSize, MaxCommittedSizePerReady: maxApplyingSize,
+		MaxInflightMsgs: maxInflightMessageCount, MaxInflightBytes: maxInflightSize,
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		// NewRawNode reports invalid arguments by panicking.
+		panic(err)
+	}
+	return raftNode{node, markDirty}
+}
+
+// step passes on a message that Raft has created, here or on another node.
+func (n raftNode) step(message *raftpb.Message) {
+	// The only error is a response from a replica that has left the group.
+	_ = n.Step(message)
+	n.markDirty()
+}
+
+// stepLocal names a storage thread as the sender, because Step refuses local messages from any other.
+func (n raftNode) stepLocal(messageType raftpb.MessageType) {
+	n.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+}
+
+// startPreVote makes a voter campaign.
+func (n raftNode) startPreVote() { n.stepLocal(raftpb.MsgHup) }
+
+// startVote makes a follower campaign without a pre-vote.
+func (n raftNode) startVote() { n.stepLocal(raftpb.MsgTimeoutNow) }
+
+func (n raftNode) forgetLeader() { n.stepLocal(raftpb.MsgForgetLeader) }
+
+func (n raftNode) sendHeartbeats() { n.stepLocal(raftpb.MsgBeat) }
+
+// stepDown makes a leader that has other voters a follower of the same term.
+func (n raftNode) stepDown() {
+	// The first check marks all followers as inactive, so the second one fails.
+	n.stepLocal(raftpb.MsgCheckQuorum)
+	n.stepLocal(raftpb.MsgCheckQuorum)
+}
+
+// adoptTerm makes the node a follower without a leader if term is higher than its own.
+func (n raftNode) adoptTerm(term uint64) {
+	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+}
+
+// advanceCommit sets the commit index of a node without a leader, and leaves it a follower without one.
+func (n raftNode) advanceCommit(index uint64) {
+	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(n.BasicStatus().GetTerm()), Commit: &index})
+	n.forgetLeader()
+}
+
+// retryAppend makes a leader read its log again for a follower that is behind.
+func (n raftNode) retryAppend(to replicaID) {
+	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(n.BasicStatus().GetTerm())})
+}
+
+// repeatTransfer tells the transferee to campaign. Raft does so only once, unless the transfer is cancelled first.
+func (n raftNode) repeatTransfer(transferee replicaID) {
+	n.TransferLeader(n.BasicStatus().ID)
+	n.TransferLeader(uint64(transferee))
+	n.markDirty()
+}
+
+// offerSnapshot hands over a snapshot whose data has arrived outside of Raft.
+func (n raftNode) offerSnapshot(from, term uint64, snapshot *raftpb.Snapshot) {
+	n.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, Term: &term, Snapshot: snapshot})
+}
+
+// reportApplied acknowledges entries, which may be only a part of those in one Ready.
+func (n raftNode) reportApplied(entries []*raftpb.Entry) {
+	n.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+}
