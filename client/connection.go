@@ -17,6 +17,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -59,6 +60,8 @@ type connection struct {
 	readStart      atomic.Int64
 	readCount      atomic.Uint64 // completed reads
 	silenceTimeout atomic.Int64
+	// acceptsStructure means that the node decodes structured uploads.
+	acceptsStructure atomic.Bool
 
 	mutex     sync.Mutex
 	watchdog  *time.Timer
@@ -196,6 +199,9 @@ func (c *connection) receive(cache *decoding.Cache) ([]*wire.ServerMessage, erro
 	if err != nil {
 		return nil, fmt.Errorf("decode an envelope of %d bytes: %w", buffer.Len(), err)
 	}
+	if len(messages) > 0 && messages[0].GetWelcome().GetStructureVersion() == structure.Version {
+		c.acceptsStructure.Store(true)
+	}
 	return messages, nil
 }
 
@@ -225,6 +231,11 @@ func (c *connection) runWriter() {
 		messages, hasPush := c.takeEnvelope()
 		if messages == nil {
 			return
+		}
+		if c.acceptsStructure.Load() {
+			for index, message := range messages {
+				messages[index] = wire.EncodeUpload(message)
+			}
 		}
 		data, err := proto.Marshal(&wire.ClientEnvelope{Messages: messages})
 		if err == nil {

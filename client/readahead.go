@@ -45,7 +45,7 @@ func decompressBlocks(messages []*wire.ServerMessage) {
 	totalSize := 0
 	for _, message := range messages {
 		if body, isBlock := message.GetBody().(*wire.ServerMessage_Block); isBlock && !body.Block.GetEncoding().IsStream() && totalSize < eventlog.MaxPlainSize {
-			if block, err := body.Block.DecodeStructured().Decompress(); err == nil {
+			if block, err := body.Block.Decode().Decompress(); err == nil {
 				body.Block, totalSize = wire.EncodeBlock(block), totalSize+block.PlainSize
 			}
 		}

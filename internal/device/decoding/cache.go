@@ -71,11 +71,11 @@ func (c *Cache) DecodeEnvelope(data []byte) ([]*wire.ServerMessage, error) {
 }
 
 func (c *Cache) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
-	var encoding uint64
+	var isCompressed uint64
 	if block.IsCompressed {
-		encoding = 1 + uint64(block.StructuredSize)
+		isCompressed = 1
 	}
-	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), encoding)
+	key := computeKey(block.Data, block.Start.Seq, block.Start.Hash, block.End.Seq, block.End.Hash, uint64(block.PlainSize), isCompressed)
 	return c.blocks.getOrCompute(key, estimateSize(block.PlainSize), func() ([]eventlog.Record, error) {
 		records, err := decodeBlock(block)
 		internClientIDs(records)

@@ -57,8 +57,6 @@ type Block struct {
 	Data         []byte
 	IsCompressed bool
 	PlainSize    int
-	// StructuredSize, if not 0, is the size of the structured message that Data decompresses to.
-	StructuredSize int
 }
 
 // NewBlock returns an uncompressed block of eventCount records that follow start.
@@ -80,11 +78,11 @@ func (b Block) Compress() Block {
 // Decompress returns b in uncompressed form, verified against its end hash.
 func (b Block) Decompress() (Block, error) {
 	if b.IsCompressed {
-		records, err := DecompressStructure(b.Data, b.StructuredSize, b.PlainSize)
+		records, err := Decompress(b.Data, b.PlainSize)
 		if err != nil {
 			return Block{}, fmt.Errorf("block after seq %d: %w", b.Start.Seq, err)
 		}
-		b.Data, b.IsCompressed, b.StructuredSize = records, false, 0
+		b.Data, b.IsCompressed = records, false
 	}
 	if end := b.Start.Advance(b.Data, b.EventCount()); end != b.End {
 		return Block{}, fmt.Errorf("block after seq %d has hash %016x, expected %016x: %w", b.Start.Seq, end.Hash, b.End.Hash, ErrCorrupt)

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"runtime"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -56,29 +58,39 @@ func visitPath(data []byte, offset int, path []protowire.Number, visit func(star
 	}
 }
 
-// CompressUpdate returns a frame that depends on no other, for the encoded Update plain.
-func CompressUpdate(plain []byte, isStructured bool) *Frame {
-	if !isStructured {
-		return compressMessage(plain, nil)
-	}
-	return compressMessage(plain, updateRecordsPath)
+// newCompressor also codes the entropy of input without matches, such as a section of numbers.
+func newCompressor(concurrency int) *zstd.Encoder {
+	// The constructor fails only for invalid options.
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithEncoderConcurrency(concurrency), zstd.WithWindowSize(streamWindowSize), zstd.WithLowerEncoderMem(true),
+		zstd.WithAllLitEntropyCompression(true))
+	return compressor
 }
 
-// compressMessage uses the structured encoding unless path is nil.
-func compressMessage(plain []byte, path []protowire.Number) *Frame {
-	var data []byte
-	var structuredSize int
-	if path == nil {
-		data = eventlog.Compress(plain)
-	} else {
-		data, structuredSize = eventlog.CompressStructure(plain, func(encoder *structure.Encoder) structure.Message {
-			return encodeStructure(encoder, plain, path)
+var getSharedCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(runtime.GOMAXPROCS(0)) })
+
+// CompressUpdate returns a frame that depends on no other, for the encoded Update plain.
+func CompressUpdate(plain []byte, isStructured bool) *Frame {
+	frame := &Frame{Encoding: Encoding_ENCODING_ZSTD, PlainSize: uint32(len(plain))}
+	if isStructured {
+		structure.BorrowEncoder(func(encoder *structure.Encoder) {
+			if message := encodeStructure(encoder, plain, updateRecordsPath); len(message.Data) < len(plain) {
+				frame.StructuredSize = uint32(len(message.Data))
+				for _, part := range message.Parts {
+					if len(part) > 0 {
+						frame.Data = getSharedCompressor().EncodeAll(part, frame.GetData())
+					}
+				}
+			}
 		})
 	}
-	if len(data) >= len(plain) {
+	if frame.GetStructuredSize() == 0 {
+		frame.Data = eventlog.Compress(plain)
+	}
+	if len(frame.GetData()) >= len(plain) {
 		return &Frame{Data: plain}
 	}
-	return &Frame{Encoding: Encoding_ENCODING_ZSTD, PlainSize: uint32(len(plain)), StructuredSize: uint32(structuredSize), Data: data}
+	return frame
 }
 
 // FrameStream compresses consecutive frames against each other.
@@ -91,13 +103,7 @@ type FrameStream struct {
 }
 
 // NewFrameStream allocates a stream that uses zstd alone.
-func NewFrameStream() *FrameStream {
-	// The constructor fails only for invalid options.
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(streamWindowSize), zstd.WithLowerEncoderMem(true),
-		zstd.WithAllLitEntropyCompression(true))
-	return &FrameStream{compressor: compressor}
-}
+func NewFrameStream() *FrameStream { return &FrameStream{compressor: newCompressor(1)} }
 
 // Reset restarts the stream, frees its tables, and selects whether it is structured.
 func (s *FrameStream) Reset(isStructured bool) {

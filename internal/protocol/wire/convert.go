@@ -43,7 +43,7 @@ const (
 func EncodeBlock(block eventlog.Block) *Block {
 	message := &Block{
 		StartSeq: block.Start.Seq, StartHash: block.Start.Hash, EndSeq: block.End.Seq, EndHash: block.End.Hash,
-		PlainSize: uint32(block.PlainSize), StructuredSize: uint32(block.StructuredSize), Data: block.Data,
+		PlainSize: uint32(block.PlainSize), Data: block.Data,
 	}
 	if block.IsCompressed {
 		message.Encoding = Encoding_ENCODING_ZSTD
@@ -51,15 +51,7 @@ func EncodeBlock(block eventlog.Block) *Block {
 	return message
 }
 
-// DecodeStructured is the inverse of EncodeBlock, for a device.
-func (b *Block) DecodeStructured() eventlog.Block {
-	block := b.Decode()
-	block.StructuredSize = int(b.GetStructuredSize())
-	return block
-}
-
-// Decode is the inverse of EncodeBlock without the structured encoding. A structured
-// block in an import thus fails its verification, and is never stored.
+// Decode is the inverse of EncodeBlock.
 func (b *Block) Decode() eventlog.Block {
 	return eventlog.Block{
 		Start: eventlog.Cursor{Seq: b.GetStartSeq(), Hash: b.GetStartHash()},

@@ -46,10 +46,9 @@ func (d *FrameDecoder) Decode(frame *Frame) (*Update, error) {
 
 // DecodeBlock converts message. It decompresses the data only if that is part of a stream.
 func (d *FrameDecoder) DecodeBlock(message *Block) (block eventlog.Block, err error) {
-	if !message.GetEncoding().IsStream() {
-		return message.DecodeStructured(), nil
+	if block = message.Decode(); !message.GetEncoding().IsStream() {
+		return block, nil
 	}
-	block = message.Decode()
 	block.Data, err = d.decompress(&Frame{
 		Encoding: message.GetEncoding(), PlainSize: message.GetPlainSize(), StructuredSize: message.GetStructuredSize(), Data: message.GetData(),
 	})
@@ -66,11 +65,18 @@ func (e Encoding) IsStream() bool {
 
 func (d *FrameDecoder) decompress(frame *Frame) ([]byte, error) {
 	plainSize, structuredSize := int(frame.GetPlainSize()), int(frame.GetStructuredSize())
+	if max(plainSize, structuredSize) > eventlog.MaxPlainSize {
+		return nil, fmt.Errorf("plain_size is %d and structured_size %d, maximum %d: %w", plainSize, structuredSize, eventlog.MaxPlainSize, eventlog.ErrTooLarge)
+	}
 	switch frame.GetEncoding() {
 	case Encoding_ENCODING_UNSPECIFIED:
 		return frame.GetData(), nil
 	case Encoding_ENCODING_ZSTD:
-		return eventlog.DecompressStructure(frame.GetData(), structuredSize, plainSize)
+		decompressed, err := eventlog.Decompress(frame.GetData(), cmp.Or(structuredSize, plainSize))
+		if err != nil || structuredSize == 0 {
+			return decompressed, err
+		}
+		return structure.Decode(decompressed, plainSize)
 	case Encoding_ENCODING_ZSTD_STREAM_START:
 		if d.stream == nil {
 			// The constructor fails only for invalid options.
@@ -89,9 +95,6 @@ func (d *FrameDecoder) decompress(frame *Frame) ([]byte, error) {
 		}
 	default:
 		return nil, fmt.Errorf("unknown encoding: %w", eventlog.ErrInvalid)
-	}
-	if max(plainSize, structuredSize) > eventlog.MaxPlainSize {
-		return nil, fmt.Errorf("plain_size is %d and structured_size %d, maximum %d: %w", plainSize, structuredSize, eventlog.MaxPlainSize, eventlog.ErrTooLarge)
 	}
 	d.input.reader.Reset(frame.GetData())
 	decompressed := make([]byte, cmp.Or(structuredSize, plainSize))

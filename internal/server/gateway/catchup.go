@@ -37,6 +37,8 @@ type catchUp struct {
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
 	wakeUp    chan struct{}
 	allowance *rate.Limiter
+	// stream is nil until a block is transcoded.
+	stream *wire.FrameStream
 
 	mutex  sync.Mutex
 	window delivery.Window
@@ -83,6 +85,7 @@ func (c *connection) recordProgress(now time.Time, seq uint64) {
 
 func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 	c, f := u.connection, u.connection.feed
+	defer u.releaseStream()
 	for {
 		if err := u.waitForCapacity(ctx); err != nil {
 			return err
@@ -119,8 +122,12 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 				continue
 			}
 		}
-		block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
-		prefix, data := delivery.EncodeBlock(block)
+		var prefix []byte
+		data := u.transcodeBlock(block, cursor.Seq, headSeq)
+		if data == nil {
+			block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
+			prefix, data = delivery.EncodeBlock(block)
+		}
 		u.mutex.Lock()
 		u.window.RecordSend(time.Now(), block.End.Seq, len(data))
 		u.mutex.Unlock()

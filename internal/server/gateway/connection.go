@@ -174,6 +174,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		return c.forward(message, body.Push.GetChain(), size)
 	case *wire.ClientMessage_Replay:
 		return c.forward(message, body.Replay.GetChain(), size)
+	case *wire.ClientMessage_Structured:
+		return c.handleStructured(body.Structured)
 	case *wire.ClientMessage_Pong:
 		c.recordPong(now, body.Pong.GetPingId())
 	case *wire.ClientMessage_Progress:

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
@@ -84,14 +85,43 @@ func decodeEnvelope(envelope []byte, handle func(message *wire.ClientMessage, si
 		if field != envelopeMessagesField {
 			return nil
 		}
-		if err := checkFieldCount(encoded); err != nil {
+		return decodeMessage(encoded, handle)
+	})
+}
+
+func decodeMessage(encoded []byte, handle func(message *wire.ClientMessage, size int) error) error {
+	if err := checkFieldCount(encoded); err != nil {
+		return err
+	}
+	message := &wire.ClientMessage{}
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode message (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return handle(message, len(encoded))
+}
+
+// handleStructured handles the content of structured. Every limit applies to its decoded size.
+func (c *connection) handleStructured(structured *wire.Structured) error {
+	plainSize := int(structured.GetPlainSize())
+	if plainSize > wire.MaxClientEnvelopeSize {
+		return fmt.Errorf("structured message has plain_size=%d, maximum %d: %w", plainSize, wire.MaxClientEnvelopeSize, eventlog.ErrTooLarge)
+	}
+	reservation := c.gateway.memory.incoming.NewReservation(c.socket.storeID)
+	defer reservation.Release()
+	if plainSize > smallEnvelopeSize {
+		if err := reservation.GrowTo(2 * plainSize); err != nil {
 			return err
 		}
-		message := &wire.ClientMessage{}
-		if err := message.UnmarshalVT(encoded); err != nil {
-			return fmt.Errorf("decode message (%w): %w", err, eventlog.ErrInvalid)
+	}
+	encoded, err := structure.Decode(structured.GetData(), plainSize)
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, eventlog.ErrInvalid)
+	}
+	return decodeMessage(encoded, func(message *wire.ClientMessage, size int) error {
+		if message.GetPush() == nil && message.GetReplay() == nil {
+			return fmt.Errorf("structured message holds neither a push nor a replay: %w", eventlog.ErrInvalid)
 		}
-		return handle(message, len(encoded))
+		return c.handleMessage(message, size)
 	})
 }
 

@@ -234,7 +234,9 @@ func (d *testDevice) receive() *wire.ServerMessage {
 	message := d.inbox[0]
 	d.inbox = d.inbox[1:]
 	if message.GetBlock() != nil {
-		block, err := message.GetBlock().Decode().SliceAfter(d.cursor.Seq)
+		block, err := d.decoder.DecodeBlock(message.GetBlock())
+		require.NoError(d.t, err)
+		block, err = block.SliceAfter(d.cursor.Seq)
 		require.NoError(d.t, err)
 		require.Equal(d.t, d.cursor, block.Start)
 		d.cursor, d.queue = block.End, tentative.Queue{}

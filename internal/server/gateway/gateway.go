@@ -64,6 +64,8 @@ type Gateway struct {
 	flushes  flushQueue
 	memory   memoryUses
 	shedding shedding
+	// transcoder is nil without streams.
+	transcoder *transcoder
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
@@ -104,6 +106,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	}
 	if !config.Tuning.DisableStreams {
 		g.streams = &streamPool{use: g.memory.streams}
+		g.transcoder = newTranscoder(config.Memory)
 	}
 	g.metrics = newMetrics(g)
 	return g

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -146,6 +147,9 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 	welcome := &wire.Welcome{
 		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
 		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true,
+	}
+	if sink.AcceptsStructure() {
+		welcome.StructureVersion = structure.Version
 	}
 	sink.Send(AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}), appendHeartbeat(nil, heartbeat))
 }

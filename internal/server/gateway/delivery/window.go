@@ -40,6 +40,9 @@ func (w *Window) IsOpen(minRoundTrip time.Duration) bool {
 	return float64(w.inFlightSize-w.blocks[0].size) < limit && len(w.blocks) < maxWindowBlockCount
 }
 
+// GetRate returns the estimated rate of the link in bytes per second, or 0 before the first Progress.
+func (w *Window) GetRate() float64 { return w.bytesPerS }
+
 // RecordSend records a block of size bytes that ends at endSeq.
 func (w *Window) RecordSend(now time.Time, endSeq uint64, size int) {
 	w.blocks = append(w.blocks, sentBlock{endSeq, size, now, w.deliveredSize})

@@ -1,8 +1,8 @@
 import { LinealError } from "../errors.js";
-import { type Block, Encoding } from "../generated/lineal/v1/sync_pb.js";
+import type { Block } from "../generated/lineal/v1/sync_pb.js";
 import { advanceCursor, type Cursor, checkCursor, createCursor } from "./cursor.js";
+import { Decompressor } from "./decompressor.js";
 import { decodeRecords, type LogRecord } from "./record.js";
-import { decompressFrame } from "./zstd.js";
 
 /** The confirmed events between two cursors. */
 export interface RecordBatch {
@@ -22,8 +22,11 @@ export function decodeBatch(start: Cursor, bytes: Uint8Array): RecordBatch {
 }
 
 /** Returns the verified events of block after cursor, which must lie within it. */
-export function decodeBlock(block: Block, cursor: Cursor): RecordBatch {
-  const bytes = block.encoding === Encoding.ZSTD ? decompressFrame(block.data, block.plainSize) : block.data;
+export function decodeBlock(
+  block: Block,
+  cursor: Cursor,
+  bytes = new Decompressor().decompressData(block),
+): RecordBatch {
   const batch = decodeBatch(createCursor(block.startSeq, block.startHash), bytes);
   checkCursor("the content of a block", batch.end, createCursor(block.endSeq, block.endHash), "corrupt");
   return sliceBatch(batch, cursor);

@@ -7,6 +7,7 @@
 // rebase queue for the server. The app never sees the second.
 //
 // This directory does no I/O and reads no clock. Times are in milliseconds.
+
 import { LinealError, ReducerError, ServerError } from "../errors.js";
 import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
@@ -14,6 +15,7 @@ import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
 import { splitIncompleteGroup } from "./group.js";
@@ -199,7 +201,7 @@ export class Machine {
         acceptsRedirect,
         report: undefined,
         acceptsMove: false,
-        structureVersion: 0,
+        structureVersion: STRUCTURE_VERSION,
       },
     });
   }
@@ -267,8 +269,10 @@ export class Machine {
     connection.queue.invalidate();
     connection.waitStartTime = undefined;
     const held = connection.incompleteGroup ?? { end: this.cursor, records: [] };
+    // The next block may continue this one's stream, so even a redundant one is decompressed.
+    const bytes = connection.queue.decompressor.decompressData(block);
     if (block.endSeq > held.end.seq) {
-      const { end, records } = decodeBlock(block, held.end);
+      const { end, records } = decodeBlock(block, held.end, bytes);
       const batch = { start: this.cursor, end, records: [...held.records, ...records] };
       const [complete, incomplete] = splitIncompleteGroup(batch, this.#pending);
       connection.incompleteGroup = undefined;

@@ -1,9 +1,9 @@
 import { LinealError } from "../errors.js";
 import { advanceOverRecords, type RecordBatch } from "../eventlog/batch.js";
 import { type Cursor, checkCursor, createCursor } from "../eventlog/cursor.js";
+import { Decompressor } from "../eventlog/decompressor.js";
 import { decodeRecord, decodeRecords, type LogRecord } from "../eventlog/record.js";
-import { decompressFrame, ZstdStream } from "../eventlog/zstd.js";
-import { type Change, ChangeKind, Encoding, type Frame, Update } from "../generated/lineal/v1/sync_pb.js";
+import { type Change, ChangeKind, type Frame, Update } from "../generated/lineal/v1/sync_pb.js";
 
 export interface QueueEntry {
   readonly ref: number;
@@ -18,7 +18,8 @@ export class TentativeQueue {
   entries: QueueEntry[] = [];
   /** The records that wait outside the queue, by staged ref. */
   readonly #staged = new Map<number, LogRecord>();
-  #stream: ZstdStream | undefined;
+  /** The connection's blocks use it too. */
+  readonly decompressor = new Decompressor();
 
   /** Whether the connection delivers live updates. */
   get isInStep(): boolean {
@@ -34,7 +35,7 @@ export class TentativeQueue {
   /** Applies the update in frame and returns the verified events that it confirms after cursor. */
   applyFrame(frame: Frame, cursor: Cursor): RecordBatch {
     try {
-      const update = Update.decode(this.#decompress(frame));
+      const update = Update.decode(this.decompressor.decompressData(frame));
       const head = createCursor(update.headSeq, update.headHash);
       if (update.resetTerm !== 0n) {
         checkCursor("a reset", head, cursor, "corrupt");
@@ -51,16 +52,6 @@ export class TentativeQueue {
       this.invalidate();
       throw error;
     }
-  }
-
-  #decompress({ encoding, data, plainSize }: Frame): Uint8Array {
-    if (encoding === Encoding.UNSPECIFIED) return data;
-    if (encoding === Encoding.ZSTD) return decompressFrame(data, plainSize);
-    if (encoding === Encoding.ZSTD_STREAM_START) this.#stream = new ZstdStream();
-    if (!this.#stream || encoding > Encoding.ZSTD_STREAM_NEXT) {
-      throw new LinealError("corrupt", `frame has the unexpected encoding ${encoding}`);
-    }
-    return this.#stream.decompressChunk(data, plainSize);
   }
 
   #applyChange(change: Change, afterSeq: number, confirmed: LogRecord[]): void {

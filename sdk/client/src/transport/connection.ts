@@ -4,6 +4,8 @@ import { awaitWithTimeout, Notifier, type Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
 import { ClientEnvelope, ServerEnvelope, type ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { STRUCTURE_VERSION } from "../structure/format.js";
+import { encodeUpload } from "../structure/upload.js";
 import { getUploadTimeMs, type OutgoingMessage } from "../syncstate/chain.js";
 import type { DialTarget } from "./redial.js";
 
@@ -31,6 +33,8 @@ export class Connection {
   /** The rest of the current envelope, in reverse order. */
   #messages: ServerMessage[] = [];
   #isOpen = false;
+  /** Whether the node decodes structured uploads. */
+  #acceptsStructure = false;
   /** Is thrown after the inbox, whose last message may tell the real reason. */
   #closeError: LinealError | undefined;
 
@@ -125,13 +129,18 @@ export class Connection {
         throw wrapError("corrupt", `decode an envelope of ${envelope.length} bytes`, error);
       }
     }
-    return this.#messages.pop();
+    const message = this.#messages.pop();
+    if (message?.body?.$case === "welcome")
+      this.#acceptsStructure = message.body.value.structureVersion === STRUCTURE_VERSION;
+    return message;
   }
 
   /** Sends one envelope. The machine's limit on bytes in flight keeps it below the node's limit. */
   send(messages: readonly OutgoingMessage[]): void {
     if (messages.length === 0 || this.#closeError || this.#controller.signal.aborted) return;
-    const envelope = ClientEnvelope.encode({ messages: messages.map((body) => ({ body })) }).finish();
+    const envelope = ClientEnvelope.encode({
+      messages: messages.map((body) => (this.#acceptsStructure ? encodeUpload({ body }) : { body })),
+    }).finish();
     this.#socket.send(envelope);
     if (this.#heartbeatIntervalMs > REPLY_INTERVAL_MS && messages.some((message) => message.$case === "push")) {
       // This detects a dead connection sooner than an idle store's heartbeat would.

@@ -74,18 +74,31 @@ export class ScriptedServer {
           revision: get("revision"),
           ...head,
         };
-        return { $case: "frame", value: { encoding: 0, plainSize: 0, data: Update.encode(update).finish() } };
+        return {
+          $case: "frame",
+          value: { encoding: 0, structuredSize: 0, plainSize: 0, data: Update.encode(update).finish() },
+        };
       }
       case "block": {
         const data = joinRecords(this.log.slice(command.getNumber("from"), command.getNumber("to")));
         const start = { startSeq: get("from"), startHash: getHashAt(get("from")) };
         const end = { endSeq: get("to"), endHash: getHashAt(get("to")) ^ get("damaged") };
-        return { $case: "block", value: { ...start, ...end, encoding: 0, plainSize: data.length, data } };
+        return {
+          $case: "block",
+          value: { ...start, ...end, encoding: 0, structuredSize: 0, plainSize: data.length, data },
+        };
       }
       case "welcome":
         return {
           $case: "welcome",
-          value: { headSeq, heartbeatIntervalMs: 0, tokenLifetimeMs: 0n, acceptsReports: false },
+          value: {
+            headSeq,
+            heartbeatIntervalMs: 0,
+            tokenLifetimeMs: 0n,
+            acceptsReports: false,
+            acceptsPing: false,
+            structureVersion: 0,
+          },
         };
       case "heartbeat":
         return {

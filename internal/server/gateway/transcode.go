@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+// A structured stream halves a backlog, but costs 2 µs per event for one connection, where a
+// stored block costs almost nothing. So it is for slow links after an outage, within a
+// budget: journal/structured-encoding.md.
+const (
+	maxTranscodedBacklogCount = 1 << 17
+	// maxTranscodedLinkRate is in bytes per second.
+	maxTranscodedLinkRate = 1 << 20
+	// minStreamStartSize excludes the backlogs that end before a stream has learned much.
+	minStreamStartSize = 64 << 10
+	// The budget of a node, in uncompressed bytes per second and bytes: a tenth of a core.
+	transcodeRate      = 16 << 20
+	transcodeBurstSize = 32 << 20
+	// streamStartCost is the charge for allocating a stream's tables.
+	streamStartCost = 512 << 10
+)
+
+// transcoder holds the memory and CPU budgets for the streams of all catch-ups.
+type transcoder struct {
+	streams streamPool
+	budget  *rate.Limiter
+}
+
+func newTranscoder(account *memory.Account) *transcoder {
+	return &transcoder{streamPool{use: account.AddUse("catch_up_streams", 0.2)}, rate.NewLimiter(transcodeRate, transcodeBurstSize)}
+}
+
+// transcodeBlock returns an envelope with the events of block after afterSeq, in the
+// connection's own structured stream. It returns nil if block should be sent as it is.
+func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64) []byte {
+	c, t := u.connection, u.connection.gateway.transcoder
+	u.mutex.Lock()
+	isSlowLink := u.window.GetRate() <= maxTranscodedLinkRate
+	u.mutex.Unlock()
+	if t == nil || !c.acceptsStructure || !isSlowLink || headSeq-afterSeq > maxTranscodedBacklogCount {
+		u.releaseStream()
+		return nil
+	}
+	if block.PlainSize > wire.MaxStreamInputSize || !u.prepareStream(block.PlainSize) {
+		return nil
+	}
+	block, err := c.gateway.log.Decompress(c.feed.storeID, block)
+	if err == nil && block.Start.Seq < afterSeq {
+		block, err = block.SliceAfter(afterSeq)
+	}
+	if err != nil {
+		return nil // The device reports a damaged block.
+	}
+	var envelope []byte
+	if message := u.stream.EncodeBlock(block); message != nil {
+		envelope = delivery.AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: message}})
+	}
+	if !t.streams.ReserveTables(u.stream) {
+		u.releaseStream()
+	}
+	return envelope
+}
+
+// prepareStream reports whether u.stream may encode plainSize bytes.
+func (u *catchUp) prepareStream(plainSize int) bool {
+	t := u.connection.gateway.transcoder
+	if u.stream != nil {
+		return t.budget.AllowN(time.Now(), plainSize)
+	}
+	// Running streams gain most for their cost, so half of the burst is reserved for them.
+	if plainSize < minStreamStartSize || t.budget.Tokens() < transcodeBurstSize/2 {
+		return false
+	}
+	if u.stream = t.streams.Acquire(); u.stream == nil {
+		return false
+	}
+	t.budget.ReserveN(time.Now(), streamStartCost+plainSize)
+	u.stream.Reset(true)
+	return true
+}
+
+func (u *catchUp) releaseStream() {
+	if u.stream != nil {
+		u.connection.gateway.transcoder.streams.Release(u.stream)
+		u.stream = nil
+	}
+}
