@@ -13,6 +13,7 @@ const (
 	AcknowledgeOnOneReplica      Bug = "acknowledge_on_one_replica"
 	NoDeduplicationAfterFailover Bug = "no_deduplication_after_failover"
 	CommitUnderStaleOffer        Bug = "commit_under_stale_offer"
+	KeepReplaysAfterDemotion     Bug = "keep_replays_after_demotion"
 	IgnoreConflictKey            Bug = "ignore_conflict_key"
 	IgnoreForgottenKeys          Bug = "ignore_forgotten_keys"
 	IgnoreUnindexedLog           Bug = "ignore_unindexed_log"

@@ -19,7 +19,8 @@ func (s *Sequencer) markWaiting(c *chain) {
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
 func (s *Sequencer) admitWaitingChains(now time.Time) {
-	var slowChains, admitted []*chain
+	var admitted []*chain
+	wasQueueEmpty := len(s.queue) == 0
 	for index, c := range s.waiting {
 		if c.hasLogOffer() {
 			continue
@@ -28,18 +29,14 @@ func (s *Sequencer) admitWaitingChains(now time.Time) {
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
 		case s.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
-		case c.isEvicted || (now.Before(c.link.admissionTime) && !c.isAppend):
+		case c.isEvicted || (!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(c, wasQueueEmpty)):
 			s.deferChain(now, c)
-		case s.isSlow(now, c):
-			s.deferChain(now, c)
-			slowChains = append(slowChains, c)
 		case s.hasWindowRoom():
-			s.enqueueEntry(now, c, s.config.WindowSize)
+			s.enqueueEntry(now, c)
 			// With a long backlog it must not keep the first claim on the window.
 			admitted, s.waiting[index] = append(admitted, c), nil
 		}
 	}
-	s.admitSlowChains(now, slowChains)
 	s.waiting = slices.DeleteFunc(append(s.waiting, admitted...), func(c *chain) bool {
 		if c == nil {
 			return true
@@ -85,19 +82,20 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 }
 
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
-// the queue has maxQueuedSize bytes. It completes an append or an atomic group.
-func (s *Sequencer) enqueueEntry(now time.Time, c *chain, maxQueuedSize int) {
+// the window is full. It completes an append or an atomic group.
+func (s *Sequencer) enqueueEntry(now time.Time, c *chain) {
 	if c.isDeferred = false; c.queuedCount == 0 {
 		c.entryTime, c.timeoutFactor = now, 0
 	}
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < maxQueuedSize
+		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < s.config.WindowSize
 		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}
 		last = s.enqueueItem(c)
+		last.enqueueTime = now
 	}
 	if last != nil {
 		last.endsEntry = true

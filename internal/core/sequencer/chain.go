@@ -18,10 +18,10 @@ type item struct {
 	record eventlog.Record
 	// scope covers the scope of every version so far, because the decision to
 	// replace or drop an event depends on the scope that it had before.
-	scope     eventlog.Scope
-	chain     *chain
-	turn      *turn
-	waitStart time.Time // see getWaitStart
+	scope    eventlog.Scope
+	chain    *chain
+	turn     *turn
+	pushTime time.Time // of the first attempt at the event
 	// hasSuccessor reports that the next item of the chain belongs to the same atomic group; see version.
 	hasSuccessor bool
 	// refusal is the reason for a tombstone that stands for a forbidden event.
@@ -49,6 +49,9 @@ type item struct {
 	isProposed          bool
 	isRemoved           bool
 	isBlocking          bool // as of the last markBlockingItems
+	wasInvalidated      bool // since the last demoteSlowChains
+	demotionCount       int
+	enqueueTime         time.Time
 }
 
 // chain is a sequence of pushes from one connection, each replayed on the ones
@@ -85,11 +88,8 @@ type chain struct {
 	isEvicted bool
 	// isDeferred marks a chain that is too slow to enter now. It gets probes.
 	isDeferred bool
-	// Its part of the last slow group ends before chain index groupEndIndex. It must be
-	// valid groupTimeFactor times the threshold after groupTime.
-	groupEndIndex   uint64
-	groupTime       time.Time
-	groupTimeFactor float64
+	// isContended caches a search of the queue until the next answer; see isUncontended.
+	isContended bool
 
 	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
 	activeTime          time.Time
@@ -194,10 +194,10 @@ func (s *Sequencer) reserveSize(size int) bool {
 func (s *Sequencer) addItems(c *chain, items []*item) {
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
-		added.chain, added.waitStart = c, c.activeTime
+		added.chain, added.pushTime = c, c.activeTime
 		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
-			added.supersededCount, added.waitStart = earlier.supersededCount+1, earlier.getWaitStart(c.activeTime)
+			added.supersededCount, added.pushTime = earlier.supersededCount+1, earlier.pushTime
 		}
 		if s.supersedeItem(added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs

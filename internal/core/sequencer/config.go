@@ -45,18 +45,15 @@ type Config struct {
 	// OfferInterval is the least time between two outstanding offers of a device.
 	OfferInterval time.Duration
 	// A link is slow if its round trip exceeds both SlowRoundTrip and SlowFactor
-	// times the store's median. Slow links enter as a group, SlowInterval after the
-	// previous group has left, or UrgentInterval if one of them has a backlog and no recent commit.
-	SlowFactor                                  float64
-	SlowRoundTrip, SlowInterval, UrgentInterval time.Duration
-	// A group takes links of up to GroupFactor times that threshold. The limit has doubled
-	// when an event has waited for AgingInterval, and grows on to an exclusive turn.
-	GroupFactor   float64
-	AgingInterval time.Duration
-	// A member of a group that others wait for is evicted after GroupRoundCount times its limit.
-	GroupRoundCount float64
-	// An offer's timeout is TimeoutFactor times the device's round trip or the
-	// threshold, whichever is longer. It doubles with each consecutive eviction.
+	// times the store's median. The longer of the two is the threshold.
+	SlowFactor    float64
+	SlowRoundTrip time.Duration
+	// SlowWait is how long a slow link waits outside the queue at its average round trip.
+	// A longer one favors the fast links, and a shorter one the slow links.
+	SlowWait time.Duration
+	// MaxDemotionCount bounds how often an event of a slow link loses its position to faster links.
+	MaxDemotionCount int
+	// An offer's timeout is the threshold plus TimeoutFactor times the delay predicted on admission.
 	TimeoutFactor float64
 	// MaxTimeout bounds the timeout of every offer and turn.
 	MaxTimeout time.Duration
@@ -71,8 +68,8 @@ func DefaultConfig() Config {
 		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
 		OldConflictEventCount: 1000, MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
-		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowInterval: 1500 * time.Millisecond, UrgentInterval: 500 * time.Millisecond,
-		GroupFactor: 1.5, GroupRoundCount: 3, AgingInterval: 16 * time.Second, TimeoutFactor: 2.5, MaxTimeout: 8 * time.Second,
+		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowWait: 700 * time.Millisecond, MaxDemotionCount: 8,
+		TimeoutFactor: 1.5, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }

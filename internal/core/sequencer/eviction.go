@@ -3,8 +3,6 @@ package sequencer
 import (
 	"slices"
 	"time"
-
-	"github.com/wistera/lineal/internal/base/deadline"
 )
 
 // getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
@@ -14,36 +12,13 @@ func (s *Sequencer) getNextSearchTime() time.Time {
 	return s.searchTime.Add(time.Duration(len(s.queue)/100) * time.Millisecond)
 }
 
-// getEvictionTime is the earlier of the offer's deadline and the group's. Each change
-// within a group costs the members behind it another slow round trip, so timeouts of
-// single offers would not bound the time for which a group stops the store.
 func (s *Sequencer) getEvictionTime(c *chain) time.Time {
-	offerDeadline, groupDeadline := s.getOfferDeadline(c), c.groupTime.Add(scaleDuration(s.thresholds.peak, c.groupTimeFactor))
-	switch {
-	case c.isEvicted:
-		// The items that were valid at its eviction stayed. They follow once they need a replay too.
-		return c.offers[0].sendTime
-	case c.firstIndex >= c.groupEndIndex || c.firstIndex+uint64(c.findInvalidOffset()) >= c.groupEndIndex:
-		return offerDeadline
-	case c.lastOfferTime.Add(c.link.sample).After(groupDeadline):
-		// Its answer would be late. Leaving now overlaps the replays that this causes with those in progress.
-		return c.lastOfferTime
-	default:
-		return deadline.Earliest(offerDeadline, groupDeadline)
-	}
-}
-
-func (s *Sequencer) getOfferDeadline(c *chain) time.Time {
-	timeout := s.getOfferTimeout(c)
+	timeout := min(scaleDuration(s.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
 		return c.entryTime.Add(timeout)
 	}
 	return c.offers[0].sendTime.Add(timeout)
-}
-
-func (s *Sequencer) getOfferTimeout(c *chain) time.Duration {
-	return min(scaleDuration(s.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
 }
 
 func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 }
@@ -73,10 +48,11 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	}
 	for _, c := range overdue {
 		s.config.Counters.EvictionCount++
-		if !c.isEvicted && !s.getOfferDeadline(c).After(now) {
-			c.link.recordMiss(now, s.getOfferTimeout(c))
+		// The items that were valid at an eviction stay. They follow once they need a replay too.
+		if !c.isEvicted {
+			c.link.recordMiss(now)
 		}
-		c.isEvicted, c.groupEndIndex = true, 0
+		c.isEvicted = true
 		s.releaseItems(c, c.findInvalidOffset())
 		s.markWaiting(c)
 	}

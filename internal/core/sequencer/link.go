@@ -23,8 +23,8 @@ type link struct {
 	sampleTime time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
-	progressTime  time.Time     // about when that commit was
-	admissionTime time.Time     // the client enters the queue no earlier
+	missTime      time.Time     // of the last of them
+	admissionTime time.Time     // the client gets a turn no earlier
 	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
 	turnUsage     turnUsage
@@ -60,17 +60,9 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 	return l.roundTrip
 }
 
-func (l *link) recordProgress() { l.missCount, l.progressTime, l.wasRejected = 0, l.activeTime, false }
+func (l *link) recordProgress() { l.missCount, l.wasRejected = 0, false }
 
-// recordMiss keeps a link out of the queue from its second consecutive timeout on: for
-// once, twice and then four times the delay that it caused, which bounds its share of
-// the store's time.
-func (l *link) recordMiss(now time.Time, timeout time.Duration) {
-	if l.missCount > 0 {
-		l.admissionTime = now.Add(timeout << min(l.missCount-1, 2))
-	}
-	l.missCount++
-}
+func (l *link) recordMiss(now time.Time) { l.missCount, l.missTime = l.missCount+1, now }
 
 // growTimeout doubles timeout for each miss, up to limit.
 func (l *link) growTimeout(timeout, limit time.Duration) time.Duration {

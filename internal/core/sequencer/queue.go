@@ -1,6 +1,9 @@
 package sequencer
 
-import "github.com/wistera/lineal/internal/protocol/eventlog"
+import (
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
 
 // findQueueConflicts compares scope with the unproposed items outside chain own.
 // isBlocked reports that an event with scope may not pass them, and isDependent
@@ -75,10 +78,12 @@ func (s *Sequencer) removeReleasedItems() {
 		return
 	}
 	s.incrementRevision()
-	s.invalidateDependents(nil, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
+	if !planted.IsActive(planted.KeepReplaysAfterDemotion) || s.released[0].demotionCount == 0 {
+		s.invalidateDependents(nil, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
+	}
 	s.compactQueue()
 	for _, queued := range s.released {
-		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved = 0, 0, false, false
+		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved, queued.wasInvalidated = 0, 0, false, false, false
 	}
 	s.released, s.isQueueDirty = nil, true
 }
@@ -99,7 +104,7 @@ func (s *Sequencer) invalidateDependents(author *chain, isChanged func(*item) bo
 func (s *Sequencer) invalidateItem(queued *item) {
 	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
 		queued.isValid, queued.minRevision, queued.minSeq = false, s.revision, s.reorderedSeq
-		s.needsSearch = true
+		queued.wasInvalidated, s.hasInvalidatedItem, s.needsSearch = true, true, true
 		s.requestOffer(queued.chain)
 	}
 }

@@ -36,9 +36,8 @@ func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Repla
 	if !isValid {
 		return
 	}
-	c.recordUnreachableTime(now)
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
-	c.isEvicted = false
+	c.isEvicted, c.isContended = false, false
 	if s.recordLag(c, replay.GetIsLagging(), replay.GetBaseSeq()); replay.GetTerm() == 0 {
 		s.applyLogReplay(c, replay.GetBaseSeq(), replacements)
 		return

@@ -99,6 +99,8 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	} {
 		command.MaybeScanArgs(t, key, value)
 	}
+	var offerNumber uint64
+	command.MaybeScanArgs(t, "offer", &offerNumber)
 	clientID, _, _ := strings.Cut(name, "#")
 	var versions []*wire.Version
 	var records []byte
@@ -118,6 +120,9 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	}
 	replay := func(revision uint64) {
 		offer := s.offers[name]
+		if offerNumber > 0 {
+			offer = &wire.Offer{Chain: offer.GetChain(), Term: offer.GetTerm(), Number: offerNumber}
+		}
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
 			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: cmp.Or(base, s.head.Seq), Revision: revision, Versions: versions,
 			IsLagging: command.HasArg("lagging"),
@@ -159,7 +164,15 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		command.MaybeScanArgs(t, "generation", &s.config.GenerationKeyCount)
 		command.MaybeScanArgs(t, "old-conflict", &s.config.OldConflictEventCount)
 		command.MaybeScanArgs(t, "max-lag", &s.config.MaxLagEventCount)
+		command.MaybeScanArgs(t, "max-demotions", &s.config.MaxDemotionCount)
+		command.MaybeScanArgs(t, "slow-wait", &s.config.SlowWait)
+		command.MaybeScanArgs(t, "max-offers", &s.config.MaxOfferCount)
 		s.startTerm(s.sequencer.term)
+	case "add-fast-links":
+		// They hold the median, so the threshold stays at SlowRoundTrip.
+		for index := range 16 {
+			s.sequencer.links.getLink(s.now.Add(time.Hour), fmt.Sprint("fast", index)).setInitialRoundTrip(time.Millisecond)
+		}
 	case "fail-over":
 		s.startTerm(s.sequencer.term + 1)
 	case "stall-disk", "resume-disk":

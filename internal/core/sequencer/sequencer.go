@@ -60,16 +60,16 @@ type Sequencer struct {
 	isQueueDirty bool     // an item may have become ready
 	waiting      []*chain // chains with items beyond the window, oldest first
 	active       []*chain // chains that need or await a replay
-	slowGroup    []*chain // the chains of the last group that are still queued
 	turns        turnTable
 	deferred     []*pendingAppend // they wait for the confirmation of earlier proposals
 
 	lookups  lookupState
 	heldSize int
 
-	thresholds                        thresholds
-	groupEndTime, sweepTime, deadline time.Time
+	thresholds          thresholds
+	sweepTime, deadline time.Time
 
+	hasInvalidatedItem bool // see item.wasInvalidated
 	// needsSearch reports a change to the queue since the last search for blocking chains.
 	needsSearch bool
 	searchTime  time.Time
@@ -142,6 +142,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.runHeldInputs(now)
 	s.expireTurns(now)
 	s.evictOverdueChains(now)
+	s.demoteSlowChains(now)
 	s.shrinkWindow()
 	s.proposeReadyItems()
 	s.admitWaitingChains(now)

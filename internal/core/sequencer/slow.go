@@ -1,98 +1,133 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/planted"
 )
 
+// Nothing behind an unanswered offer can commit. So a slow chain waits outside the queue
+// until its delay is within a limit that grows with its wait, and lets the others pass
+// whenever it has to start its replay again. journal/queue-policy.md has the measurements.
 const (
 	// probeInterval is the least time between two probes of a deferred chain.
-	probeInterval     = 100 * time.Millisecond
-	thresholdLifetime = 50 * time.Millisecond
-	commonDelayFactor = 1.25
+	probeInterval = 100 * time.Millisecond
+	// maxUnitFactor times the threshold bounds the unit of getDelayLimit, so that
+	// links beyond it wait with the square of their round trip.
+	maxUnitFactor = 4
+	// After maxWaitFactor times MaxTimeout, a chain may delay the store by MaxTimeout.
+	maxWaitFactor = 4
+	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
+	toleratedMissCount = 2
 )
 
-// thresholds holds the round trips above which a link counts as slow.
-type thresholds struct {
-	// usual follows the median of the links' averages.
-	usual time.Duration
-	// current also follows the present delays of the fastest quarter of the links: if
-	// they are late too, the cause is common to all, and evictions would only add work.
-	current time.Duration
-	// peak is the unit of all timeouts. It holds the highest current until peakEndTime,
-	// so that the other links can answer after a common delay.
-	peak                    time.Duration
-	updateTime, peakEndTime time.Time
-}
-
-func (t *thresholds) isDelayCommon() bool {
-	return t.current > scaleDuration(t.usual, commonDelayFactor)
-}
-
-func (s *Sequencer) updateThresholds(now time.Time) {
-	t, linkCount := &s.thresholds, len(s.links)
-	if now.Sub(t.updateTime) < thresholdLifetime || linkCount == 0 {
-		return
-	}
-	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
-	for _, c := range s.active {
-		c.link.delay = max(c.link.delay, c.estimateDelay(now))
-	}
-	for _, l := range s.links {
-		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
-		l.delay = 0
-	}
-	slices.Sort(roundTrips)
-	slices.Sort(delays)
-	t.usual = max(s.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], s.config.SlowFactor))
-	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], s.config.SlowFactor)), now
-	if t.current >= t.peak || !now.Before(t.peakEndTime) {
-		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
-	}
-}
-
-func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
-	s.updateThresholds(now)
-	return s.thresholds.current
-}
-
-// estimateDelay predicts how long c takes to answer an offer. An unanswered offer
+// estimateDelay returns the present time for c to answer an offer. An unanswered offer
 // shows a stall before its timeout does.
 func (c *chain) estimateDelay(now time.Time) time.Duration {
-	delay := c.link.estimateRoundTrip(now)
-	if len(c.offers) > 0 {
-		return max(delay, now.Sub(c.offers[0].sendTime))
+	return max(c.link.estimateRoundTrip(now), c.getUnansweredTime(now))
+}
+
+func (c *chain) getUnansweredTime(now time.Time) time.Duration {
+	if len(c.offers) == 0 {
+		return 0
 	}
-	return delay
+	return now.Sub(c.offers[0].sendTime)
 }
 
-// isSlow reports whether c would delay the whole store by a slow round trip.
-func (s *Sequencer) isSlow(now time.Time, c *chain) bool {
-	return (c.estimateDelay(now) > s.getSlowThreshold(now) || c.link.roundTrip > s.thresholds.usual || c.link.missCount > 1) &&
-		c.hasWaitingWholeStoreItem()
+// predictDelay returns how long the store would wait for c, which is slow if that exceeds
+// threshold. Repeated timeouts show that its measurements are too low.
+func (c *chain) predictDelay(now time.Time, threshold, maxTimeout time.Duration) time.Duration {
+	doublingCount := min(max(c.link.missCount-toleratedMissCount, 0), 8)
+	return max(c.estimateDelay(now), c.link.roundTrip, threshold, min(threshold<<doublingCount, maxTimeout))
 }
 
-func (c *chain) hasWaitingWholeStoreItem() bool {
-	return slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() })
+// getDelayLimit returns the longest delay that the store accepts for the waiting items of c.
+// It reaches the link's average after SlowWait, so a varying link enters in a fast moment.
+func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Config) time.Duration {
+	wait := now.Sub(c.items[c.queuedCount].pushTime)
+	if c.link.missCount > toleratedMissCount {
+		wait = min(wait, now.Sub(c.link.missTime))
+	}
+	if planted.IsActive(planted.StarveSlowWriter) {
+		wait = 0
+	}
+	if wait >= maxWaitFactor*config.MaxTimeout {
+		return max(threshold, config.MaxTimeout)
+	}
+	unit := min(max(c.link.roundTrip, threshold), maxUnitFactor*threshold)
+	return max(threshold, scaleDuration(unit, math.Sqrt(float64(wait)/float64(config.SlowWait))))
+}
+
+// isWithinDelayLimit reports whether the store may wait for c now.
+func (s *Sequencer) isWithinDelayLimit(now time.Time, c *chain) bool {
+	threshold := s.getSlowThreshold(now)
+	// While an answer is later than the last one was, the prediction is only a lower bound.
+	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
+	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= c.getDelayLimit(now, threshold, &s.config)
+}
+
+// isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
+func (s *Sequencer) isUncontended(c *chain, wasQueueEmpty bool) bool {
+	if c.link.missCount > toleratedMissCount {
+		return false // The queue may be empty because it has just been evicted.
+	}
+	if !wasQueueEmpty && !c.isContended {
+		c.isContended = slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool {
+			_, isDependent := s.findQueueConflicts(waiting.scope, c)
+			return isDependent
+		})
+	}
+	return wasQueueEmpty || !c.isContended
 }
 
 // getTimeoutFactor returns the timeout for the offers of c as a multiple of the
 // threshold, so that one that was set during a common delay ends with it.
 func (s *Sequencer) getTimeoutFactor(now time.Time, c *chain) float64 {
 	threshold := s.getSlowThreshold(now)
-	delay := c.link.growTimeout(max(c.estimateDelay(now), threshold), s.getDelayLimit(now, c))
-	return s.config.TimeoutFactor * float64(delay) / float64(threshold)
+	delay := min(c.predictDelay(now, threshold, s.config.MaxTimeout), c.getDelayLimit(now, threshold, &s.config))
+	return 1 + s.config.TimeoutFactor*float64(delay)/float64(threshold)
 }
 
-// deferChain keeps c outside the queue and its measurement fresh.
+// deferChain keeps c outside the queue and its measurement fresh. Probes leave half of
+// MaxOfferCount for the offers that follow its admission.
 func (s *Sequencer) deferChain(now time.Time, c *chain) {
 	c.isDeferred = true
-	if len(c.offers) > 0 {
+	if 2*len(c.offers) >= s.config.MaxOfferCount {
 		return
 	}
-	if probeTime := c.lastOfferTime.Add(probeInterval); now.Before(probeTime) {
-		s.setDeadline(probeTime)
-	} else {
+	probeTime := c.lastOfferTime.Add(probeInterval)
+	if !now.Before(probeTime) {
 		s.requestOffer(c)
+		probeTime = now.Add(probeInterval)
 	}
+	s.setDeadline(probeTime)
+}
+
+// demoteSlowChains returns the invalidated items of slow chains to waiting. Those behind
+// them usually need a new replay for the same change, so they pass at no further cost.
+// The items keep their pushTime, and most enter again at once, at the end of the queue.
+func (s *Sequencer) demoteSlowChains(now time.Time) {
+	if !s.hasInvalidatedItem {
+		return
+	}
+	threshold := s.getSlowThreshold(now)
+	for _, queued := range s.queue {
+		// Few items are behind a recent one. Without the bound, constant changes would starve c.
+		if !queued.wasInvalidated || queued.isValid || queued.isRemoved || queued.isProposed ||
+			now.Sub(queued.enqueueTime) < threshold || queued.demotionCount >= s.config.MaxDemotionCount {
+			continue
+		}
+		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold {
+			queued.demotionCount++
+			s.releaseItems(c, slices.Index(c.items, queued))
+			s.markWaiting(c)
+		}
+	}
+	s.removeReleasedItems()
+	for _, queued := range s.queue {
+		queued.wasInvalidated = false
+	}
+	s.hasInvalidatedItem = false
 }

@@ -49,7 +49,7 @@ func (s *Sequencer) canStage(waiting *item) bool {
 // stageItems publishes the waiting items of c that its next entry can hold, if
 // other devices will have to wait for that entry.
 func (s *Sequencer) stageItems(c *chain) {
-	if !c.hasWaitingWholeStoreItem() {
+	if !slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() }) {
 		return
 	}
 	for _, waiting := range c.items[c.queuedCount:] {

@@ -25,6 +25,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.SkipVoterBeforeExclusion:     lossRules,
 		planted.NoDeduplicationAfterFailover: {checker.P3},
 		planted.CommitUnderStaleOffer:        {checker.P6},
+		planted.KeepReplaysAfterDemotion:     {checker.P6},
 		planted.IgnoreConflictKey:            {checker.P6},
 		planted.IgnoreForgottenKeys:          {checker.P6},
 		planted.IgnoreUnindexedLog:           {checker.P6},

@@ -129,8 +129,8 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.MaxKeyIndexSize = drawItem(random, config.MaxKeyIndexSize, config.MaxKeyIndexSize, 400)
 	config.MaxSize = drawItem(random, config.MaxSize, config.MaxSize, config.MaxSize, 16<<10)
 	config.MaxOfferCount = drawItem(random, config.MaxOfferCount, config.MaxOfferCount, 1, 3)
-	config.SlowInterval = drawItem(random, 300*time.Millisecond, time.Second)
-	config.AgingInterval = drawItem(random, 500*time.Millisecond, 2*time.Second)
+	config.SlowWait = drawItem(random, 10*time.Millisecond, 100*time.Millisecond, config.SlowWait)
+	config.MaxDemotionCount = drawItem(random, config.MaxDemotionCount, 1)
 	config.Counters = nil
 	return config
 }

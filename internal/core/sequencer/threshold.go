@@ -1,0 +1,55 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	thresholdLifetime = 50 * time.Millisecond
+	commonDelayFactor = 1.25
+)
+
+// thresholds holds the round trips above which a link counts as slow.
+type thresholds struct {
+	// usual follows the median of the links' averages.
+	usual time.Duration
+	// current also follows the present delays of the fastest quarter of the links: if
+	// they are late too, the cause is common to all, and evictions would only add work.
+	current time.Duration
+	// peak is the unit of all timeouts. It holds the highest current until peakEndTime,
+	// so that the other links can answer after a common delay.
+	peak                    time.Duration
+	updateTime, peakEndTime time.Time
+}
+
+func (t *thresholds) isDelayCommon() bool {
+	return t.current > scaleDuration(t.usual, commonDelayFactor)
+}
+
+func (s *Sequencer) updateThresholds(now time.Time) {
+	t, linkCount := &s.thresholds, len(s.links)
+	if now.Sub(t.updateTime) < thresholdLifetime || linkCount == 0 {
+		return
+	}
+	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
+	for _, c := range s.active {
+		c.link.delay = max(c.link.delay, c.estimateDelay(now))
+	}
+	for _, l := range s.links {
+		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
+		l.delay = 0
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(delays)
+	t.usual = max(s.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], s.config.SlowFactor))
+	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], s.config.SlowFactor)), now
+	if t.current >= t.peak || !now.Before(t.peakEndTime) {
+		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
+	}
+}
+
+func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
+	s.updateThresholds(now)
+	return s.thresholds.current
+}
