@@ -199,9 +199,11 @@ end:
 	:: d_step { state[e] == UNSENT -> push(e) }
 	:: d_step { state[e] == PUSHED && baseSeq[e] < horizonSeq -> checkLog(e, baseSeq[e], head); baseSeq[e] = (isCurrent -> head : baseSeq[e]) }
 	:: d_step { state[e] == PUSHED -> state[e] = WAITING; admit(e) }
-	:: d_step { state[e] == WAITING && !hasReplay[e] -> admit(e) }
+	/* The answer to a probe, or to an offer for the former position, may still be in flight. */
+	:: d_step { state[e] == WAITING && (PROBES || !hasReplay[e]) -> admit(e) }
+	/* The answer to an offer or, outside the queue, to a probe. */
 	:: atomic {
-		state[e] == QUEUED && !isValid[e] && !hasReplay[e] && head >= minSeq[e] ->
+		(state[e] == QUEUED || (PROBES && state[e] == WAITING)) && !isValid[e] && !hasReplay[e] && head >= minSeq[e] ->
 		d_step { readState(e, queueLength); hasReplay[e] = 1 }
 		chooseVersion(e)
 	}
@@ -220,13 +222,16 @@ end:
 		}
 	}
 	:: d_step { hasReplay[e] -> receiveReplay(e) }
+	/* An eviction after a timeout, or a demotion after a change ahead. */
 	:: d_step {
 		state[e] == QUEUED && !isValid[e] && evictionCount == 0 ->
 		evictionCount++; revision++;
+#ifndef IGNORE_REMOVAL
 		if
 		:: !(version[e] & DROPPED) -> invalidateDependents(e, 0)
 		:: else
 		fi;
+#endif
 		removeFromQueue(e); state[e] = WAITING
 	}
 	:: d_step {
