@@ -113,7 +113,8 @@ type DB struct {
 	maintenanceMutex sync.Mutex
 	mergedSize       int
 
-	active activeStores
+	active        activeStores
+	openSnapshots sync.Map // a set of *Snapshot
 }
 
 // Open initializes an empty engine or checks the format of an existing one. Its
@@ -146,8 +147,13 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 	return db, nil
 }
 
-// Close takes checkpoints and closes the engine. Snapshots must be closed first.
-func (db *DB) Close() error { return cmp.Or(db.checkpointAll(), db.engine.Close()) }
+// Close takes checkpoints and closes the open snapshots and the engine.
+func (db *DB) Close() error {
+	for snapshot := range db.openSnapshots.Range {
+		_ = snapshot.(*Snapshot).Close() // Releasing a view changes no data.
+	}
+	return cmp.Or(db.checkpointAll(), db.engine.Close())
+}
 
 // Sync takes checkpoints, and makes them and every earlier write durable.
 func (db *DB) Sync() error {

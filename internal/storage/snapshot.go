@@ -28,6 +28,7 @@ type Snapshot struct {
 	Applied   EntryID
 	ConfState *raftpb.ConfState
 
+	db        *DB
 	view      kv.View
 	reader    stateReader
 	chunkSize int
@@ -38,6 +39,21 @@ type Snapshot struct {
 
 // OpenSnapshot returns the current state of group. Its cost does not depend on the size of the stores.
 func (db *DB) OpenSnapshot(group uint64) (*Snapshot, error) {
+	snapshot, err := db.OpenView(group)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Applied, err = snapshot.reader.readApplied(); err == nil {
+		snapshot.ConfState, err = snapshot.reader.readConfState()
+	}
+	if err != nil {
+		return nil, snapshot.wrapError(errors.Join(err, snapshot.Close()))
+	}
+	return snapshot, nil
+}
+
+// OpenView is OpenSnapshot without any read, so the result lacks Applied and ConfState.
+func (db *DB) OpenView(group uint64) (*Snapshot, error) {
 	if err := db.lockAndCheckpoint(group); err != nil {
 		return nil, err
 	}
@@ -47,19 +63,17 @@ func (db *DB) OpenSnapshot(group uint64) (*Snapshot, error) {
 			return nil, err
 		}
 		reader.Reader = view
-		snapshot := &Snapshot{view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
-		if snapshot.Applied, err = reader.readApplied(); err == nil {
-			snapshot.ConfState, err = reader.readConfState()
-		}
-		if err != nil {
-			return nil, errors.Join(err, view.Close())
-		}
+		snapshot := &Snapshot{db: db, view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
+		db.openSnapshots.Store(snapshot, nil)
 		return snapshot, nil
 	})
 }
 
 // Close releases the view.
-func (s *Snapshot) Close() error { return s.view.Close() }
+func (s *Snapshot) Close() error {
+	s.db.openSnapshots.Delete(s)
+	return s.view.Close()
+}
 
 // Next returns the next chunk for Installer.Write, or io.EOF after the last one. A
 // chunk exceeds Options.ChunkSize by at most one value, which is at most one block.

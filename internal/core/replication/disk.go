@@ -41,9 +41,20 @@ func (d *Disk) Run(task *Task) {
 		}
 	default:
 		for _, item := range task.loads {
-			d.db.LoadState(item.group, item.missing)
+			d.runLoad(item)
 		}
 	}
+}
+
+// runLoad reads what item needs before it is applied, or the digest of a checkpoint afterwards.
+func (d *Disk) runLoad(item *applyItem) {
+	if item.view == nil {
+		d.db.LoadState(item.group, item.missing)
+		return
+	}
+	defer item.view.Close()
+	digest, err := item.view.ComputeDigest()
+	item.hash, item.damage = digest.Hash, err
 }
 
 // findDamagedGroup returns the group whose stored data caused err, if there is one.
@@ -117,8 +128,7 @@ func (d *Disk) applyEntries(task *Task) (err error) {
 		}
 		item.checkpointIndex = d.db.GetCheckpointIndex(item.group)
 		if item.getLastEntry().GetType() == checkpointEntryType && item.damage == nil && len(item.missing) == 0 {
-			digest, err := d.db.ComputeDigest(item.group)
-			item.hash, item.damage = digest.Hash, err
+			item.view, item.damage = d.db.OpenView(item.group)
 		}
 	}
 	return nil

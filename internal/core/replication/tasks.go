@@ -80,6 +80,7 @@ type applyItem struct {
 	// Set by Disk.Run.
 	missing         []storage.MissingState
 	values          []storage.Value
+	view            *storage.Snapshot
 	hash            uint64
 	checkpointIndex uint64
 	damage          error
@@ -266,7 +267,7 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 		h.lanes.completeApply(item)
 	}
 	for _, item := range task.loads {
-		item.isLoading, item.missing = false, nil
+		h.lanes.completeLoad(item)
 	}
 	for _, item := range task.fetches {
 		h.lanes.completeFetch(item)
@@ -303,6 +304,9 @@ func (l *lanes) completeWrite(write *writeItem) {
 
 func (l *lanes) completeApply(item *applyItem) {
 	r := item.replica
+	if item.view != nil {
+		l.loads = append(l.loads, item)
+	}
 	if item.damage != nil {
 		r.discard(item.damage)
 	}
@@ -320,8 +324,16 @@ func (l *lanes) completeApply(item *applyItem) {
 	}
 	r.evictEntries(0)
 	r.truncateBusyLog(item.checkpointIndex)
-	if item.getLastEntry().GetType() == checkpointEntryType {
-		r.checkpoint.publishDigest(r.applied.Index, item.hash)
+}
+
+func (*lanes) completeLoad(item *applyItem) {
+	item.isLoading, item.missing = false, nil
+	switch r := item.replica; {
+	case item.view == nil || r.isClosed:
+	case item.damage != nil:
+		r.discard(item.damage)
+	default:
+		r.checkpoint.publishDigest(item.getLastEntry().GetIndex(), item.hash)
 	}
 }
 
