@@ -85,6 +85,8 @@ func (r pebbleReader) GetSorted(keys [][]byte, visit func(index int, value []byt
 			if err := visit(index, value); err != nil {
 				return err
 			}
+			// Otherwise the next seek first steps over the following keys, which loads their blocks.
+			iterator.SetBounds(keys[index], options.UpperBound)
 		}
 		return nil
 	})
