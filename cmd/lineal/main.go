@@ -17,6 +17,7 @@ type commandLine struct {
 	Dev     devCommand     `cmd:"" help:"Run a cluster of node processes on loopback, without authentication."`
 	Push    pushCommand    `cmd:"" help:"Append events to a store."`
 	Tail    tailCommand    `cmd:"" help:"Print the latest events of a store and follow it."`
+	Stores  storesCommand  `cmd:"" help:"List the stores as JSON Lines, or follow those that change."`
 	Export  exportCommand  `cmd:"" help:"Write the events of a store as JSON Lines."`
 	Import  importCommand  `cmd:"" help:"Load JSON Lines into a store in bulk. Running it again resumes it."`
 	Backup  backupCommand  `cmd:"" help:"Copy all stores of a running cluster into a directory."`

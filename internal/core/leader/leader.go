@@ -65,6 +65,10 @@ type Leader struct {
 	eventMemory     *memory.Use
 	lastID          uint64
 
+	// id is drawn at the first read of changes.
+	id                uint64
+	changedStoreCount int
+
 	dirtyStores []*store
 	timers      timerHeap
 	// batches is ordered by age. It includes some that were released early.

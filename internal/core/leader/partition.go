@@ -47,7 +47,8 @@ type partition struct {
 	entries       []*entry
 	proposedCount int
 	// batch is set while pushes wait for others.
-	batch *pushBatch
+	batch   *pushBatch
+	changes *changeLog
 
 	unstartedReads []*request
 	reads          []readBatch
@@ -113,6 +114,7 @@ func (l *Leader) endTerm(partitionID uint64) {
 		l.discardSequencer(discarded)
 	}
 	l.detachAll(ended)
+	l.discardChanges(ended)
 	clear(ended.stores)
 	for _, lost := range ended.entries {
 		l.unappliedSize -= lost.size
@@ -244,6 +246,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	}
 	switch result.Status {
 	case storage.StatusCommitted:
+		l.recordChange(owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
 			target.sequencer.Confirm()
 			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
@@ -251,6 +254,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 			l.markStoreDirty(target)
 		}
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
+		l.recordChange(owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
 		l.closeDeletedStore(owner, result.StoreID)
 	default:
 		l.failPartition(owner, fmt.Errorf("entry %d was refused for store %q with status %v", result.Entry.Index, result.StoreID, result.Status))

@@ -140,14 +140,7 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 		query.Cursor = new(eventlog.Cursor)
 		parser.recordError(query.Cursor.UnmarshalText([]byte(token)))
 	}
-	if limit := parser.parseNumber("limit"); limit != nil {
-		if query.Limit = int(min(*limit, math.MaxInt32)); query.Limit == 0 {
-			parser.recordError(newInvalidError("limit is 0, minimum 1"))
-		}
-	}
-	if wait := parser.parseNumber("wait_ms"); wait != nil {
-		query.Wait = time.Duration(min(*wait, uint64(MaxWait.Milliseconds()))) * time.Millisecond
-	}
+	query.Limit, query.Wait = parser.parseLimit(), parser.parseWait()
 	for name, list := range query.Filter.getListsByParameter() {
 		*list = parser.parseNames(name)
 	}
@@ -211,6 +204,24 @@ func (p *parameterParser) parseChoice(name, falseValue, trueValue string) bool {
 		p.recordError(newInvalidError("%s is %.64q, expected %s or %s", name, value, falseValue, trueValue))
 	}
 	return value == trueValue
+}
+
+func (p *parameterParser) parseLimit() int {
+	limit := p.parseNumber("limit")
+	if limit == nil {
+		return 0
+	}
+	if *limit == 0 {
+		p.recordError(newInvalidError("limit is 0, minimum 1"))
+	}
+	return int(min(*limit, math.MaxInt32))
+}
+
+func (p *parameterParser) parseWait() time.Duration {
+	if wait := p.parseNumber("wait_ms"); wait != nil {
+		return time.Duration(min(*wait, uint64(MaxWait.Milliseconds()))) * time.Millisecond
+	}
+	return 0
 }
 
 func (p *parameterParser) parseFlag(name string) bool { return p.parseChoice(name, "false", "true") }

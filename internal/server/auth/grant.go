@@ -112,6 +112,14 @@ func (g *Grant) CheckWrite(storeID, clientID string) error {
 	return fmt.Errorf("token is not bound to client_id %q: %w", clientID, ErrForbidden)
 }
 
+// CheckPrefix returns an ErrForbidden unless g may read every store whose ID has prefix.
+func (g *Grant) CheckPrefix(prefix string) error {
+	if !slices.ContainsFunc(g.Rules, func(rule Rule) bool { return rule.StorePrefix != nil && rule.matchesStore(prefix) }) {
+		return fmt.Errorf("token has no rule whose store_prefix covers %.256q: %w", prefix, ErrForbidden)
+	}
+	return nil
+}
+
 // CheckPublish returns an ErrForbidden unless g may publish snapshots of storeID.
 func (g *Grant) CheckPublish(storeID string) error {
 	if g.hasRight(Admin, storeID) || slices.ContainsFunc(g.Rules, func(rule Rule) bool { return rule.CanPublish && rule.matchesStore(storeID) }) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
@@ -67,6 +68,9 @@ func newClientServer(n *Node) (*clientServer, error) {
 	mux := http.NewServeMux()
 	mux.Handle(wire.Path, s.gateway)
 	mux.Handle("/", s.stores)
+	lister := newStoreLister(n, authenticator)
+	mux.Handle("GET "+apiwire.StoreListPath, lister)
+	mux.Handle("GET "+apiwire.StoreChangesPath, lister)
 	mux.Handle(AdminPrefix, adminHandler)
 	mux.Handle(profilePrefix, adminHandler)
 	statuspage.Register(mux)

@@ -45,6 +45,9 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 		})
 	}
 
+	for _, err := range writer.ReadStorePages(ctx, apiwire.StoreListPath, apiwire.StoreQuery{Prefix: testStoreID}, false) {
+		require.ErrorContains(t, err, "no rule whose store_prefix covers")
+	}
 	_, err := publish(writer, cursors[2])
 	require.ErrorContains(t, err, "may not publish")
 	require.ErrorContains(t, writer.UploadSnapshotPart(ctx, testStoreID, id, part.Compress()), "may not publish")

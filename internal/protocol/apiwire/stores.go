@@ -1,0 +1,55 @@
+package apiwire
+
+import (
+	"net/url"
+	"time"
+)
+
+// The paths of the list of stores and of the feed of changed stores.
+const (
+	StoreListPath    = "/v1/stores"
+	StoreChangesPath = "/v1/store-changes"
+)
+
+// StoreQuery holds the parameters of both.
+type StoreQuery struct {
+	// Cursor is empty at the start.
+	Prefix, Cursor string
+	// Limit is approximate. 0 selects the default.
+	Limit int
+	// Wait applies to the feed while it has no change.
+	Wait time.Duration
+}
+
+// Encode returns the query parameters.
+func (q StoreQuery) Encode() url.Values {
+	values := Query{Limit: q.Limit, Wait: q.Wait}.Encode()
+	values.Set("prefix", q.Prefix)
+	values.Set("cursor", q.Cursor)
+	return values
+}
+
+// ParseStoreQuery reverses StoreQuery.Encode.
+func ParseStoreQuery(rawQuery string) (query StoreQuery, err error) {
+	parser := newParameterParser(rawQuery)
+	parser.refuseUnknown([]string{"prefix", "cursor", "limit", "wait_ms"})
+	query.Prefix, _ = parser.getValue("prefix")
+	query.Cursor, _ = parser.getValue("cursor")
+	query.Limit, query.Wait = parser.parseLimit(), parser.parseWait()
+	return query, parser.err
+}
+
+// StoreHead is the state of a store at some time. A deleted store has no events.
+type StoreHead struct {
+	StoreID   string `json:"store_id"`
+	HeadSeq   uint64 `json:"head_seq"`
+	IsDeleted bool   `json:"is_deleted,omitzero"`
+}
+
+// StorePage is a part of the list or of the feed.
+type StorePage struct {
+	Stores []StoreHead `json:"stores"`
+	Cursor string      `json:"cursor"`
+	// HasMore is false at the end of the list, and when the feed has reached the present.
+	HasMore bool `json:"has_more"`
+}
