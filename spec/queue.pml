@@ -12,6 +12,11 @@
  */
 #include "history.pml"
 #define N 3
+/* PROBES replaces the leader change by replays outside the queue. Both would need many GB. */
+#ifndef PROBES
+#define PROBES 0
+#endif
+
 #ifndef CHANGE_LIMIT
 #define CHANGE_LIMIT 1
 #endif
@@ -275,7 +280,7 @@ init {
 	:: d_step { horizonSeq < logLength && (state[0] == PUSHED || state[1] == PUSHED || state[2] == PUSHED) -> horizonSeq = logLength }
 	/* A leader change keeps any prefix of the proposals and loses the soft state. */
 	:: atomic {
-		failoverCount == 0 && head < N -> failoverCount++;
+		!PROBES && failoverCount == 0 && head < N -> failoverCount++;
 		do
 		:: head < logLength -> isRetry[log[head]] = 1; state[log[head]] = CONFIRMED; head++
 		:: break

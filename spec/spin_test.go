@@ -14,6 +14,7 @@ import (
 
 func TestQueueModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
+	t.Run("with probes", func(t *testing.T) { requireModelHolds(t, "queue.pml", "PROBES=1") })
 	for _, rule := range []string{"REVISION", "WIDENING", "PASSING", "SPECULATION", "DUPLICATES", "HORIZON", "LOG_ONLY", "REMOVAL"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "queue.pml", "IGNORE_"+rule) })
 	}
