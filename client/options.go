@@ -84,6 +84,7 @@ type Options struct {
 	// RecoveryTimeout is how long, from the creation of a storage by RecoverySnapshot,
 	// its events wait for the lost events of other devices before Rebase or Reduce may
 	// withdraw or replace them. The default is 24 hours. A negative value ends the wait.
+	// A new commit limits the remaining wait to 1 hour, or to 1/24 of a longer timeout.
 	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int

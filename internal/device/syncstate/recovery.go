@@ -14,11 +14,20 @@ import (
 // ErrAwaitingRecovery marks a recovered event that waits for the lost events of other devices.
 var ErrAwaitingRecovery = errors.New("waiting for other devices to recover")
 
+// A new commit waits behind a recovered event for Config.RecoveryTimeout divided by
+// blockTimeoutDivisor, or for minBlockTimeout if that is longer.
+const (
+	minBlockTimeout     = time.Hour
+	blockTimeoutDivisor = 24
+)
+
 // Recovery is what a device knows of the history that the server has lost. Its
 // recovered events are the pending ones without a BaseSeq. It is stored as JSON.
 type Recovery struct {
 	// StartTime is when Config.RecoveryTimeout began.
 	StartTime time.Time `json:"start_time"`
+	// BlockTime is when a waiting event first blocked a commit that was made after StartTime.
+	BlockTime time.Time `json:"block_time,omitzero"`
 	// Anchor is the position in the old history after which Awaited is complete. It
 	// is nil once the new history has passed through it.
 	Anchor *eventlog.Cursor `json:"anchor,omitempty"`
@@ -170,8 +179,11 @@ func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *vers
 		dependent := m.pending.byID[r.Awaited[0].DependentID]
 		isIncomplete = isIncomplete || dependent == nil || dependent.position <= pending.position
 	}
-	deadline := r.StartTime.Add(m.config.RecoveryTimeout)
-	if !isIncomplete || !now.Before(deadline) {
+	if !isIncomplete {
+		return false
+	}
+	deadline := m.updateRecoveryDeadline(now)
+	if !now.Before(deadline) {
 		return false
 	}
 	m.setDeadline(deadline)
@@ -182,6 +194,18 @@ func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *vers
 		m.pushError = err
 	}
 	return true
+}
+
+// updateRecoveryDeadline returns the end of the wait of a held event, which new commits shorten.
+func (m *Machine) updateRecoveryDeadline(now time.Time) time.Time {
+	r, timeout := m.recovery, m.config.RecoveryTimeout
+	if r.BlockTime.IsZero() && m.pending.events[len(m.pending.events)-1].metadata.BaseSeq != nil {
+		r.BlockTime, r.hasChanged = now.Round(0), true
+	}
+	if !r.BlockTime.IsZero() {
+		timeout = min(timeout, r.BlockTime.Sub(r.StartTime)+max(minBlockTimeout, timeout/blockTimeoutDivisor))
+	}
+	return r.StartTime.Add(timeout)
 }
 
 // holdGroup reports whether holdVersion applies to any of members, whose versions are results.

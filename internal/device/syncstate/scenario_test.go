@@ -137,7 +137,7 @@ func (s *scenario) openDevice(c command) {
 	}
 	s.unsaved = nil
 	s.machine = syncstate.New(syncstate.Config{
-		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"], RecoveryTimeout: time.Hour,
+		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"], RecoveryTimeout: time.Duration(cmp.Or(c.getNumber("hours"), 1)) * time.Hour,
 		Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
 		SkipEvent: func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
 	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery})

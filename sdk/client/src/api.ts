@@ -100,6 +100,7 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
   /**
    * How long, from the creation of a storage by getRecoverySnapshot, its events wait for the lost events of other
    * devices before `rebase` or `reduce` may withdraw or replace them. The default is 24 hours, and 0 ends the wait.
+   * A new commit limits the remaining wait to 1 hour, or to 1/24 of a longer timeout.
    */
   readonly recoveryTimeoutMs?: number | undefined;
   /** Bounds the pending events, in bytes. The default is 256 MiB. */

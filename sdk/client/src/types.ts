@@ -172,6 +172,8 @@ export type ConnectionState =
   | "live"
   /** Like `live`, but the token lacks the write right or binds another client ID. The store asks for a new one. */
   | "forbidden"
+  /** Like `live`, but a recovered event waits for other devices, and all later commits wait behind it. */
+  | "recovering"
   /** The node has no contact with a majority of the replicas. */
   | "stale"
   /**

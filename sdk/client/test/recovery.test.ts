@@ -97,7 +97,7 @@ describe("after a restore", () => {
       if (when !== "first") {
         await expect
           .poll(() => recovered.getStatus())
-          .toMatchObject({ pendingCount: 3, lastError: { code: "awaiting_recovery" } });
+          .toMatchObject({ state: "recovering", pendingCount: 3, lastError: { code: "awaiting_recovery" } });
         await recovered.close();
         recovered = await openDevice(storeId, url, {
           ...options,

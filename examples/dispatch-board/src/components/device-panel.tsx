@@ -14,6 +14,7 @@ const STATE_LABELS = {
   catching_up: "Catching up",
   live: "Live",
   forbidden: "Not allowed to save",
+  recovering: "Waiting for other devices",
   stale: "No majority",
   stopped: "Stopped",
 };

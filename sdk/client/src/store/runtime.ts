@@ -11,7 +11,7 @@ import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
-import { computeCatchUpProgress, isAtHead } from "./progress.js";
+import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 import { measureRecords } from "./retained.js";
@@ -312,7 +312,7 @@ export class DeviceRuntime {
     const reducedSeq = isViewOutdated ? (rebuild?.cursor.seq ?? 0) : cursor.seq;
     const lag = headSeq - cursor.seq;
     return {
-      state: state === "live" && link.error?.code === "forbidden" ? "forbidden" : state,
+      state: state === "live" ? getStateAtHead(link.error?.code) : state,
       url: state === "stopped" || state === "offline" ? undefined : link.url,
       cursor: formatCursor(cursor),
       seq: cursor.seq,

@@ -424,9 +424,11 @@ export class Machine {
   }
 
   #holdVersion(now: number, pending: PendingEvent, { record, drop, isIgnored }: Version): boolean {
-    const remainingMs = (this.recovery?.getDeadline(pending) ?? -Infinity) - this.#unixTime;
-    if (remainingMs <= 0 || (!isIgnored && areBytesEqual(record.bytes, pending.original.bytes))) return false;
-    this.deadline = Math.min(this.deadline, now + remainingMs);
+    const { recovery } = this;
+    if (!recovery || recovery.getDeadline(pending) <= this.#unixTime) return false;
+    if (!isIgnored && areBytesEqual(record.bytes, pending.original.bytes)) return false;
+    recovery.recordHold(this.#unixTime);
+    this.deadline = Math.min(this.deadline, now + (recovery.getDeadline(pending) - this.#unixTime));
     const reason = drop?.reason ?? "it would be replaced or have no effect";
     const message = `waiting for other devices to recover, because event "${record.id}" does not apply to the log (${reason})`;
     // A new error would announce a change of the status at every flush.

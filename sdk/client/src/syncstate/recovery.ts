@@ -5,11 +5,16 @@ import type { LogRecord } from "../eventlog/record.js";
 import type { PendingEvent, PendingList } from "./pending.js";
 
 const DEFAULT_RECOVERY_TIMEOUT_MS = 24 * 3_600_000;
+/** A new commit waits behind a recovered event for the timeout divided by this, or for MIN_BLOCK_TIMEOUT_MS if longer. */
+const BLOCK_TIMEOUT_DIVISOR = 24;
+const MIN_BLOCK_TIMEOUT_MS = 3_600_000;
 
 /** What a device knows of the lost history. Its recovered events are the pending ones without a baseSeq. */
 export interface Recovery {
   /** When recoveryTimeoutMs began, in Unix milliseconds. */
   readonly startTime: number;
+  /** When a waiting event first blocked a commit that was made after startTime. */
+  readonly blockTime?: number;
   /** The position in the old history after which awaited is complete, until the new history passes through it. */
   readonly anchor?: Cursor | undefined;
   /** The events that the new history has not shown yet, in their old order. */
@@ -117,9 +122,17 @@ export class RecoveryProgress {
 
   /** Returns the Unix time until which event must not be withdrawn or replaced, because the log may lack a predecessor. */
   getDeadline(event: PendingEvent): number {
-    const { anchor, awaited, startTime } = this.state;
+    const { anchor, awaited, startTime, blockTime = Infinity } = this.state;
     const isIncomplete = anchor || (awaited[0] && this.pending.findPosition(awaited[0][2]) <= event.position);
-    return isIncomplete && event.metadata.baseSeq === undefined ? startTime + this.timeoutMs : -Infinity;
+    if (!isIncomplete || event.metadata.baseSeq !== undefined) return -Infinity;
+    const blockTimeoutMs = Math.max(MIN_BLOCK_TIMEOUT_MS, this.timeoutMs / BLOCK_TIMEOUT_DIVISOR);
+    return Math.min(startTime + this.timeoutMs, blockTime + blockTimeoutMs);
+  }
+
+  /** Records that an event is held at unixTime, which blocks the later commits. */
+  recordHold(unixTime: number): void {
+    if (this.state.blockTime === undefined && this.pending.events.at(-1)?.metadata.baseSeq !== undefined)
+      this.state = { ...this.state, blockTime: unixTime };
   }
 }
 

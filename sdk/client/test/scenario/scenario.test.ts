@@ -129,7 +129,7 @@ class Scenario {
       storeId: STORE_ID,
       clientId: "me",
       formerClientId: command.options.get("former"),
-      recoveryTimeoutMs: 3_600_000,
+      recoveryTimeoutMs: (command.getNumber("hours") || 1) * 3_600_000,
       reduce,
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
