@@ -56,6 +56,17 @@ An event that is already in the rebase queue when it starts to fail cannot leave
 reconnects. The default of 24 hours prefers delayed uploads to a lost acknowledged event. What remains: a real
 conflict waits for the whole timeout if the retained log does not reach back to the backup.
 
+## Limiting the wait
+
+That remainder proved to be the usual case. In Chromium and Firefox, all later commits of a device were blocked by
+one lost claim if 1.5 MB had been written since the backup, or if one HTTP event had preceded it. After 1.5 MB, so
+they were by an idempotent event that never had an effect. The state was `live` throughout.
+
+A flat hour would withdraw events of idle devices for no gain. So the timeout stays at 24 hours, and the first
+blocked commit limits the rest to one hour. That time is stored, so a restart does not extend it. The hour grows
+with a longer timeout, which saves a second option. The cost: on a device in use, an event whose dependency
+returns more than an hour later is dropped, with an outcome. The state is now `recovering`.
+
 ## Failing callbacks
 
 Stopping sync would skip nothing, but would need the app to reopen the store after every temporary failure, so

@@ -315,3 +315,46 @@ The runs are at `e1222fb`, on 32 cores, several at a time. `power_loss` ran as a
 | `chaos.json`, store scope with seed 621 and key scope with seed 622 | 13.4 and 13.5 million checks | No violation |
 | `KILL_TIME_S=25 SCALE=0.03 scripts/bench-storm.sh short`, in key and store scope | 3,150 devices, 176 and 195 of them catching up at the kill; 192 million checks each | No violation, no starved writer |
 | The previous section's continuous scrubber: `chaos.json`, key scope with seed 623 | 324 scrubs of a node; 13.5 million checks | No violation, no reported damage |
+
+## After the fixes of lost events, access and stalls
+
+A check by a model that wrote none of the fixes, at `d022049` and `e433ba3`, on a shared machine. It used temporary programs that follow the user docs, against `lineal dev` clusters of 1, 3 and 5 nodes with 16 partitions: HTTP, the commands, the Go SDK from another module, and the TypeScript SDK on Node.js and in tabs of Chromium and Firefox. Each input ran once or twice, without background load. The same model wrote the three fixes below, so nobody else has checked them.
+
+### Findings
+
+1. **A commit after the first recovery snapshot was lost, in both SDKs.** Tab 1 recovered. Tab 2 committed to the old storage and then ran the same documented code. It was `live` with nothing pending and without its event, because an existing storage ignored `start`. A restart that opens the old storage does the same. An open now adds the snapshot's events after the last one that the storage has. Refusing the open would have left that tab without a store, and refusing commits on the old storage breaks released programs. Two tabs that added events simultaneously stored each once, in both browsers. What remains: nothing is added if the new storage has discarded every event of the snapshot (`recoverySize`), or if the app takes no later snapshot.
+2. **Conflict keys exceeded the memory budget.** 1,000 stores received pushes of 32 events with 64 new keys each, on one node with 256 MiB. The peak RSS stayed at 205 MiB up to 18 million keys, and reached 405 MiB at 31 million. The heap profile showed 250 MiB in the conflict index's open spans: sealing fills them, and has priority over releasing stores. Keys are now collected only while active stores use less than half their share. The peak was then 202 MiB at 37 million keys. A shorter run would have passed.
+3. **An ordinary restore blocked a device's uploads for 24 hours, in the state `live`.** See [device recovery](device-recovery.md#limiting-the-wait).
+
+### Inputs that gave the expected result
+
+| Subject | Inputs |
+|---|---|
+| Empty disks | Two of three nodes, with the third killed, paused or started late; emptied one after the other; only `db` deleted; two and three of five with a rebuild delay of 5 s. Each with a restart of all nodes, and the disks' return. Also `assert-disk-current`, and old disks after `accept-data-loss`. |
+| Membership | A wiped joined node beside one or two restarted nodes; a restart directly after a removal |
+| Reducer versions | A pending atomic claim of a cancelled order; a new version during a partial first sync, a failing callback, a recovery and a history mismatch |
+| Recovery | `[]` events and atomic commits behind 1.5 MB of other events; the dependent device first; a token that has lost an event type; an exceeded `recoverySize` |
+| Callbacks | Throwing `undefined`, rejecting, never settling, panicking; then another tab or process takes over |
+| First sync | SIGKILL at 88,445 of 300,000 events in Go, and a closed tab at about 96,800 |
+| Views and files | Fourteen unusual keys and values across a restart, in TypeScript; a change in place; a deleted WAL file; an open after a copy and through a symbolic link |
+| HTTP | Half-closed pushes; 400 stalled streams and 1,500 stalled downloads at 256 MiB; forty large pushes that wait for turns |
+| Access | Other and several audiences, empty and blank secrets, a UTF-16 secret, file modes; a slow JWKS with malformed keys, no keys and a rotation |
+| `lineal push` | A bad line in a file and a pipe; SIGKILL, then a closed output, then the reversed file |
+
+Not tried: blocked or frozen owner tabs, a full quota, `EIO`, a slow upload, proxies, LiveStore, a token that binds another client ID, two wiped joined nodes, and Windows paths.
+
+`lineal push` reads a pipe to its end. The released manual said that lines are collected until a push is full, and the released command had sent 24,576 events of an open pipe after 1.5 s; the new one sends none. So a fast endless producer breaks, and fills `TMPDIR`. A slow one hardly worked before: the released command sent none of 2,000 short lines. The changelog's `split` step works.
+
+### Changed tests
+
+The verdicts come from the diffs, except for the counts of refusals.
+
+| Test | Verdict |
+|---|---|
+| The browser's quota test | As strict. Its store starts offline, the comparison is still exact, and cleared data must still stop it. |
+| `TestGroupStopsUntilTheDisksOfItsMajorityReturn` | Stricter. It keeps both assertions, the survivor now lacks events, and the stop must outlast restarts. |
+| `TestLaggingFollowerCatchesUpInBoundedMemory` | The same assertions and limits, in a narrower configuration: it no longer runs with periodic checkpoint entries. |
+| `MaxUnappliedSize` replaced by a memory account | Stricter. A temporary counter showed 422 refusals instead of 2 in the relay tests, and 474 instead of 3 in 300 simulator seeds. |
+| `TestOnlyCompleteResultsConfirmWrites` | As strict. The timeout only ends a retry that is new. |
+| `TestLeaderWithDamagedIndexIsRepaired` | As strict. It damages the structure that now holds the ID, and still requires the failure and then the duplicate. |
+| The status page's contender | As strict. Only the clients that fill the queue changed. |
