@@ -202,6 +202,7 @@ export class Machine {
         report: undefined,
         acceptsMove: false,
         structureVersion: STRUCTURE_VERSION,
+        order: undefined,
       },
     });
   }
