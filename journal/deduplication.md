@@ -31,6 +31,7 @@ So these IDs now go to a buffered trie of hashes, written in bulk. A hit is veri
 | Counter | 25 million | 201,000 | 23 | 24 |
 | UUID, a key each | 10 million | 51,000 | 70 | |
 | UUID, trie | 25 million | 71,000 | 58 | 43 |
+| The same, once a seek after a hit no longer loaded the following blocks | 25 million | 111,000 | 47 | 39 |
 
 Our first runs had the test cluster's budget of 256 MiB by mistake, and smaller events. At 8 million events they took 18 µs with counters, 149 with a key each and 53 with the trie. They show the trie's limit: filters get 1/32 of the budget, which holds about 30 million IDs at 2 GiB. Beyond that each ID costs one or two node reads, and the store took about 34,000 events/s.
 
