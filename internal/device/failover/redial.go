@@ -1,0 +1,148 @@
+package failover
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 10 * time.Second
+	// Beyond linearBackoff, each failure adds backoffStep.
+	linearBackoff = 800 * time.Millisecond
+	backoffStep   = 50 * time.Millisecond
+	// A dial that fails localFailureFactor times as fast as the quickest success took less than
+	// a round trip. It cost no node anything, so its backoff is only 1/offlineBackoffFactor of the outage.
+	localFailureFactor   = 8
+	offlineBackoffFactor = 32
+	// The dial timeout grows with failures, because a slow link needs a long one.
+	minDialTimeout = 4 * time.Second
+	// MaxDialTimeout is the longest time that a dial may take.
+	MaxDialTimeout = 20 * time.Second
+	// stableDuration is how long a connection must last to reset the backoff.
+	stableDuration = 3 * time.Second
+)
+
+// redialState decides where and when to connect next.
+type redialState struct {
+	urlIndex     int
+	failureCount int
+	failedURL    string
+	redirectURL  string
+	// hasRedirectFailed reports that the last redirect led to another one, or to an
+	// address that this device cannot reach.
+	hasRedirectFailed bool
+	minDialDuration   time.Duration
+	// offlineTime is the first of the latest consecutive failures that reached no node, or zero.
+	offlineTime time.Time
+	// A node has forbidden attempts before permittedTime. retryTime adds the backoff.
+	permittedTime, retryTime time.Time
+}
+
+// GetBackoff returns a random delay whose bound doubles at first and then grows
+// linearly. A device on a slow link needs longer to read what it missed than it
+// was away, so the delay must stay a small part of the outage.
+func (p *Planner) GetBackoff(failureCount int) time.Duration {
+	return p.drawBackoff(min(minBackoff<<min(failureCount, 16), linearBackoff+time.Duration(failureCount)*backoffStep))
+}
+
+func (p *Planner) drawBackoff(bound time.Duration) time.Duration {
+	bound = min(max(bound, minBackoff), maxBackoff)
+	return p.drawDuration(bound/4, bound)
+}
+
+func (p *Planner) drawDuration(low, high time.Duration) time.Duration {
+	return (low + time.Duration(p.config.Random()*float64(high-low))).Truncate(time.Millisecond)
+}
+
+// GetRetryDelays returns the delay that a node has demanded, and the backoff that follows it.
+func (p *Planner) GetRetryDelays(now time.Time) (retryAfter, backoff time.Duration) {
+	retryAfter = max(p.permittedTime.Sub(now), 0)
+	return retryAfter, max(p.retryTime.Sub(now), retryAfter) - retryAfter
+}
+
+// ResetBackoff forgets the failures so far.
+func (p *Planner) ResetBackoff() {
+	p.failureCount, p.offlineTime, p.retryTime = 0, time.Time{}, p.permittedTime
+}
+
+// ResetBackoffIfStable calls ResetBackoff if a node has served the device for long enough.
+func (p *Planner) ResetBackoffIfStable(uptime time.Duration) {
+	if uptime >= stableDuration {
+		p.ResetBackoff()
+	}
+}
+
+func (p *Planner) chooseTarget(attempt *Attempt) {
+	attempt.dialTimeout = min(minDialTimeout<<min(max(p.failureCount-1, 0), 8), MaxDialTimeout)
+	attempt.acceptsRedirect = !p.hasRedirectFailed
+	if p.redirectURL != "" {
+		attempt.URL, attempt.isRedirect, p.redirectURL = p.redirectURL, true, ""
+		return
+	}
+	// One step beyond a full cycle keeps the rotation going if no URL is preferable.
+	for range len(p.config.URLs) + 1 {
+		p.urlIndex = (p.urlIndex + 1) % len(p.config.URLs)
+		if attempt.URL = p.config.URLs[p.urlIndex]; attempt.URL != p.failedURL && !p.isInUse(attempt.URL) {
+			return
+		}
+	}
+}
+
+func (p *Planner) isInUse(url string) bool {
+	hasURL := func(attempt *Attempt) bool { return attempt != nil && attempt.URL == url }
+	return hasURL(p.primary) || slices.ContainsFunc(p.candidates, hasURL)
+}
+
+func (p *Planner) setRedirect(from *Attempt, url string) {
+	if url != "" {
+		p.redirectURL = p.config.CheckRedirect(from.URL, url)
+		p.hasRedirectFailed = p.hasRedirectFailed || p.redirectURL == ""
+	}
+}
+
+// RecordFailure ends attempt. It returns false if that had ended before.
+func (p *Planner) RecordFailure(now time.Time, attempt *Attempt, err error) (wasOpen bool) {
+	if !p.removeAttempt(attempt) {
+		return false
+	}
+	serverErr, isServerErr := errors.AsType[*syncstate.ServerError](err)
+	// A node that sheds an attempt is reachable.
+	isShed := isServerErr && serverErr.Code == wire.CodeOverloaded
+	if attempt.welcomeTime.IsZero() {
+		p.hasRedirectFailed = p.hasRedirectFailed || (attempt.isRedirect && !isShed)
+	} else if !p.isSearching {
+		p.ResetBackoffIfStable(now.Sub(attempt.welcomeTime))
+	}
+	p.failedURL, p.remainingMoveCount = attempt.URL, max(p.remainingMoveCount-1, 0)
+	if isServerErr {
+		// The random part spreads the devices that got the same delay.
+		retryAfter := time.Duration(serverErr.RetryAfterMs) * time.Millisecond
+		p.permittedTime = getLatest(p.permittedTime, now.Add(p.drawDuration(retryAfter, retryAfter*5/4)))
+		p.setRedirect(attempt, serverErr.RedirectURL)
+	}
+	isLocal := !isServerErr && !attempt.dialTime.IsZero() && attempt.openTime.IsZero() &&
+		localFailureFactor*now.Sub(attempt.dialTime) < p.minDialDuration
+	if !isLocal {
+		p.offlineTime = time.Time{}
+	} else if p.offlineTime.IsZero() {
+		p.offlineTime = now
+	}
+	var backoff time.Duration
+	switch {
+	case isLocal:
+		backoff = p.drawBackoff(now.Sub(p.offlineTime) / offlineBackoffFactor)
+	case isServerErr && serverErr.RedirectURL != "" && attempt.acceptsRedirect:
+	default:
+		// One failure says nothing about the next node.
+		if p.failureCount++; p.failureCount > 1 {
+			backoff = p.GetBackoff(p.failureCount - 2)
+		}
+	}
+	p.retryTime = getLatest(now, p.permittedTime).Add(backoff)
+	return true
+}

@@ -1,0 +1,143 @@
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	// A message may be late by a margin: the duration of a dial, within these bounds.
+	minMargin = 250 * time.Millisecond
+	maxMargin = 3 * time.Second
+	// Each search that a silence causes doubles the margin, and each alarmDecayInterval
+	// on a live connection halves it. That bounds the attempts that a slow cluster
+	// gets, and lets a long message through where only whole messages are visible.
+	maxAlarmCount      = 10
+	alarmDecayInterval = 30 * time.Second
+	// maxStallDuration is how long a silent primary stays open while no candidate replaces it.
+	maxStallDuration = 10 * time.Second
+	// replyInterval is what a node without Ping may take to answer a push, and the default heartbeat interval.
+	replyInterval = 3 * time.Second
+	// minUploadRate, in bytes a second, allows for a push that is still on its way.
+	minUploadRate = 8000
+	// staleTimeout, plus up to as much again, is how long a device stays with a node
+	// that has lost the majority. It is longer than an election.
+	staleTimeout = 2 * time.Second
+)
+
+// ErrSilence ends a primary that no candidate has replaced.
+var ErrSilence = errors.New("the node has sent nothing")
+
+// watchState judges the primary.
+type watchState struct {
+	// dialDuration is that of the latest successful dial, about three round trips.
+	dialDuration time.Duration
+	alarmCount   int
+	alarmTime    time.Time
+	primaryState
+}
+
+// primaryState ends with the primary.
+type primaryState struct {
+	heartbeatInterval time.Duration
+	// margin changes only with a message, so that an alarm does not move its own deadline.
+	margin              time.Duration
+	acceptsPing, isLive bool
+	// requestTime is when the first push since the last message was uploaded, or the Ping after it. It may be zero.
+	requestTime time.Time
+	hasPinged   bool
+	// staleDeadline is zero while the node is current.
+	staleDeadline time.Time
+	// remainingMoveCount is the number of candidates that the latest Move has left.
+	remainingMoveCount int
+}
+
+// Observe takes each message of the primary, from its Welcome on.
+func (p *Planner) Observe(now time.Time, message *wire.ServerMessage) {
+	switch body := message.GetBody().(type) {
+	case *wire.ServerMessage_Welcome:
+		p.acceptsPing = body.Welcome.GetAcceptsPing()
+		p.setHeartbeatInterval(body.Welcome.GetHeartbeatIntervalMs())
+	case *wire.ServerMessage_Heartbeat:
+		p.setHeartbeatInterval(body.Heartbeat.GetHeartbeatIntervalMs())
+		if body.Heartbeat.GetIsCurrent() {
+			p.staleDeadline = time.Time{}
+		} else if p.staleDeadline.IsZero() {
+			p.staleDeadline = now.Add(p.drawDuration(staleTimeout, 2*staleTimeout))
+		}
+	case *wire.ServerMessage_Frame:
+		p.isLive = true
+	case *wire.ServerMessage_Block:
+		p.isLive = false
+	case *wire.ServerMessage_Move:
+		p.remainingMoveCount = moveAttemptCount
+		p.setRedirect(p.primary, body.Move.GetRedirectUrl())
+	}
+}
+
+// RecordEnvelope follows the messages of each envelope of the primary, also of an empty one.
+func (p *Planner) RecordEnvelope(now time.Time) {
+	for p.isLive && p.alarmCount > 0 && now.Sub(p.alarmTime) >= alarmDecayInterval {
+		p.alarmCount, p.alarmTime = p.alarmCount-1, p.alarmTime.Add(alarmDecayInterval)
+	}
+	p.margin = min(max(p.dialDuration, minMargin), maxMargin) << p.alarmCount
+	p.requestTime, p.hasPinged = time.Time{}, false
+}
+
+// RecordPush records that the primary has sent size bytes that need an answer.
+func (p *Planner) RecordPush(now time.Time, size int) {
+	if p.requestTime.IsZero() {
+		p.requestTime = now
+	}
+	if !p.hasPinged {
+		p.requestTime = p.requestTime.Add(time.Duration(size) * time.Second / minUploadRate)
+	}
+}
+
+func (p *Planner) setHeartbeatInterval(intervalMs uint32) {
+	p.heartbeatInterval = cmp.Or(time.Duration(intervalMs)*time.Millisecond, p.heartbeatInterval, replyInterval)
+}
+
+func (p *Planner) recordAlarm(now time.Time) {
+	p.alarmCount, p.alarmTime = min(p.alarmCount+1, maxAlarmCount), now
+}
+
+func (p *Planner) needsPing() bool { return p.acceptsPing && !p.hasPinged && !p.requestTime.IsZero() }
+
+func (p *Planner) getReplyDeadline(silenceStart time.Time) time.Time {
+	timeout := p.margin
+	if !p.acceptsPing {
+		timeout += replyInterval
+	}
+	return getLatest(p.requestTime, silenceStart).Add(timeout)
+}
+
+// getSilenceDeadline returns when a heartbeat or a reply is overdue.
+func (p *Planner) getSilenceDeadline(silenceStart time.Time) time.Time {
+	heartbeatDeadline := silenceStart.Add(p.heartbeatInterval + p.margin)
+	if p.requestTime.IsZero() || p.needsPing() {
+		return heartbeatDeadline
+	}
+	return deadline.Earliest(heartbeatDeadline, p.getReplyDeadline(silenceStart))
+}
+
+// getSearchTime returns the time from which the primary needs a replacement.
+func (p *Planner) getSearchTime(now, silenceStart time.Time) time.Time {
+	if p.remainingMoveCount > 0 {
+		return now
+	}
+	return deadline.Earliest(p.getSilenceDeadline(silenceStart), p.staleDeadline)
+}
+
+func (p *Planner) newSilenceError(silence time.Duration) error {
+	err := fmt.Errorf("%w for %v", ErrSilence, silence.Round(time.Millisecond))
+	if !p.requestTime.IsZero() {
+		return fmt.Errorf("%w, even after a push", err)
+	}
+	return err
+}
