@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -25,20 +25,7 @@ const (
 	maxServerEnvelopeSize = 4 * eventlog.MaxPlainSize
 	// maxOutboxLength is reached only if the node sends requests and reads no answers.
 	maxOutboxLength = 1 << 14
-	// replyInterval stands in for the heartbeat interval while a Hello or a Push
-	// waits for its answer.
-	replyInterval = 3 * time.Second
-	// The margin of the silence timeout is a multiple of the time that the handshake
-	// took, within these bounds. That time is what a needless reconnect costs, and
-	// slow links also stall longest.
-	minSilenceMargin    = 500 * time.Millisecond
-	maxSilenceMargin    = 6 * time.Second
-	silenceMarginFactor = 4
-	// minUploadRate, in bytes a second, allows for a push that is still on its way.
-	minUploadRate = 8 << 10
 )
-
-var errSilence = errors.New("the node has sent nothing")
 
 // envelopeBuffers keeps read buffers out of idle connections.
 var envelopeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -46,25 +33,23 @@ var envelopeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // connection is one WebSocket. One goroutine calls receive; the other methods are
 // safe for concurrent use.
 type connection struct {
-	url             string
-	acceptsRedirect bool
-	socket          *websocket.Conn
+	attempt *failover.Attempt
+	socket  *websocket.Conn
+	// A candidate sets hello and firstEnvelope for the sync goroutine, under the Store's mutex.
+	hello         *wire.Hello
+	firstEnvelope []*wire.ServerMessage
 	// ctx ends with the connection. fail ends it and sets the reason.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 
-	dialTime      time.Time
-	silenceMargin time.Duration
+	dialTime time.Time
 	// readStart is the time since dialTime at which the current read of the socket
 	// began, or 0. Time spent in callbacks thus never counts as silence.
-	readStart      atomic.Int64
-	readCount      atomic.Uint64 // completed reads
-	silenceTimeout atomic.Int64
+	readStart atomic.Int64
 	// acceptsStructure means that the node decodes structured uploads.
 	acceptsStructure atomic.Bool
 
 	mutex     sync.Mutex
-	watchdog  *time.Timer
 	outbox    []*wire.ClientMessage
 	isWriting bool
 }
@@ -79,40 +64,39 @@ type monitoredConn struct {
 func (m monitoredConn) Read(buffer []byte) (int, error) {
 	m.owner.readStart.Store(max(1, int64(time.Since(m.owner.dialTime))))
 	defer m.owner.readStart.Store(0)
-	defer m.owner.readCount.Add(1)
 	return m.Conn.Read(buffer)
 }
 
-// dialConnection opens a connection that lasts until ctx ends or it fails.
-func dialConnection(ctx context.Context, endpoint *endpoint, target dialTarget) (*connection, error) {
-	c := &connection{url: target.url, acceptsRedirect: target.acceptsRedirect, dialTime: time.Now()}
-	dialCtx, cancelDial := context.WithTimeout(ctx, target.timeout)
-	defer cancelDial()
+// newConnection returns a connection that lasts until ctx ends or it fails.
+func newConnection(ctx context.Context, attempt *failover.Attempt) *connection {
+	c := &connection{attempt: attempt, dialTime: time.Now()}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	return c
+}
+
+func (c *connection) dial(endpoint *endpoint) error {
 	transport := endpoint.newTransport()
 	defer transport.CloseIdleConnections()
 	dial := transport.DialContext
 	transport.ReadBufferSize, transport.WriteBufferSize = 512, 512
 	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(dialCtx, network, address)
+		conn, err := dial(c.ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		return monitoredConn{conn, c}, nil
 	}
 	//nolint:bodyclose // websocket.Dial owns the body.
-	socket, response, err := websocket.Dial(dialCtx, target.url+wire.Path, &websocket.DialOptions{
+	socket, response, err := websocket.Dial(c.ctx, c.attempt.URL+wire.Path, &websocket.DialOptions{
 		HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{wire.Subprotocol},
 	})
 	if err != nil {
-		return nil, convertHandshakeError(response, err)
+		return convertHandshakeError(response, err)
 	}
 	socket.SetReadLimit(maxServerEnvelopeSize)
 	c.socket = socket
-	c.ctx, c.fail = context.WithCancelCause(ctx)
-	c.silenceMargin = min(max(silenceMarginFactor*time.Since(c.dialTime), minSilenceMargin), maxSilenceMargin)
-	c.setHeartbeatInterval(replyInterval)
-	context.AfterFunc(c.ctx, c.release)
-	return c, nil
+	context.AfterFunc(c.ctx, func() { _ = socket.CloseNow() }) // The connection has already failed.
+	return nil
 }
 
 func convertHandshakeError(response *http.Response, err error) error {
@@ -126,39 +110,11 @@ func convertHandshakeError(response *http.Response, err error) error {
 	return serverErr
 }
 
-func (c *connection) release() {
-	c.mutex.Lock()
-	c.watchdog.Stop()
-	c.mutex.Unlock()
-	_ = c.socket.CloseNow() // The connection has already failed.
-}
-
-func (c *connection) getSilenceTimeout(heartbeatInterval time.Duration) time.Duration {
-	return 2*heartbeatInterval + c.silenceMargin
-}
-
-func (c *connection) setHeartbeatInterval(interval time.Duration) {
-	if timeout := int64(c.getSilenceTimeout(interval)); interval > 0 && c.silenceTimeout.Swap(timeout) != timeout {
-		c.checkSilence()
-	}
-}
-
-// checkSilence ends a silent connection, or schedules the next check.
-func (c *connection) checkSilence() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	timeout, silence := time.Duration(c.silenceTimeout.Load()), c.measureSilence()
-	switch {
-	case c.watchdog == nil:
-		c.watchdog = time.AfterFunc(timeout, c.checkSilence)
-	case silence >= timeout:
-		c.fail(fmt.Errorf("%w for %v", errSilence, silence.Round(time.Millisecond)))
-	case c.ctx.Err() == nil:
-		c.watchdog.Reset(timeout - silence)
-	}
-}
-
+// measureSilence returns 0 if c is nil.
 func (c *connection) measureSilence() time.Duration {
+	if c == nil {
+		return 0
+	}
 	readStart := c.readStart.Load()
 	if readStart == 0 {
 		return 0
@@ -166,25 +122,9 @@ func (c *connection) measureSilence() time.Duration {
 	return time.Since(c.dialTime) - time.Duration(readStart)
 }
 
-// expectReply detects a dead connection sooner than an idle store's heartbeat
-// would, after a push of size bytes.
-func (c *connection) expectReply(size int) {
-	timeout := c.getSilenceTimeout(replyInterval) + time.Duration(size/minUploadRate)*time.Second
-	if timeout >= time.Duration(c.silenceTimeout.Load()) {
-		return
-	}
-	readCount := c.readCount.Load()
-	time.AfterFunc(timeout, func() {
-		// The silence alone cannot tell: it also exceeds timeout after a quick reply, if this timer is late.
-		if c.measureSilence() >= replyInterval && c.readCount.Load() == readCount {
-			c.fail(fmt.Errorf("%w for %v after a push", errSilence, timeout))
-		}
-	})
-}
-
 // receive returns messages that must not be modified. cache may be nil.
 func (c *connection) receive(cache *decoding.Cache) ([]*wire.ServerMessage, error) {
-	// A context would cost a registration for each read; release closes the socket instead.
+	// A context would cost a registration for each read; the end of c.ctx closes the socket instead.
 	_, reader, err := c.socket.Reader(context.Background())
 	if err != nil {
 		return nil, err
@@ -210,9 +150,6 @@ func (c *connection) send(messages ...*wire.ClientMessage) {
 	if len(messages) == 0 {
 		return
 	}
-	if hello := messages[0].GetHello(); hello != nil {
-		hello.AcceptsRedirect = c.acceptsRedirect
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.outbox) >= maxOutboxLength {
@@ -228,7 +165,7 @@ func (c *connection) send(messages ...*wire.ClientMessage) {
 
 func (c *connection) runWriter() {
 	for {
-		messages, hasPush := c.takeEnvelope()
+		messages := c.takeEnvelope()
 		if messages == nil {
 			return
 		}
@@ -239,9 +176,6 @@ func (c *connection) runWriter() {
 		}
 		data, err := proto.Marshal(&wire.ClientEnvelope{Messages: messages})
 		if err == nil {
-			if hasPush {
-				c.expectReply(len(data))
-			}
 			err = c.socket.Write(context.Background(), websocket.MessageBinary, data)
 		}
 		if err != nil {
@@ -255,7 +189,7 @@ func (c *connection) runWriter() {
 
 // takeEnvelope returns the next messages that fit into one envelope, or nil after
 // it has marked the writer as ended.
-func (c *connection) takeEnvelope() (messages []*wire.ClientMessage, hasPush bool) {
+func (c *connection) takeEnvelope() (messages []*wire.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	messageCount, size := 0, 0
@@ -264,12 +198,11 @@ func (c *connection) takeEnvelope() (messages []*wire.ClientMessage, hasPush boo
 			break
 		}
 		messageCount++
-		hasPush = hasPush || message.GetPush() != nil
 	}
 	if messageCount == 0 {
 		c.outbox, c.isWriting = nil, false
-		return nil, false
+		return nil
 	}
 	messages, c.outbox = c.outbox[:messageCount:messageCount], c.outbox[messageCount:]
-	return messages, hasPush
+	return messages
 }

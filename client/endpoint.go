@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -95,14 +96,14 @@ func (e *endpoint) discardToken() { e.token.Store(nil) }
 func (e *endpoint) newTransport() *http.Transport {
 	transport := &http.Transport{
 		DialContext: e.server.Dial, TLSClientConfig: e.server.TLSConfig.Clone(),
-		TLSHandshakeTimeout: maxDialTimeout, IdleConnTimeout: idleTimeout,
+		TLSHandshakeTimeout: failover.MaxDialTimeout, IdleConnTimeout: idleTimeout,
 	}
 	if transport.TLSClientConfig != nil {
 		// The transport speaks HTTP/1.1, which WebSocket needs, whatever the app's config offers.
 		transport.TLSClientConfig.NextProtos = nil
 	}
 	if e.server.Dial == nil {
-		transport.DialContext, transport.Proxy = (&net.Dialer{Timeout: maxDialTimeout}).DialContext, http.ProxyFromEnvironment
+		transport.DialContext, transport.Proxy = (&net.Dialer{Timeout: failover.MaxDialTimeout}).DialContext, http.ProxyFromEnvironment
 	}
 	return transport
 }

@@ -1,13 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -68,41 +67,9 @@ func (s *Store) haltIfFailed() {
 	}
 }
 
-// waitForMark replaces runConnection after a failure of Reduce. Its connection gets no
-// events, and shows the failure to operators.
-func (s *Store) waitForMark(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
-	token, err := s.endpoint.getToken(ctx)
-	if err != nil {
-		return 0, err
-	}
-	connection, err := dialConnection(ctx, s.endpoint, target)
-	if err != nil {
-		return 0, err
-	}
-	defer connection.fail(errInterrupted)
-	s.mutex.Lock()
-	cursor := s.machineStatus.Cursor
-	connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
-		StoreId: s.options.StoreID, ClientId: s.options.ClientID, CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token, Report: s.newReport(),
-	}}})
-	s.mutex.Unlock()
-	for isWelcomed := false; err == nil; {
-		var messages []*wire.ServerMessage
-		messages, err = connection.receive(nil)
-		for index := 0; index < len(messages) && err == nil; index++ {
-			isWelcomed = isWelcomed || messages[index].GetWelcome() != nil
-			err = s.handleMarkMessage(connection, messages[index])
-		}
-		if isWelcomed {
-			uptime = time.Since(connection.dialTime)
-		}
-	}
-	return uptime, cmp.Or(context.Cause(connection.ctx), err)
-}
-
+// handleMarkMessage replaces the machine after a failure of Reduce. The connection then
+// gets no events, and shows the failure to operators.
 func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMessage) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		if s.connectionErr = nil; !body.Welcome.GetAcceptsReports() {
@@ -110,10 +77,6 @@ func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMe
 			return errMarksUnsupported
 		}
 	case *wire.ServerMessage_Heartbeat:
-		if !body.Heartbeat.GetIsCurrent() {
-			return errNodeStale
-		}
-		connection.setHeartbeatInterval(time.Duration(body.Heartbeat.GetHeartbeatIntervalMs()) * time.Millisecond)
 		if id := body.Heartbeat.GetPingId(); id != 0 {
 			connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})
 		}
@@ -128,8 +91,7 @@ func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMe
 		s.disconnect() // The next attempt starts without a backoff.
 		return errInterrupted
 	case *wire.ServerMessage_Error:
-		failure := body.Error
-		return &ServerError{Code: failure.GetCode(), Message: failure.GetMessage(), RetryAfterMs: failure.GetRetryAfterMs(), RedirectURL: failure.GetRedirectUrl()}
+		return syncstate.NewServerError(body.Error)
 	}
 	return nil
 }

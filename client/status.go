@@ -93,7 +93,7 @@ func (s *Store) getStatus() Status {
 		status.CatchUpProgress = progress.computeShare(core.Cursor.Seq)
 	}
 	if s.connection != nil {
-		status.URL = s.connection.url
+		status.URL = s.connection.attempt.URL
 	}
 	switch {
 	case s.halted.Err() != nil:

@@ -7,8 +7,8 @@
 // All methods are safe for concurrent use.
 //
 // A Store wraps the pure state machine of internal/device/syncstate in one mutex. One
-// goroutine dials, reads and runs the callbacks. Socket writes and storage writes
-// run on goroutines that exist only while there is work, so neither delays it.
+// goroutine reads and runs the callbacks. Dials, socket writes and storage writes
+// run on goroutines that exist only while there is work, so none delays it.
 package client
 
 import (
@@ -18,10 +18,12 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
@@ -47,9 +49,7 @@ type Store struct {
 	isClosed bool
 	// machineStatus is the status after the last flush.
 	machineStatus syncstate.Status
-	// flushTimer fires at flushTime, or is stopped if that is zero.
-	flushTimer *time.Timer
-	flushTime  time.Time
+	flushTimer    deadlineTimer
 	// undelivered holds the effects that wait for the callbacks.
 	undelivered []syncstate.Effects
 	// callbackErr is the panic of a callback that has not returned since.
@@ -140,7 +140,10 @@ func openStore(options Options) (*Store, error) {
 	s.machineStatus = s.machine.Status()
 	s.loadOwnEvents(state.own)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
-	s.wakeup = make(chan struct{}, 1)
+	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.planner = failover.New(failover.Config{URLs: endpoint.urls, Random: mathrand.Float64, CheckRedirect: checkRedirect})
+	s.flushTimer = deadlineTimer{mutex: &s.mutex, fire: s.flushIfConnected}
+	s.plannerTimer = deadlineTimer{mutex: &s.mutex, fire: func() { s.advancePlanner(time.Now()) }}
 	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.
 	defer s.mutex.Unlock()
 	s.prepareRebuild(state, initial, start)
@@ -194,7 +197,7 @@ func (s *Store) flush() {
 	now := time.Now()
 	effects := s.machine.Flush(now)
 	if s.connection != nil {
-		s.connection.send(effects.Messages...)
+		s.sendMessages(now, effects.Messages)
 		if effects.Err != nil {
 			s.connection.fail(effects.Err)
 		}
@@ -211,25 +214,10 @@ func (s *Store) flush() {
 		s.machineStatus = status
 		s.notifyChange()
 	}
-
-	// A deadline that moves later leaves the timer alone: an early flush is cheaper
-	// than a timer update for every frame.
-	deadline := s.machine.Deadline()
-	if deadline.IsZero() || (!s.flushTime.IsZero() && !deadline.Before(s.flushTime)) {
-		return
-	}
-	s.flushTime = deadline
-	if s.flushTimer == nil {
-		s.flushTimer = time.AfterFunc(deadline.Sub(now), s.flushAtDeadline)
-	} else {
-		s.flushTimer.Reset(deadline.Sub(now))
-	}
+	s.flushTimer.fireBy(now, s.machine.Deadline())
 }
 
-func (s *Store) flushAtDeadline() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.flushTime = time.Time{}
+func (s *Store) flushIfConnected() {
 	if s.connection != nil {
 		s.flush()
 	}

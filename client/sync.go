@@ -4,40 +4,37 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (
-	// staleTimeout, plus up to as much again, is how long a device stays with a node
-	// that has lost the majority. It is longer than an election.
-	staleTimeout = 2 * time.Second
 	// activeSilence is the silence up to which a connection survives NotifyNetworkAvailable.
 	activeSilence = 2 * time.Second
 	// minRefreshDelay limits the rate of refreshes when a token source repeats a token.
 	minRefreshDelay = 100 * time.Millisecond
 )
 
-var (
-	errInterrupted = errors.New("connection interrupted by the app")
-	errNodeStale   = errors.New("the node has no contact with a majority of the replicas")
-)
+var errInterrupted = errors.New("connection interrupted by the app")
 
 // syncState is the state of the connection. The Store's mutex guards it.
 type syncState struct {
 	isOffline bool
 	// wakeup ends the backoff, or the wait for GoOnline.
 	wakeup chan struct{}
-	// interrupt ends the current attempt, in any phase.
-	interrupt     context.CancelCauseFunc
+	// A session lasts from the preparations for a first connection until no connection is left.
+	session    context.Context
+	endSession context.CancelCauseFunc
+	// connection is the primary, or nil.
 	connection    *connection
 	connectionErr error
 	isNodeStale   bool
-	// staleTimer and refreshTimer belong to the connection and may be nil.
-	staleTimer, refreshTimer *time.Timer
+	// refreshTimer belongs to the primary and may be nil.
+	refreshTimer *time.Timer
+	failoverState
 }
 
 // GoOffline closes the connection and keeps it closed until GoOnline.
@@ -54,7 +51,7 @@ func (s *Store) GoOnline() {
 	defer s.mutex.Unlock()
 	if s.isOffline && len(s.endpoint.urls) > 0 {
 		s.isOffline = false
-		s.wakeSync()
+		sendSignal(s.wakeup)
 		s.notifyChange()
 	}
 }
@@ -67,13 +64,13 @@ func (s *Store) NotifyNetworkAvailable() {
 	defer s.mutex.Unlock()
 	if s.connection == nil || s.connection.measureSilence() > activeSilence {
 		s.disconnect()
-		s.wakeSync()
+		sendSignal(s.wakeup)
 	}
 }
 
-func (s *Store) wakeSync() {
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case s.wakeup <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -84,52 +81,39 @@ func (s *Store) stopSync(reason error) {
 	s.disconnect()
 }
 
-// disconnect ends the current attempt. The caller holds the mutex.
+// disconnect ends the session. The caller holds the mutex.
 func (s *Store) disconnect() {
-	if s.interrupt != nil {
-		s.interrupt(errInterrupted)
+	if s.endSession != nil {
+		s.endSession(errInterrupted)
 	}
-	if s.connection != nil {
-		s.connection, s.isNodeStale = nil, false
-		stopTimer(&s.staleTimer)
-		stopTimer(&s.refreshTimer)
-		s.machine.Disconnect()
-		s.flush()
-		s.saveCheckpointIfDisconnected()
-	}
+	s.planner.CloseAll()
+	s.advancePlanner(time.Now())
 	s.notifyChange()
 }
 
-func stopTimer(timer **time.Timer) {
-	if *timer != nil {
-		(*timer).Stop()
-		*timer = nil
-	}
+func getBackoff(failureCount int) time.Duration {
+	return failover.GetBackoff(failureCount, rand.Float64)
 }
 
 func (s *Store) runSync() {
-	redialer := &redialer{urls: s.endpoint.urls}
-	for s.ctx.Err() == nil {
+	for isInterrupted := false; s.ctx.Err() == nil; {
 		if s.rebuildView != nil && s.reducerErr == nil {
 			s.rebuildFromRetained()
 		}
-		ctx := s.beginAttempt()
-		if ctx == nil {
-			s.waitForRetry(nil, s.wakeup)
+		first := s.beginSession(isInterrupted)
+		if first == nil {
+			isInterrupted = s.waitForRetry(nil, s.wakeup)
 			continue
 		}
-		target := redialer.nextTarget()
-		uptime, err := s.runConnection(ctx, target)
-		isInterrupted := ctx.Err() != nil
-		s.endAttempt(target, err, isInterrupted)
-		if isInterrupted {
-			redialer.failureCount = 0
-			continue
+		if err := s.prepareSession(first.ctx); err != nil {
+			s.recordFailure(first, err)
+		} else {
+			s.startCandidate(first)
 		}
-		retryAfter, backoff := redialer.recordEnd(target, uptime, err)
-		s.waitForRetry(time.After(retryAfter), nil)
-		if isWoken := s.waitForRetry(time.After(backoff), s.wakeup); isWoken {
-			redialer.failureCount = 0
+		retryAfter, backoff := s.runSession()
+		if isInterrupted = !errors.Is(context.Cause(s.session), errAllFailed); !isInterrupted {
+			s.waitForRetry(time.After(retryAfter), nil)
+			isInterrupted = s.waitForRetry(time.After(backoff), s.wakeup)
 		}
 	}
 }
@@ -144,8 +128,8 @@ func (s *Store) waitForRetry(timeout <-chan time.Time, wakeup <-chan struct{}) (
 	return false
 }
 
-// beginAttempt returns nil while the Store is offline.
-func (s *Store) beginAttempt() (ctx context.Context) {
+// beginSession returns the first connection, or nil while the Store is offline.
+func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.deliverEffects()
@@ -155,82 +139,60 @@ func (s *Store) beginAttempt() (ctx context.Context) {
 	}
 	if s.isOffline {
 		s.haltIfFailed()
-	} else {
-		ctx, s.interrupt = context.WithCancelCause(s.ctx)
+		return nil
 	}
-	return ctx
+	if shouldResetBackoff {
+		s.planner.ResetBackoff()
+	}
+	s.session, s.endSession = context.WithCancelCause(s.ctx)
+	return s.addConnection(s.planner.Begin())
 }
 
-func (s *Store) endAttempt(target dialTarget, err error, isInterrupted bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.disconnect()
-	s.deliverEffects()
-	code := getErrorCode(err)
-	if code == wire.CodeStoreDeleted {
-		s.setStoreDeleted(true)
-	}
-	switch {
-	case s.recordReducerError(err):
-	case code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
-		s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
-	case !isInterrupted && code != wire.CodeRedirect:
-		s.connectionErr = fmt.Errorf("sync with %s: %w", target.url, err)
-		s.notifyChange()
-	}
-	if isAuthenticationError(err) {
-		s.endpoint.discardToken()
-	}
-}
-
-// runConnection returns how long the connection lasted after its Welcome, and why it ended.
-func (s *Store) runConnection(ctx context.Context, target dialTarget) (uptime time.Duration, err error) {
+// prepareSession makes the HTTP reads that must precede a connection.
+func (s *Store) prepareSession(ctx context.Context) error {
 	if s.reducerErr != nil {
-		return s.waitForMark(ctx, target)
+		return nil
 	}
 	if s.rebuildView != nil {
 		if uptime, err := s.rebuildFromServer(ctx); err != nil {
-			return uptime, err
+			s.updatePlanner(func(time.Time) { s.planner.ResetBackoffIfStable(uptime) })
+			return err
 		}
 	}
-	if err := s.delayFormerEvents(ctx); err != nil {
-		return 0, err
-	}
-	token, err := s.endpoint.getToken(ctx)
-	if err != nil {
-		return 0, err
-	}
-	connection, err := dialConnection(ctx, s.endpoint, target)
-	if err != nil {
-		return 0, err
-	}
-	s.attachConnection(connection, token)
-	var welcomeTime time.Time
-	envelopes := envelopeReader{connection: connection, cache: s.options.decodeCache}
-	for err == nil {
-		var messages []*wire.ServerMessage
-		if messages, err = envelopes.receive(); err != nil {
-			err = cmp.Or(context.Cause(connection.ctx), err)
-			break
-		}
-		if welcomeTime.IsZero() && len(messages) > 0 && messages[0].GetWelcome() != nil {
-			welcomeTime = time.Now()
-		}
-		err = s.handleMessages(connection, messages)
-	}
-	if !welcomeTime.IsZero() {
-		uptime = max(time.Since(welcomeTime), 1)
-	}
-	return uptime, err
+	return s.delayFormerEvents(ctx)
 }
 
-func (s *Store) attachConnection(connection *connection, token string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if connection.ctx.Err() == nil {
-		s.connection = connection
-		s.machine.Connect(time.Now(), token)
-		s.flush()
+// runSession reads each primary in turn. It returns the delays before the next session.
+func (s *Store) runSession() (retryAfter, backoff time.Duration) {
+	for {
+		select {
+		case <-s.promoted:
+		case <-s.session.Done():
+		}
+		s.mutex.Lock()
+		if s.deliverEffects(); s.session.Err() != nil {
+			defer s.mutex.Unlock()
+			return s.planner.GetRetryDelays(time.Now())
+		}
+		primary := s.connection
+		s.mutex.Unlock()
+		if primary != nil {
+			s.recordFailure(primary, s.readPrimary(primary))
+		}
+	}
+}
+
+// readPrimary returns why the connection ended.
+func (s *Store) readPrimary(primary *connection) error {
+	messages, envelopes := primary.firstEnvelope, envelopeReader{connection: primary, cache: s.options.decodeCache}
+	for primary.firstEnvelope = nil; ; {
+		err := s.handleMessages(primary, messages)
+		if err != nil {
+			return err
+		}
+		if messages, err = envelopes.receive(); err != nil {
+			return cmp.Or(context.Cause(primary.ctx), err)
+		}
 	}
 }
 
@@ -241,13 +203,17 @@ func (s *Store) handleMessages(connection *connection, messages []*wire.ServerMe
 		return errInterrupted
 	}
 	now := time.Now()
-	for _, message := range messages {
-		s.observeMessage(connection, message)
-		if err = s.machine.Receive(now, message); err != nil {
-			break
+	s.planner.RecordEnvelope(now, messages)
+	for index := 0; index < len(messages) && err == nil; index++ {
+		if message := messages[index]; s.reducerErr != nil {
+			err = s.handleMarkMessage(connection, message)
+		} else {
+			s.observeMessage(connection, message)
+			err = s.machine.Receive(now, message)
 		}
 	}
 	s.flush()
+	s.advancePlanner(now)
 	s.deliverEffects()
 	return err
 }
@@ -259,7 +225,6 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 		s.connectionErr = nil
 		s.setStoreDeleted(false)
 		s.startReports(connection, body.Welcome)
-		connection.setHeartbeatInterval(time.Duration(body.Welcome.GetHeartbeatIntervalMs()) * time.Millisecond)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:
 		s.connectionErr = nil
@@ -272,13 +237,8 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 			s.refreshTimer = time.AfterFunc(minRefreshDelay, func() { s.refreshToken(connection, 0) })
 		}
 	case *wire.ServerMessage_Heartbeat:
-		connection.setHeartbeatInterval(time.Duration(body.Heartbeat.GetHeartbeatIntervalMs()) * time.Millisecond)
 		if isStale := !body.Heartbeat.GetIsCurrent(); isStale != s.isNodeStale {
 			s.isNodeStale = isStale
-			stopTimer(&s.staleTimer)
-			if isStale {
-				s.staleTimer = time.AfterFunc(staleTimeout+rand.N(staleTimeout), func() { connection.fail(errNodeStale) })
-			}
 			s.notifyChange()
 		}
 	}

@@ -146,6 +146,7 @@ func (p *Planner) RecordWelcome(now time.Time, attempt *Attempt, envelope []*wir
 	p.CloseAll()
 	p.primary, attempt.welcomeTime = attempt, now
 	p.hasRedirectFailed, p.redirectURL, p.offlineTime = false, "", time.Time{}
+	p.RecordEnvelope(now, envelope)
 	return true
 }
 
@@ -206,6 +207,7 @@ func (p *Planner) Advance(now time.Time, silence time.Duration) Actions {
 		// A candidate that found no network shows that the silence is no stall.
 		if isSilent = isDue(silenceDeadline); isSilent && (!p.offlineTime.IsZero() || isDue(silenceDeadline.Add(maxStallDuration))) {
 			p.failAttempt(now, p.primary, p.newSilenceError(silence))
+			actions.ShouldPing = false
 		} else if !isDue(p.getSearchTime(now, silenceStart)) {
 			p.endSearch()
 			p.offlineTime = time.Time{}

@@ -46,17 +46,17 @@ type redialState struct {
 // GetBackoff returns a random delay whose bound doubles at first and then grows
 // linearly. A device on a slow link needs longer to read what it missed than it
 // was away, so the delay must stay a small part of the outage.
-func (p *Planner) GetBackoff(failureCount int) time.Duration {
-	return p.drawBackoff(min(minBackoff<<min(failureCount, 16), linearBackoff+time.Duration(failureCount)*backoffStep))
+func GetBackoff(failureCount int, random func() float64) time.Duration {
+	return drawBackoff(random, min(minBackoff<<min(failureCount, 16), linearBackoff+time.Duration(failureCount)*backoffStep))
 }
 
-func (p *Planner) drawBackoff(bound time.Duration) time.Duration {
+func drawBackoff(random func() float64, bound time.Duration) time.Duration {
 	bound = min(max(bound, minBackoff), maxBackoff)
-	return p.drawDuration(bound/4, bound)
+	return drawDuration(random, bound/4, bound)
 }
 
-func (p *Planner) drawDuration(low, high time.Duration) time.Duration {
-	return (low + time.Duration(p.config.Random()*float64(high-low))).Truncate(time.Millisecond)
+func drawDuration(random func() float64, low, high time.Duration) time.Duration {
+	return (low + time.Duration(random()*float64(high-low))).Truncate(time.Millisecond)
 }
 
 // GetRetryDelays returns the delay that a node has demanded, and the backoff that follows it.
@@ -122,7 +122,7 @@ func (p *Planner) RecordFailure(now time.Time, attempt *Attempt, err error) (was
 	if isServerErr {
 		// The random part spreads the devices that got the same delay.
 		retryAfter := time.Duration(serverErr.RetryAfterMs) * time.Millisecond
-		p.permittedTime = getLatest(p.permittedTime, now.Add(p.drawDuration(retryAfter, retryAfter*5/4)))
+		p.permittedTime = getLatest(p.permittedTime, now.Add(drawDuration(p.config.Random, retryAfter, retryAfter*5/4)))
 		p.setRedirect(attempt, serverErr.RedirectURL)
 	}
 	isLocal := !isServerErr && !attempt.dialTime.IsZero() && attempt.openTime.IsZero() &&
@@ -135,12 +135,12 @@ func (p *Planner) RecordFailure(now time.Time, attempt *Attempt, err error) (was
 	var backoff time.Duration
 	switch {
 	case isLocal:
-		backoff = p.drawBackoff(now.Sub(p.offlineTime) / offlineBackoffFactor)
+		backoff = drawBackoff(p.config.Random, now.Sub(p.offlineTime)/offlineBackoffFactor)
 	case isServerErr && serverErr.RedirectURL != "" && attempt.acceptsRedirect:
 	default:
 		// One failure says nothing about the next node.
 		if p.failureCount++; p.failureCount > 1 {
-			backoff = p.GetBackoff(p.failureCount - 2)
+			backoff = GetBackoff(p.failureCount-2, p.config.Random)
 		}
 	}
 	p.retryTime = getLatest(now, p.permittedTime).Add(backoff)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A message may be late by a margin: the duration of a dial, within these bounds.
-	minMargin = 250 * time.Millisecond
+	// MinMargin and maxMargin bound the margin by which a message may be late. It is the duration of a dial.
+	MinMargin = 250 * time.Millisecond
 	maxMargin = 3 * time.Second
 	// Each search that a silence causes doubles the margin, and each alarmDecayInterval
 	// on a live connection halves it. That bounds the attempts that a slow cluster
@@ -57,8 +57,7 @@ type primaryState struct {
 	remainingMoveCount int
 }
 
-// Observe takes each message of the primary, from its Welcome on.
-func (p *Planner) Observe(now time.Time, message *wire.ServerMessage) {
+func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		p.acceptsPing = body.Welcome.GetAcceptsPing()
@@ -68,7 +67,7 @@ func (p *Planner) Observe(now time.Time, message *wire.ServerMessage) {
 		if body.Heartbeat.GetIsCurrent() {
 			p.staleDeadline = time.Time{}
 		} else if p.staleDeadline.IsZero() {
-			p.staleDeadline = now.Add(p.drawDuration(staleTimeout, 2*staleTimeout))
+			p.staleDeadline = now.Add(drawDuration(p.config.Random, staleTimeout, 2*staleTimeout))
 		}
 	case *wire.ServerMessage_Frame:
 		p.isLive = true
@@ -80,23 +79,36 @@ func (p *Planner) Observe(now time.Time, message *wire.ServerMessage) {
 	}
 }
 
-// RecordEnvelope follows the messages of each envelope of the primary, also of an empty one.
-func (p *Planner) RecordEnvelope(now time.Time) {
+// RecordEnvelope takes each envelope of the primary, also an empty one. The first is optional.
+func (p *Planner) RecordEnvelope(now time.Time, envelope []*wire.ServerMessage) {
+	for _, message := range envelope {
+		p.observeMessage(now, message)
+	}
 	for p.isLive && p.alarmCount > 0 && now.Sub(p.alarmTime) >= alarmDecayInterval {
 		p.alarmCount, p.alarmTime = p.alarmCount-1, p.alarmTime.Add(alarmDecayInterval)
 	}
-	p.margin = min(max(p.dialDuration, minMargin), maxMargin) << p.alarmCount
+	p.margin = min(max(p.dialDuration, MinMargin), maxMargin) << p.alarmCount
 	p.requestTime, p.hasPinged = time.Time{}, false
 }
 
-// RecordPush records that the primary has sent size bytes that need an answer.
-func (p *Planner) RecordPush(now time.Time, size int) {
+// RecordSent takes the messages that the primary sends. If it reports a push, Advance is due within MinMargin.
+func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (hasPush bool) {
+	size := 0
+	for _, message := range messages {
+		for _, version := range message.GetPush().GetVersions() {
+			size += len(version.GetRecord())
+		}
+	}
+	if size == 0 {
+		return false
+	}
 	if p.requestTime.IsZero() {
 		p.requestTime = now
 	}
 	if !p.hasPinged {
 		p.requestTime = p.requestTime.Add(time.Duration(size) * time.Second / minUploadRate)
 	}
+	return true
 }
 
 func (p *Planner) setHeartbeatInterval(intervalMs uint32) {

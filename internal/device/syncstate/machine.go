@@ -17,7 +17,6 @@ import (
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -55,6 +54,8 @@ type connection struct {
 	isWelcomed, isCurrent bool
 	decoder               decoding.Decoder
 	queue                 tentative.Queue
+	// overlap replaces queue until the connection has reached the cursor, and is nil from then on; see Attach.
+	overlap *tentative.Queue
 	// incompleteGroup holds the received events after the cursor; see holdIncompleteGroup.
 	incompleteGroup []eventlog.Record
 	// waitStartTime is when the device began to wait for announced data, or zero.
@@ -96,16 +97,6 @@ func (m *Machine) CommitToGroup(event eventlog.Event, groupID string) {
 	m.addPending(Pending{Event: event, Metadata: Metadata{BaseSeq: new(m.cursor.Seq), GroupID: groupID}})
 }
 
-// Connect starts a new connection and queues its Hello.
-func (m *Machine) Connect(_ time.Time, token string) {
-	m.Disconnect()
-	m.connection.decoder.Cache = m.config.DecodeCache
-	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{
-		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: m.cursor.Seq, CursorHash: m.cursor.Hash, Token: token,
-		StructureVersion: structure.Version,
-	}}})
-}
-
 // Disconnect forgets the connection. Pending events stay pending.
 func (m *Machine) Disconnect() {
 	m.endChain()
@@ -123,7 +114,9 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
 	m.effects.Checkpoint = m.takeCheckpoint()
 	if m.connection.isWelcomed {
-		m.advanceChain(now)
+		if m.connection.overlap == nil {
+			m.advanceChain(now)
+		}
 		m.checkDelivery(now)
 		m.checkBase(now)
 	}

@@ -54,10 +54,14 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 			m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})
 		}
 	case *wire.ServerMessage_Error:
-		failure := body.Error
-		return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl()}
+		return NewServerError(body.Error)
 	}
 	return nil
+}
+
+// NewServerError converts a node's Error.
+func NewServerError(failure *wire.Error) error {
+	return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl()}
 }
 
 func (m *Machine) receiveBlock(block eventlog.Block) error {
@@ -68,6 +72,7 @@ func (m *Machine) receiveBlock(block eventlog.Block) error {
 		if err != nil {
 			return err
 		}
+		m.connection.overlap = nil
 		records, end := m.holdIncompleteGroup(decoding.Concatenate(held, records), block.End)
 		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), end); err != nil {
 			return err
@@ -86,11 +91,7 @@ func (m *Machine) decodeBlock(block eventlog.Block, cursor eventlog.Cursor) ([]e
 	if err != nil {
 		return nil, fmt.Errorf("read block at cursor seq %d: %w", cursor.Seq, err)
 	}
-	skipCount := cursor.Seq - block.Start.Seq
-	if start := advanceOverRecords(block.Start, records[:skipCount]); start != cursor {
-		return nil, fmt.Errorf("block has hash %016x at seq %d, expected %016x: %w", start.Hash, cursor.Seq, cursor.Hash, eventlog.ErrHistoryMismatch)
-	}
-	return records[skipCount:], nil
+	return skipRecords(records, block.Start, cursor)
 }
 
 func (m *Machine) receiveFrame(frame *wire.Frame) error {
@@ -100,6 +101,9 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 	update, err := m.connection.decoder.DecodeFrame(frame)
 	if err != nil {
 		return err
+	}
+	if m.connection.overlap != nil {
+		return m.receiveOverlappingUpdate(update)
 	}
 	if update.GetResetTerm() != 0 && update.Head() != m.cursor {
 		m.connection.queue = tentative.Queue{}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wistera/lineal/internal/device/failover"
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// errAllFailed ends a session whose last connection has failed.
+var errAllFailed = errors.New("all connections have failed")
+
+// failoverState carries out the decisions of a failover.Planner. The Store's mutex guards it.
+// Each candidate has a goroutine until its first envelope; the sync goroutine reads the primary.
+type failoverState struct {
+	planner *failover.Planner
+	// connections holds the primary and the candidates.
+	connections []*connection
+	// promoted tells the sync goroutine of a new primary.
+	promoted     chan struct{}
+	plannerTimer deadlineTimer
+}
+
+// advancePlanner follows every input to the planner.
+func (s *Store) advancePlanner(now time.Time) {
+	actions := s.planner.Advance(now, s.connection.measureSilence())
+	for _, closure := range actions.Close {
+		s.removeConnection(closure.Attempt, closure.Err)
+	}
+	if actions.ShouldPing {
+		s.connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: &wire.Ping{}}})
+	}
+	if actions.Dial != nil {
+		s.startCandidate(s.addConnection(actions.Dial))
+	}
+	if s.planner.IsIdle() && s.endSession != nil {
+		s.endSession(errAllFailed)
+	}
+	s.plannerTimer.fireBy(now, actions.Deadline)
+}
+
+func (s *Store) addConnection(attempt *failover.Attempt) *connection {
+	added := newConnection(s.session, attempt)
+	s.connections = append(s.connections, added)
+	return added
+}
+
+// removeConnection closes an attempt that the planner no longer has.
+func (s *Store) removeConnection(attempt *failover.Attempt, err error) {
+	index := slices.IndexFunc(s.connections, func(c *connection) bool { return c.attempt == attempt })
+	removed := s.connections[index]
+	s.connections = slices.Delete(s.connections, index, index+1)
+	removed.fail(err)
+	if removed == s.connection {
+		s.setPrimary(nil)
+		s.saveCheckpointIfDisconnected()
+	}
+	if s.connection == nil && !errors.Is(err, failover.ErrUnneeded) && getErrorCode(err) != wire.CodeRedirect {
+		s.connectionErr = fmt.Errorf("sync with %s: %w", attempt.URL, err)
+	}
+	s.notifyChange()
+}
+
+// setPrimary takes nil for none.
+func (s *Store) setPrimary(primary *connection) {
+	s.connection, s.isNodeStale = primary, false
+	stopTimer(&s.refreshTimer)
+	if s.machine.Disconnect(); primary != nil {
+		s.machine.Attach(primary.hello)
+	} else {
+		s.flush() // A switch shows no status of its own.
+	}
+}
+
+func (s *Store) startCandidate(candidate *connection) {
+	s.syncer.Go(func() {
+		if err := s.runCandidate(candidate); err != nil {
+			s.recordFailure(candidate, cmp.Or(context.Cause(candidate.ctx), err))
+		}
+	})
+}
+
+func (s *Store) runCandidate(candidate *connection) error {
+	token, err := s.endpoint.getToken(candidate.ctx)
+	if err != nil {
+		return err
+	}
+	s.updatePlanner(func(now time.Time) { s.planner.RecordDial(now, candidate.attempt) })
+	if err := candidate.dial(s.endpoint); err != nil {
+		return err
+	}
+	s.updatePlanner(func(now time.Time) {
+		s.planner.RecordOpen(now, candidate.attempt)
+		candidate.hello = s.machine.NewHello(token)
+		s.planner.CompleteHello(candidate.attempt, candidate.hello)
+		if s.reducerErr != nil {
+			candidate.hello.Report = s.newReport()
+		}
+	})
+	candidate.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: candidate.hello}})
+	envelope, err := candidate.receive(nil)
+	switch {
+	case err != nil:
+		return err
+	case len(envelope) > 0 && envelope[0].GetError() != nil:
+		return syncstate.NewServerError(envelope[0].GetError())
+	case len(envelope) == 0 || envelope[0].GetWelcome() == nil:
+		return fmt.Errorf("the first envelope does not start with a welcome: %w", ErrInvalid)
+	}
+	s.updatePlanner(func(now time.Time) {
+		if s.planner.RecordWelcome(now, candidate.attempt, envelope, s.connection.measureSilence()) {
+			candidate.firstEnvelope = envelope
+			s.setPrimary(candidate)
+			sendSignal(s.promoted)
+		}
+	})
+	return nil
+}
+
+func (s *Store) updatePlanner(update func(now time.Time)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	update(now)
+	s.advancePlanner(now)
+}
+
+// recordFailure takes the error that ended a connection, or the preparations for it.
+func (s *Store) recordFailure(failed *connection, err error) {
+	if isAuthenticationError(err) && failed.ctx.Err() == nil {
+		s.endpoint.discardToken()
+	}
+	s.updatePlanner(func(now time.Time) {
+		code := getErrorCode(err)
+		if code == wire.CodeStoreDeleted {
+			s.setStoreDeleted(true)
+		}
+		switch {
+		case s.recordReducerError(err):
+			s.disconnect()
+		case code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
+			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
+		case s.planner.RecordFailure(now, failed.attempt, err):
+			s.removeConnection(failed.attempt, err)
+		}
+	})
+}
+
+// sendMessages sends the machine's messages on the primary.
+func (s *Store) sendMessages(now time.Time, messages []*wire.ClientMessage) {
+	hasPush := s.planner.RecordSent(now, messages)
+	if s.connection.send(messages...); hasPush {
+		// Advancing the planner here could end the connection in the middle of a flush.
+		s.plannerTimer.fireBy(now, now.Add(failover.MinMargin))
+	}
+}
+
+// checkRedirect returns "" if to is malformed or would carry the token without TLS.
+func checkRedirect(from, to string) string {
+	to, err := normalizeURL(to)
+	if err != nil || (strings.HasPrefix(from, "https:") && !strings.HasPrefix(to, "https:")) {
+		return ""
+	}
+	return to
+}
