@@ -57,10 +57,12 @@ type item struct {
 // chain is a sequence of pushes from one connection, each replayed on the ones
 // before it, or the events of one queued append.
 type chain struct {
-	id       uint64 // unique within the Sequencer
-	number   uint64 // as the device counts
-	origin   Origin
-	link     *link
+	id     uint64 // unique within the Sequencer
+	number uint64 // as the device counts
+	origin Origin
+	link   *link
+	// order is nil unless the device has sent one.
+	order    *wire.ConnectionOrder
 	isAppend bool
 	isEnded  bool
 
@@ -140,6 +142,7 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 	c := s.chains[from]
 	if c == nil || push.GetChain() > c.number {
 		c = s.startChain(now, from, link, push.GetChain())
+		c.order = push.GetOrder()
 	}
 	if c.isEnded || c.number != push.GetChain() {
 		return
@@ -192,6 +195,9 @@ func (s *Sequencer) reserveSize(size int) bool {
 }
 
 func (s *Sequencer) addItems(c *chain, items []*item) {
+	if s.rejectOutdatedPush(c, items) {
+		return
+	}
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
 		added.chain, added.pushTime = c, c.activeTime

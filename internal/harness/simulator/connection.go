@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -27,6 +28,8 @@ type connection struct {
 	device        *device
 	deviceProcess *process
 	node          *nodeProcess
+	attempt       *failover.Attempt
+	hello         *wire.Hello
 	// isBroken discards everything in transit, in both directions.
 	isBroken bool
 	// These are the arrival times of the latest message in each direction.
@@ -95,6 +98,12 @@ func (c *connection) closeFromNode(reason string) {
 	c.transmit(&c.downTime, c.deviceProcess, func() { c.device.disconnect(c, reason) })
 }
 
+func (c *connection) requestMove() {
+	if c.isJoined && !c.isClosed {
+		c.Send(delivery.AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{}}}), nil)
+	}
+}
+
 func (c *connection) release() {
 	if c.isClosed {
 		return
@@ -127,6 +136,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ClientMessage_Hello:
 		c.handleHello(body.Hello)
+	case *wire.ClientMessage_Ping:
+		c.Send(nil, nil)
 	case *wire.ClientMessage_Pong:
 		if roundTrip, isValid := delivery.MeasureRoundTrip(c.node.readClock(), body.Pong.GetPingId()); isValid {
 			c.roundTrip = roundTrip
@@ -141,6 +152,9 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		if c.forbiddenType != "" {
 			c.recordForbiddenVersions(message)
 			wire.RefuseVersions(message, c.checkType)
+		}
+		if push := message.GetPush(); push != nil {
+			push.Order = c.hello.GetOrder()
 		}
 		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
 		c.node.requestFlush()

@@ -18,8 +18,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// silenceTimeout stands for the SDK's heartbeat timeout. It is shorter than the
-// heartbeat interval of an idle store, so it applies only to a broken connection.
+// silenceTimeout bounds the time until a device's system reports a broken connection, so that
+// an idle store's heartbeat interval does not dominate a run. The planner often notices sooner.
 const silenceTimeout = 3 * time.Second
 
 var deviceTypes = []string{history.OnConflictDrop, history.OnConflictDrop, history.OnConflictRewrite, history.OnConflictRetry, typeRefuse}
@@ -63,9 +63,9 @@ type device struct {
 // deviceProcess is the state that a crash loses.
 type deviceProcess struct {
 	process
+	failoverState
 	machine    *syncstate.Machine
 	flushTimer timer
-	connection *connection
 	log        []eventlog.Record
 	unstored   []*syncstate.Checkpoint
 	idPrefix   string
@@ -101,7 +101,7 @@ func (d *device) start() {
 		StoreID: d.store.id, ClientID: d.clientID, Reduce: d.reduce, Rebase: d.rebase,
 	}, d.disk.clone().State)
 	d.flushTimer.fireWithin(0)
-	d.scheduleConnect()
+	d.startPlanner()
 }
 
 func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
@@ -127,8 +127,8 @@ func (d *device) crash() {
 	if len(d.unstored) > 0 {
 		d.world.cover("device: checkpoint lost in a crash")
 	}
-	if d.connection != nil {
-		d.connection.closeFromDevice()
+	for _, c := range d.connections {
+		c.closeFromDevice()
 	}
 	d.isStopped = true
 	d.recorder.RecordRestart(d.world.now, d.disk.Cursor.Seq)
@@ -145,35 +145,12 @@ func (d *device) requestFlush() {
 	d.flushTimer.fireWithin(d.world.drawDuration(0, d.world.scenario.maxDeviceDelay))
 }
 
-func (d *device) scheduleConnect() {
-	w := d.world
-	d.schedule(w.drawDuration(time.Millisecond, 300*time.Millisecond)+d.roundTrip, func() {
-		if d.isOffline {
-			d.scheduleConnect()
-			return
-		}
-		d.connection = w.connect(d, w.drawMember())
-		d.machine.Connect(d.readClock(), "")
-		d.requestFlush()
-	})
-}
-
-// disconnect ends the current connection, if it is closed.
-func (d *device) disconnect(closed *connection, reason any) {
-	if d.connection != closed || closed == nil {
-		return
-	}
-	d.world.log("%s disconnects: %v", d.name, reason)
-	closed.closeFromDevice()
-	d.connection = nil
-	d.machine.Disconnect()
-	d.requestFlush()
-	d.scheduleConnect()
-}
-
 func (d *device) receive(source *connection, data []byte) {
 	w, envelope := d.world, new(wire.ServerEnvelope)
 	w.require(proto.Unmarshal(data, envelope))
+	if !d.acceptEnvelope(source, envelope.GetMessages()) {
+		return
+	}
 	for _, message := range envelope.GetMessages() {
 		if d.connection != source {
 			return
@@ -182,7 +159,7 @@ func (d *device) receive(source *connection, data []byte) {
 		// No fault damages a message, so the client must accept each one.
 		if err := d.machine.Receive(d.readClock(), message); err != nil {
 			w.fail(checker.P2, d.store, d.name, "the client rejected a message: %v", err)
-			d.disconnect(source, err)
+			d.disconnect(source, err.Error())
 		}
 	}
 	d.requestFlush()
@@ -211,7 +188,7 @@ func (d *device) flush() {
 	}
 	if err := effects.Err; errors.Is(err, os.ErrDeadlineExceeded) {
 		w.cover("device: delivery timeout")
-		d.disconnect(d.connection, err)
+		d.disconnect(d.connection, err.Error())
 	} else {
 		w.require(err)
 	}

@@ -50,6 +50,7 @@ type connection struct {
 
 	id       uint64
 	clientID string
+	order    *wire.ConnectionOrder
 	feed     *feed
 	catchUp  atomic.Pointer[catchUp]
 	// backlogEndSeq is the last event that the connection must read through the lane.
@@ -176,6 +177,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		return c.forward(message, body.Replay.GetChain(), size)
 	case *wire.ClientMessage_Structured:
 		return c.handleStructured(body.Structured)
+	case *wire.ClientMessage_Ping:
+		c.Send(nil, nil)
 	case *wire.ClientMessage_Pong:
 		c.recordPong(now, body.Pong.GetPingId())
 	case *wire.ClientMessage_Progress:
@@ -215,6 +218,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 		return err
 	}
 	if push := message.GetPush(); push != nil {
+		push.Order = c.order
 		if retryAfter := c.gateway.AdmitPush(c.feed.storeID, c.clientID, len(push.GetVersions()), size); retryAfter > 0 {
 			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
 			return nil

@@ -59,7 +59,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		}
 	}
 
-	c.clientID = hello.GetClientId()
+	c.clientID, c.order = hello.GetClientId(), hello.GetOrder()
 	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {

@@ -146,7 +146,7 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 	heartbeat.PingId = encodePingID(now)
 	welcome := &wire.Welcome{
 		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
-		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true,
+		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true, AcceptsPing: true,
 	}
 	if sink.AcceptsStructure() {
 		welcome.StructureVersion = structure.Version
