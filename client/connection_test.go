@@ -141,9 +141,11 @@ func TestSlowMessageIsNotSilence(t *testing.T) {
 	block := eventlog.NewBlock(eventlog.StartCursor(storeID), eventlog.AppendRecord(nil, &event), 1)
 	data, err := proto.Marshal(&wire.ServerEnvelope{Messages: []*wire.ServerMessage{{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}}}})
 	require.NoError(t, err)
-	store := openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) {
-		device.send(newWelcome(800))
-		// The message takes 4 s, about twice the silence timeout.
+	cursorSeqs := make(chan uint64, 100)
+	openStore(t, []string{startServer(t, newFakeNode(t, func(device socket, hello *wire.Hello) {
+		cursorSeqs <- hello.GetCursorSeq()
+		device.send(newWelcome(1600))
+		// The message takes 4 s, about twice the silence that opens a second connection.
 		writer, err := device.Writer(device.ctx, websocket.MessageBinary)
 		for start := 0; err == nil && start < len(data); start += 10_000 {
 			time.Sleep(200 * time.Millisecond)
@@ -153,9 +155,7 @@ func TestSlowMessageIsNotSilence(t *testing.T) {
 			_ = writer.Close()
 		}
 	}))}, client.Options{})
-	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
-	require.EqualValues(t, 1, status.Cursor.Seq)
-	require.ErrorContains(t, status.LastError, "the node has sent nothing")
+	require.Equal(t, []uint64{0, 1}, []uint64{<-cursorSeqs, <-cursorSeqs})
 }
 
 func TestMalformedEnvelopeEndsOnlyTheConnection(t *testing.T) {
@@ -193,18 +193,25 @@ func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
 		store := openStore(t, cluster.URLs(), client.Options{StoreID: fmt.Sprint("idle-", index), Server: server})
 		confirm(t, store, newEvent("note", index))
 	}
-	time.Sleep(13 * time.Second) // the longest reply timeout is 12 s
+	time.Sleep(7 * time.Second) // a push and its ping take at most 6 s to time out
 	require.EqualValues(t, deviceCount, dialCount.Load())
 }
 
-func TestUnansweredPushEndsConnection(t *testing.T) {
+func TestUnansweredPushReplacesConnection(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
-	var link network
-	store := openStore(t, cluster.URLs(), client.Options{Server: client.Server{Dial: link.dial}})
-	confirm(t, store, newEvent("note", "answered"))
-	link.silenceConnections()
-	commit(t, store, newEvent("note", "lost"))
-	status := waitForStatus(t, store, func(status client.Status) bool { return status.LastError != nil })
-	require.ErrorContains(t, status.LastError, "after a push")
+	for _, acceptsPing := range []bool{true, false} {
+		// No heartbeat is due before the test's timeout.
+		urls := startProxy(t, cluster.URLs()[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
+			if welcome := message.GetWelcome(); welcome != nil {
+				welcome.HeartbeatIntervalMs, welcome.AcceptsPing = 600_000, acceptsPing
+			}
+			return message.GetHeartbeat() == nil
+		}})
+		var link network
+		store := openStore(t, urls, client.Options{Server: client.Server{Dial: link.dial}})
+		confirm(t, store, newEvent("note", "answered"))
+		link.silenceConnections()
+		confirm(t, store, newEvent("note", "lost"))
+	}
 }

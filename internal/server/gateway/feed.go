@@ -179,7 +179,6 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
 	inbox.mutex.Unlock()
 
-	input.IsOverloaded = f.gateway.budget.ShouldReduceHeartbeats()
 	start, startSeq := time.Now(), f.state.Head().Seq
 	if err == nil {
 		if err = f.state.Flush(start, input); err != nil {

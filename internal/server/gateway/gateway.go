@@ -196,7 +196,6 @@ func (g *Gateway) addConnection(added *connection) error {
 		return err
 	}
 	g.connections[added] = struct{}{}
-	g.budget.SetConnectionCount(len(g.connections))
 	g.readers.Add(1)
 	return nil
 }
@@ -206,7 +205,6 @@ func (g *Gateway) removeConnection(removed *connection) {
 	defer g.mutex.Unlock()
 	delete(g.connections, removed)
 	removed.reservation.Release()
-	g.budget.SetConnectionCount(len(g.connections))
 	g.readers.Done()
 }
 

@@ -137,12 +137,7 @@ func TestFlushBudgetHoldsItsShare(t *testing.T) {
 	}
 	share, _ := runFlushes(20 * budget.coreCount)
 	require.InEpsilon(t, flushShare, share, 0.05)
-	budget.SetConnectionCount(costlyConnectionsPerCore*budget.coreCount - 1)
-	require.False(t, budget.ShouldReduceHeartbeats(), "few connections have few heartbeats")
-	budget.SetConnectionCount(costlyConnectionsPerCore * budget.coreCount)
-	require.True(t, budget.ShouldReduceHeartbeats())
 	_, batchSize := runFlushes(budget.coreCount)
-	require.False(t, budget.ShouldReduceHeartbeats())
 	require.InDelta(t, 1, batchSize, 0, "a node within its budget waits for no batch")
 }
 

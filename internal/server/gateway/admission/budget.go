@@ -3,7 +3,6 @@ package admission
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,20 +17,14 @@ const (
 	maxBatchSize = 32
 	// maxBatchStep bounds the factor by which one period changes the batch size.
 	maxBatchStep = 1.5
-	// minExceededBatchSize is reached only after several periods above the budget.
-	minExceededBatchSize = 4
-	// From costlyConnectionsPerCore on, heartbeats of 25 µs every 5 s take a twentieth of flushShare.
-	costlyConnectionsPerCore = 2000
 )
 
 // FlushBudget limits the processor time of a node's live socket writes, which cost
 // the same whatever they carry. Beyond the budget, flushes wait for more events.
 // That delays busy stores least, since they collect a batch soonest.
 type FlushBudget struct {
-	lane            *Lane
-	coreCount       int
-	isExceeded      atomic.Bool
-	connectionCount atomic.Int64
+	lane      *Lane
+	coreCount int
 
 	mutex       sync.Mutex
 	periodStart time.Time
@@ -57,16 +50,6 @@ func (b *FlushBudget) Charge(now time.Time, duration time.Duration) (batchSize f
 		usage := b.busyTime.Seconds() / (share * float64(b.coreCount) * elapsed.Seconds())
 		b.batchSize = min(max(b.batchSize*min(usage, maxBatchStep), 1), maxBatchSize)
 		b.periodStart, b.busyTime = now, 0
-		b.isExceeded.Store(b.batchSize >= minExceededBatchSize)
 	}
 	return b.batchSize
-}
-
-// SetConnectionCount records the number of connections that get heartbeats.
-func (b *FlushBudget) SetConnectionCount(count int) { b.connectionCount.Store(int64(count)) }
-
-// ShouldReduceHeartbeats reports whether the budget is exceeded and fewer heartbeats would
-// help. They cost a device much time after a silent outage, so a small saving is not enough.
-func (b *FlushBudget) ShouldReduceHeartbeats() bool {
-	return b.isExceeded.Load() && b.connectionCount.Load() >= int64(costlyConnectionsPerCore*b.coreCount)
 }

@@ -59,8 +59,6 @@ type Input struct {
 	Messages []Message
 	// IsStale is true while the leader has no recent contact with a majority.
 	IsStale bool
-	// IsOverloaded is true while the node's flushes exceed their budget, and heartbeats are a notable part of them.
-	IsOverloaded bool
 }
 
 type session struct {
@@ -263,7 +261,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
-	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0, input.IsOverloaded); isDue || input.IsStale != f.isStale {
+	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
 		heartbeat.PingId = f.heartbeat.takePingID(now)
@@ -273,6 +271,9 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 		}
 	}
 	f.fanOut(notices, liveHead, isDeliverable)
+	if len(input.Updates) > 0 && f.LiveCount() == len(f.sessions) {
+		f.heartbeat.writtenAt = now // A frame is a sign of life too.
+	}
 	f.tail.trim(now)
 	return nil
 }

@@ -12,9 +12,6 @@ const (
 	// device that has missed one must not take most of a minute to notice.
 	activeHeartbeatInterval = 5 * time.Second
 	activeDuration          = 2 * time.Minute
-	// overloadedHeartbeatInterval replaces it on a node that has too many writes. For a
-	// quiet store, heartbeats are otherwise a fifth of them.
-	overloadedHeartbeatInterval = 15 * time.Second
 	// MaxHeartbeatInterval is the interval of an idle store.
 	MaxHeartbeatInterval = 20 * time.Second
 	// flushesPerHeartbeat keeps heartbeats a small part of a store's traffic.
@@ -34,43 +31,43 @@ const (
 // connection misses many events and a heartbeat shares the write of a frame.
 type heartbeatSchedule struct {
 	sentAt, updatedAt, pingedAt time.Time
-	interval                    time.Duration
-	flushCount, heartbeatCount  int
+	// writtenAt is the latest flush that wrote to every session.
+	writtenAt                  time.Time
+	interval                   time.Duration
+	flushCount, heartbeatCount int
 }
 
 func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
-	return heartbeatSchedule{sentAt: now, updatedAt: now, pingedAt: now, interval: activeHeartbeatInterval}
+	return heartbeatSchedule{sentAt: now, updatedAt: now, pingedAt: now, writtenAt: now, interval: activeHeartbeatInterval}
 }
 
 func (h *heartbeatSchedule) getDeadline() time.Time {
-	deadline := h.sentAt.Add(h.interval)
+	deadline := h.writtenAt.Add(h.interval)
 	// Truncate would drop the reading of the monotonic clock.
 	return deadline.Add(-(time.Duration(deadline.UnixNano()) % deadlineGranularity))
 }
 
 // advance records a flush and reports whether it must carry a heartbeat.
-func (h *heartbeatSchedule) advance(now time.Time, hasUpdates, isOverloaded bool) bool {
+func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 	if hasUpdates {
 		h.flushCount++
 		h.updatedAt = now
 	}
 	elapsed, maxInterval := now.Sub(h.sentAt), MaxHeartbeatInterval
 	if now.Sub(h.updatedAt) < activeDuration {
-		if maxInterval = activeHeartbeatInterval; isOverloaded {
-			maxInterval = overloadedHeartbeatInterval
-		}
+		maxInterval = activeHeartbeatInterval
 	}
 	switch {
 	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
 		h.interval = min(elapsed.Truncate(minHeartbeatInterval)+minHeartbeatInterval, maxInterval)
 	case hasUpdates && (h.interval > maxInterval || elapsed >= activeHeartbeatInterval/2):
-		h.interval = maxInterval // sharing this write saves one of its own
+		h.interval = maxInterval
 	case !now.Before(h.getDeadline()):
 		h.interval = min(3*h.interval, maxInterval)
 	default:
 		return false
 	}
-	h.sentAt, h.flushCount = now, 0
+	h.sentAt, h.writtenAt, h.flushCount = now, now, 0
 	return true
 }
 

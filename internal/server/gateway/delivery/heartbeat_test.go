@@ -1,36 +1,56 @@
 package delivery
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-func TestOverloadedNodeSendsFewerHeartbeatsToAQuietStore(t *testing.T) {
-	const updateGap, duration = 12 * time.Second, 10 * time.Minute
-	// countWrites returns the heartbeats that share no write with an update.
-	countWrites := func(isOverloaded bool) (writeCount int) {
-		schedule, updateTime, pingTime := newHeartbeatSchedule(startTime), startTime, startTime
-		for now := startTime; now.Sub(startTime) < duration; {
-			now = schedule.getDeadline()
-			hasUpdates := updateTime.Before(now)
-			if hasUpdates {
-				now, updateTime = updateTime, updateTime.Add(updateGap)
-			}
-			if !schedule.advance(now, hasUpdates, isOverloaded) {
-				continue
-			}
-			if !hasUpdates {
-				writeCount++
-			}
-			require.LessOrEqual(t, now.Sub(pingTime), MaxPingInterval)
-			if schedule.takePingID(now) != 0 {
-				pingTime = now
-			}
+// timingSink records when it is written to.
+type timingSink struct {
+	Sink
+	now        *time.Time
+	writeTimes []time.Time
+}
+
+func (s *timingSink) Send(_, _ []byte)       { s.writeTimes = append(s.writeTimes, *s.now) }
+func (s *timingSink) IsCongested() bool      { return false }
+func (s *timingSink) AcceptsStructure() bool { return false }
+
+func TestQuietStoreGetsHeartbeatsOnlyAfterSilence(t *testing.T) {
+	const eventsPerS, eventCount = 0.4, 4000
+	for _, isLive := range []bool{true, false} {
+		now, leader := startTime, newTestLeader(1)
+		feed, sink := NewFeed(now, nil), &timingSink{now: &now}
+		require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{leader.reset(t, 0)}}))
+		feed.Add(now, 1, sink, leader.getHead(), 0)
+		if isLive {
+			feed.Resume(1, leader.getHead())
 		}
-		return writeCount
+		heartbeatCount := 0
+		for range eventCount {
+			eventTime := now.Add(time.Duration(leader.random.ExpFloat64() / eventsPerS * float64(time.Second)))
+			for ; feed.Deadline().Before(eventTime); heartbeatCount++ {
+				now = feed.Deadline()
+				require.NoError(t, feed.Flush(now, Input{}))
+			}
+			var changes tentative.ChangeList
+			record := leader.newRecord()
+			changes.AddConfirmRecords(record)
+			leader.confirm(record)
+			now = eventTime
+			require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{leader.publish(t, &wire.Update{Changes: changes.Take()})}}))
+		}
+		for index, writeTime := range sink.writeTimes[1:] {
+			require.LessOrEqual(t, writeTime.Sub(sink.writeTimes[index]), activeHeartbeatInterval)
+		}
+		if isLive {
+			require.InEpsilon(t, eventCount/math.Expm1(eventsPerS*activeHeartbeatInterval.Seconds()), heartbeatCount, 0.15)
+		}
 	}
-	require.GreaterOrEqual(t, countWrites(false), int(duration/updateGap))
-	require.LessOrEqual(t, countWrites(true), 1)
 }
