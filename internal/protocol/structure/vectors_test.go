@@ -99,3 +99,32 @@ func TestVectors(t *testing.T) {
 		}
 	}
 }
+
+var randomVectorsPath = flag.String("random-vectors", "", "write vectors with full tables and with mutations to this file, for the TypeScript decoder")
+
+// TestMutatedMessages is also the first half of the differential test in docs/encoding.md.
+func TestMutatedMessages(t *testing.T) {
+	g := newGenerator(4, 20_000)
+	var vectors []vector
+	const mutationCount = 5000
+	validCount := 0
+	for index := range mutationCount {
+		v := newValidVector("mutation", g.appendRecord(g.generateTypicalRecords(2), edgePayloads[index%len(edgePayloads)]))
+		message := &v.Messages[0]
+		message.Data[g.IntN(len(message.Data))] = byte(g.IntN(2 << g.IntN(8)))
+		var err error
+		if message.Plain, err = structure.Decode(message.Data, message.PlainSize); err == nil {
+			validCount++
+		}
+		vectors = append(vectors, v)
+	}
+	require.InDelta(t, mutationCount/2, validCount, mutationCount*0.4, "both outcomes must be common")
+	if *randomVectorsPath != "" {
+		for _, isLarge := range []bool{false, true} {
+			vectors = append(vectors, newValidVector("full tables", g.generateDiverseRecords(8000, isLarge), g.generateDiverseRecords(2000, isLarge)))
+		}
+		text, err := json.Marshal(vectors)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(*randomVectorsPath, text, 0o600))
+	}
+}

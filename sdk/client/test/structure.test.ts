@@ -14,7 +14,10 @@ interface Vector {
 }
 
 const vectors: Vector[] = JSON.parse(
-  readFileSync(new URL("../../../spec/encoding-vectors.json", import.meta.url), "utf8"),
+  readFileSync(
+    process.env.LINEAL_ENCODING_VECTORS ?? new URL("../../../spec/encoding-vectors.json", import.meta.url),
+    "utf8",
+  ),
 );
 const FUZZ_RUN_COUNT = Number(process.env.LINEAL_FUZZ_RUN_COUNT ?? 3000);
 const decodeBase64 = (text: string) => new Uint8Array(Buffer.from(text, "base64"));
@@ -46,7 +49,7 @@ test.each(vectors)("the shared vector $name has the same result as in Go", ({ me
   for (const { data, plain_size: plainSize, plain } of messages) {
     const decodeMessage = () => decoder.decodeMessage(decodeBase64(data), plainSize);
     if (plain === null) expect(decodeMessage).toThrow(LinealError);
-    else expect(decodeMessage()).toEqual(decodeBase64(plain));
+    else expect(areBytesEqual(decodeMessage(), decodeBase64(plain))).toBe(true);
   }
 });
 
