@@ -60,6 +60,16 @@ The model changes one node. An exclusion during a move is covered only by the se
   Now they cannot. The remaining voter holds every commit, so the operator's assertion [resets](lost-majority.md#accepting-it) the partition
   to it without a loss, at the cost of a snapshot.
 
+## A hole that the model could not see
+One of the 100,000 seeds from 21,000,000 served a read from a revived history. A partition with the voters 4 and 5 had moved
+on. Node 5 was wiped, and with it its tombstone, and had nothing to catch up on. Node 4 then returned to a copy from before the
+move. It asked only node 5, one lost voter of two is no majority, and node 5 elected it with an empty replica. With three
+voters this needs two forgotten tombstones, and the stop for a lost majority catches that.
+
+The model never moves a group away from the nodes that a replica asks. A node without data now adds the partition's nodes from its
+own map to its answer if it is not among them, and the asker waits for those too. That relies on the wiped node having received the
+map, which is part of catching up.
+
 ## Measurements
 Three processes with 1,024 partitions on a shared, busy 32-core machine, and 32 HTTP writers. Every acknowledged event was
 read back at its position.

@@ -100,7 +100,16 @@ type pendingRequest struct {
 func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	config.RebuildDelay = cmp.Or(config.RebuildDelay, DefaultRebuildDelay)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
+	m := &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
+	host.SetSuccessorLookup(m.findSuccessors)
+	return m
+}
+
+func (m *Manager) findSuccessors(group uint64) []uint64 {
+	if groupIndex := m.current.findGroupIndex(group); groupIndex < 0 || slices.Contains(m.current.groups[groupIndex].Replicas, m.host.NodeID()) {
+		return nil
+	}
+	return m.current.Replicas(group)
 }
 
 // Map returns the newest map that this node knows.

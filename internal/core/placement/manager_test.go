@@ -219,3 +219,37 @@ func TestWipedNodeThatKnowsOnlyRemovedNodesIsFound(t *testing.T) {
 	c.Run(20 * time.Second)
 	require.Equal(t, getManager(c.GetNode(4)).Map().Version, getManager(wiped).Map().Version)
 }
+
+// After an exclusion, one other node is all that an old disk asks. That node's tombstone may be gone.
+func TestOldDiskDoesNotReviveAGroupBesideAWipedFormerVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.joinNodes(4)
+	c.StartWrites(100*time.Millisecond, 0)
+	drainNodes := func(nodeIDs ...uint64) []uint64 {
+		for _, nodeID := range nodeIDs {
+			require.NoError(t, c.submit(placement.ActionDrain, nodeID).Err)
+		}
+		c.waitUntilSettled()
+		return getManager(c.FindLeader(0)).Map().Replicas(0)
+	}
+	voters := drainNodes(1, 2, 3)
+	rolledBack, wiped, excluded := c.GetNode(voters[0]), c.GetNode(voters[1]), c.GetNode(voters[2])
+	excluded.Crash(true)
+	c.Run(5 * time.Second)
+	backup := rolledBack.Engine.Clone()
+	for nodeID := range uint64(3) {
+		require.NoError(t, c.submit(placement.ActionActivate, nodeID+1).Err)
+	}
+	drainNodes(voters...)
+	wiped.Crash(true)
+	wiped.Engine = kv.NewMemory()
+	wiped.Start()
+	c.Run(time.Minute)
+	rolledBack.Crash(true)
+	rolledBack.Engine = backup
+	rolledBack.Start()
+	c.Run(10 * time.Second)
+	require.NotContains(t, rolledBack.Host.ListGroups(), uint64(0))
+	require.Zero(t, rolledBack.Host.Counters().ElectionCount)
+}

@@ -101,8 +101,9 @@ type Host struct {
 	now      time.Duration
 	scanTime time.Duration
 
-	replicas      orderedMap[*replica]
-	dirtyReplicas []*replica
+	replicas       orderedMap[*replica]
+	dirtyReplicas  []*replica
+	findSuccessors func(group uint64) []uint64
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants map[uint64]*remnant
 	peers    peerTable

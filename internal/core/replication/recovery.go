@@ -78,12 +78,28 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 	nodeIDs := r.listRequiredNodes()
 	if slices.ContainsFunc(nodeIDs, r.host.peers.isRemovedAndSilent) {
 		// The removed node may have been the last one to know that the group has moved.
-		nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, r.reconfiguration.target...))))
+		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
 	}
-	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
+	nodeIDs = append(nodeIDs, c.listSuccessors()...)
+	slices.Sort(nodeIDs)
+	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
 		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
 			(planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(r.host.peers.silentNodes, nodeID))
 	})
+}
+
+// listSuccessors returns the nodes that answer for a required node without data, if its map says
+// that the group has left it. It may have lost the tombstone that would name the newer members.
+func (c *recovery) listSuccessors() (nodeIDs []uint64) {
+	for _, nodeID := range c.replica.listRequiredNodes() {
+		nodeIDs = append(nodeIDs, c.answers[nodeID].GetSuccessorNodes()...)
+	}
+	return nodeIDs
+}
+
+// SetSuccessorLookup sets the function that returns the nodes that hold a group, or nil if this node is among them.
+func (h *Host) SetSuccessorLookup(findSuccessors func(group uint64) []uint64) {
+	h.findSuccessors = findSuccessors
 }
 
 // SetRemovedNodes names the nodes that have left the cluster for good. The targets of the same map must be set with it.
@@ -110,7 +126,7 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.hints, r.reconfiguration.target)
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
@@ -165,6 +181,9 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	}
 	reply := h.describeGroup(probe.Group)
 	reply.Nonce = probe.Nonce
+	if reply.DataState != dataComplete && h.findSuccessors != nil {
+		reply.SuccessorNodes = h.findSuccessors(probe.Group)
+	}
 	h.peers.sendProbeReply(p, reply)
 	if r == nil || r.isClosed {
 		return

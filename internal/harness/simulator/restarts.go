@@ -21,7 +21,7 @@ const (
 // runRestartPhase keeps one node down and restarts others, one at a time and sometimes on an old or
 // empty disk. Every group must recover without an operator. It reports false if it does not apply.
 func (w *world) runRestartPhase() bool {
-	if w.scenario.replicaCount < 3 || slices.ContainsFunc(w.listGroups(), func(group replication.Group) bool { return len(group.Nodes) != w.scenario.replicaCount }) {
+	if w.scenario.replicaCount < 3 || slices.ContainsFunc(w.nodes, (*node).hasIncompleteGroup) {
 		return false
 	}
 	w.cover("phase: restarts while a node is down")
@@ -41,6 +41,13 @@ func (w *world) runRestartPhase() bool {
 	w.downNode.start()
 	w.downNode = nil
 	return true
+}
+
+// hasIncompleteGroup reports whether a group of n lacks a voter or is changing its voters, and so may need any node.
+func (n *node) hasIncompleteGroup() bool {
+	return !n.isStopped && slices.ContainsFunc(n.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
+		return len(group.Voters) != n.world.scenario.replicaCount || group.JointVoters != nil
+	})
 }
 
 func (w *world) restartOnRandomDisk(target *node) {

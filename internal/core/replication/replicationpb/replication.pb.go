@@ -692,9 +692,11 @@ type ProbeReply struct {
 	IsLearnerConfirmed bool      `protobuf:"varint,8,opt,name=is_learner_confirmed,json=isLearnerConfirmed,proto3" json:"is_learner_confirmed,omitempty"`
 	DataState          DataState `protobuf:"varint,9,opt,name=data_state,json=dataState,proto3,enum=lineal.replication.v1.DataState" json:"data_state,omitempty"`
 	// An operator has reset the group to the sender's replica, and nothing has been committed since.
-	IsReset       bool `protobuf:"varint,10,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReset bool `protobuf:"varint,10,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// From a node that has no data and is not meant to: the nodes that its map assigns the group to.
+	SuccessorNodes []uint64 `protobuf:"varint,11,rep,packed,name=successor_nodes,json=successorNodes,proto3" json:"successor_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -795,6 +797,13 @@ func (x *ProbeReply) GetIsReset() bool {
 		return x.IsReset
 	}
 	return false
+}
+
+func (x *ProbeReply) GetSuccessorNodes() []uint64 {
+	if x != nil {
+		return x.SuccessorNodes
+	}
+	return nil
 }
 
 // Digest is the hash of a replica's stores at a checkpoint entry.
@@ -1272,7 +1281,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\x82\x03\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xab\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1289,7 +1298,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"data_state\x18\t \x01(\x0e2 .lineal.replication.v1.DataStateR\tdataState\x12\x19\n" +
 	"\bis_reset\x18\n" +
-	" \x01(\bR\aisReset\"H\n" +
+	" \x01(\bR\aisReset\x12'\n" +
+	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
