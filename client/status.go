@@ -31,6 +31,9 @@ const (
 	// StateForbidden is StateLive while nodes refuse the pushes, because the token
 	// lacks the write right or binds another client ID. The Store keeps asking for a new one.
 	StateForbidden ConnectionState = "forbidden"
+	// StateRecovering is StateLive while a recovered event waits for other devices,
+	// and all later commits wait behind it. LastError is ErrAwaitingRecovery.
+	StateRecovering ConnectionState = "recovering"
 	// StateStale means that the node has no contact with a majority of the replicas.
 	StateStale ConnectionState = "stale"
 	// StateStopped means that sync has ended for good. LastError is ErrClosed,
@@ -39,7 +42,9 @@ const (
 	StateStopped ConnectionState = "stopped"
 )
 
-func (s ConnectionState) isAtHead() bool { return s == StateLive || s == StateForbidden }
+func (s ConnectionState) isAtHead() bool {
+	return s == StateLive || s == StateForbidden || s == StateRecovering
+}
 
 // Status describes the progress of sync.
 type Status struct {
@@ -106,6 +111,8 @@ func (s *Store) getStatus() Status {
 		status.State = StateConnecting
 	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
 		status.State = StateForbidden
+	case core.IsLive && errors.Is(core.PushError, ErrAwaitingRecovery):
+		status.State = StateRecovering
 	case core.IsLive:
 		status.State = StateLive
 	case s.isNodeStale:

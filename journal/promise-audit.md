@@ -318,7 +318,7 @@ The runs are at `e1222fb`, on 32 cores, several at a time. `power_loss` ran as a
 
 ## After the fixes of lost events, access and stalls
 
-A check by a model that wrote none of the fixes, at `d022049` and `e433ba3`, on a shared machine. It used temporary programs that follow the user docs, against `lineal dev` clusters of 1, 3 and 5 nodes with 16 partitions: HTTP, the commands, the Go SDK from another module, and the TypeScript SDK on Node.js and in tabs of Chromium and Firefox. Each input ran once or twice, without background load. The same model wrote the three fixes below, so nobody else has checked them.
+A check by a model that wrote none of the fixes, from `d022049` to `f9c77e6`, on a shared machine. It used temporary programs that follow the user docs, against `lineal dev` clusters of 1, 3 and 5 nodes with 16 partitions: HTTP, the commands, the Go SDK from another module, and the TypeScript SDK on Node.js and in tabs of Chromium and Firefox. Each input ran once or twice, without background load. The same model wrote the three fixes below, so nobody else has checked them.
 
 ### Findings
 
@@ -335,13 +335,14 @@ A check by a model that wrote none of the fixes, at `d022049` and `e433ba3`, on 
 | Reducer versions | A pending atomic claim of a cancelled order; a new version during a partial first sync, a failing callback, a recovery and a history mismatch |
 | Recovery | `[]` events and atomic commits behind 1.5 MB of other events; the dependent device first; a token that has lost an event type; an exceeded `recoverySize` |
 | Callbacks | Throwing `undefined`, rejecting, never settling, panicking; then another tab or process takes over |
+| Tabs | An owner that is blocked for 11 s with a commit in progress, while another tab commits |
 | First sync | SIGKILL at 88,445 of 300,000 events in Go, and a closed tab at about 96,800 |
 | Views and files | Fourteen unusual keys and values across a restart, in TypeScript; a change in place; a deleted WAL file; an open after a copy and through a symbolic link |
 | HTTP | Half-closed pushes; 400 stalled streams and 1,500 stalled downloads at 256 MiB; forty large pushes that wait for turns |
 | Access | Other and several audiences, empty and blank secrets, a UTF-16 secret, file modes; a slow JWKS with malformed keys, no keys and a rotation |
 | `lineal push` | A bad line in a file and a pipe; SIGKILL, then a closed output, then the reversed file |
 
-Not tried: blocked or frozen owner tabs, a full quota, `EIO`, a slow upload, proxies, LiveStore, a token that binds another client ID, two wiped joined nodes, and Windows paths.
+Not tried: frozen owner tabs, a full quota, `EIO`, a slow upload, proxies, LiveStore, a token that binds another client ID, two wiped joined nodes, and Windows paths.
 
 `lineal push` reads a pipe to its end. The released manual said that lines are collected until a push is full, and the released command had sent 24,576 events of an open pipe after 1.5 s; the new one sends none. So a fast endless producer breaks, and fills `TMPDIR`. A slow one hardly worked before: the released command sent none of 2,000 short lines. The changelog's `split` step works.
 

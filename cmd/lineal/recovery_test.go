@@ -63,7 +63,11 @@ func (f *clientFixture) recoverDevice(clientID string, options client.Options) *
 
 func (f *clientFixture) waitForHeldEvent(device *client.Store) {
 	f.t.Helper()
-	waitUntil(f.t, func(t *assert.CollectT) { assert.ErrorIs(t, device.Status().LastError, client.ErrAwaitingRecovery) })
+	waitUntil(f.t, func(t *assert.CollectT) {
+		status := device.Status()
+		assert.ErrorIs(t, status.LastError, client.ErrAwaitingRecovery)
+		assert.Equal(t, client.StateRecovering, status.State)
+	})
 }
 
 func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
