@@ -68,7 +68,8 @@ voters this needs two forgotten tombstones, and the stop for a lost majority cat
 
 The model never moves a group away from the nodes that a replica asks. A node without data now adds the partition's nodes from its
 own map to its answer if it is not among them, and the asker waits for those too. That relies on the wiped node having received the
-map, which is part of catching up.
+map, which is part of catching up. My first version took this from any awaited node. A new learner then made the voters wait for
+the dead node that it was to replace, in 8 of 1,912 seeds that all had moves and restarts. It now applies only to two voters.
 
 ## Measurements
 Three processes with 1,024 partitions on a shared, busy 32-core machine, and 32 HTTP writers. Every acknowledged event was

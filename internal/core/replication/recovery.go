@@ -88,10 +88,15 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 	})
 }
 
-// listSuccessors returns the nodes that answer for a required node without data, if its map says
-// that the group has left it. It may have lost the tombstone that would name the newer members.
+// listSuccessors returns the nodes that answer for the only other voter if it has no data and its
+// map says that the group has left it. It may have lost the tombstone that would name the newer
+// members. Of more voters, one still has its tombstone, or the group stops.
 func (c *recovery) listSuccessors() (nodeIDs []uint64) {
-	for _, nodeID := range c.replica.listRequiredNodes() {
+	voters := c.replica.getNewestMembership().voters
+	if len(voters) != 2 {
+		return nil
+	}
+	for _, nodeID := range listNodes(voters) {
 		nodeIDs = append(nodeIDs, c.answers[nodeID].GetSuccessorNodes()...)
 	}
 	return nodeIDs
