@@ -9,35 +9,41 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-func (s *Sequencer) markWaiting(c *chain) {
-	if !c.isWaiting {
-		c.isWaiting = true
-		s.waiting = append(s.waiting, c)
-	}
+// scheduler decides when a chain enters the queue, gets an offer and leaves. P6 does not depend on when it does.
+type scheduler struct {
+	config *Config
+	output *flushOutput
+	log    *proposalLog
+	index  *logIndex
+	queue  *rebaseQueue
+	links  *linkMonitor
+	chains *chainTable
+
+	searchTime time.Time // of the last search for blocking chains
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
-func (s *Sequencer) admitWaitingChains(now time.Time) {
+func (s *scheduler) admitWaitingChains(now time.Time) {
 	var admitted []*chain
-	wasQueueEmpty := len(s.queue) == 0
-	for index, c := range s.waiting {
+	wasQueueEmpty := len(s.queue.items) == 0
+	for index, c := range s.queue.waiting {
 		if c.hasLogOffer() {
 			continue
 		}
-		s.proposeUnblockedItems(c)
+		s.chains.proposeUnblockedItems(c)
 		switch {
-		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.canPropose()):
-		case s.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
+		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.log.canPropose()):
+		case s.index.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
 		case c.isEvicted || (!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(c, wasQueueEmpty)):
 			s.deferChain(now, c)
-		case s.hasWindowRoom():
+		case s.queue.hasWindowRoom():
 			s.enqueueEntry(now, c)
 			// With a long backlog it must not keep the first claim on the window.
-			admitted, s.waiting[index] = append(admitted, c), nil
+			admitted, s.queue.waiting[index] = append(admitted, c), nil
 		}
 	}
-	s.waiting = slices.DeleteFunc(append(s.waiting, admitted...), func(c *chain) bool {
+	s.queue.waiting = slices.DeleteFunc(append(s.queue.waiting, admitted...), func(c *chain) bool {
 		if c == nil {
 			return true
 		}
@@ -46,26 +52,13 @@ func (s *Sequencer) admitWaitingChains(now time.Time) {
 	})
 }
 
-// proposeUnblockedItems is the fast path: no queue, no offer, no second round trip.
-func (s *Sequencer) proposeUnblockedItems(c *chain) {
-	for c.queuedCount == 0 && len(c.items) > 0 && s.canProposeNext(c) && s.isCurrentInLog(c.items[0]) {
-		if isBlocked, _ := s.findQueueConflicts(c.items[0].scope, c); isBlocked {
-			return
-		}
-		first := c.items[0]
-		if s.proposeFirstGroup(c); endsChain(first) {
-			s.restartAfterRefusal(first)
-		}
-	}
-}
-
 // rejectChain gives c a plain rejection if it is not to be queued.
-func (s *Sequencer) rejectChain(c *chain) bool {
+func (s *scheduler) rejectChain(c *chain) bool {
 	first, policy := c.items[c.queuedCount], s.config.Policy
-	conflictSeq := s.findRequiredSeq(first)
+	conflictSeq := s.index.findRequiredSeq(first)
 	// An offer would make the device pull up to the head. Only an offer ensures progress, though.
-	isOldConflict := s.proposedHead.Seq-conflictSeq > s.config.OldConflictEventCount && !c.link.wasRejected
-	isFarBehind := (isOldConflict || s.head.Seq-first.baseSeq > s.config.MaxLagEventCount) && c.lastOfferNumber == 0 && c.queuedCount == 0
+	isOldConflict := s.log.proposedHead.Seq-conflictSeq > s.config.OldConflictEventCount && !c.link.wasRejected
+	isFarBehind := (isOldConflict || s.log.head.Seq-first.baseSeq > s.config.MaxLagEventCount) && c.lastOfferNumber == 0 && c.queuedCount == 0
 	if first.scope.IsEmpty() || (!isFarBehind && policy != PolicyRetry && policy != PolicyBackoff) {
 		return false
 	}
@@ -77,29 +70,29 @@ func (s *Sequencer) rejectChain(c *chain) bool {
 		limitMs := uint64(50) << min(c.link.missCount, 6)
 		restart.RetryAfterMs = uint32(xxh3.HashStringSeed(c.link.clientID, c.id) % limitMs)
 	}
-	s.restartChain(c, restart)
+	s.chains.restartChain(c, restart)
 	return true
 }
 
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
 // the window is full. It completes an append or an atomic group.
-func (s *Sequencer) enqueueEntry(now time.Time, c *chain) {
+func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 	if c.isDeferred = false; c.queuedCount == 0 {
 		c.entryTime, c.timeoutFactor = now, 0
 	}
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queuedSize < s.config.WindowSize
+		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queue.size < s.config.WindowSize
 		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}
-		last = s.enqueueItem(c)
+		last = s.queue.enqueueItem(c)
 		last.enqueueTime = now
 	}
 	if last != nil {
 		last.endsEntry = true
-		s.entryCount++
+		s.queue.entryCount++
 		s.config.Counters.RejectionCount++
 	}
 }

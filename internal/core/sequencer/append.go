@@ -25,37 +25,28 @@ func (p *pendingAppend) getSize() int {
 	return len(p.request.Records)
 }
 
-// Append handles an atomic push or one block of an import.
-func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
-	records, err := decodeRequest(request)
-	if err != nil {
-		s.reply(from, AppendResult{Status: AppendInvalid, Message: err.Error()})
-		return
-	}
-	pending := &pendingAppend{from: from, request: request, records: records, scope: eventlog.Scope{}}
-	for index := 0; index < len(records) && request.Import == nil && !pending.scope.IsWholeStore(); index++ {
-		if pending.scope = append(pending.scope, records[index].ConflictKeys...); records[index].ConflictKeys.IsWholeStore() {
-			pending.scope = nil
-		}
-	}
-	if !s.holdAppend(pending) {
-		s.executeAppend(now, pending)
-	}
+// appender executes HTTP pushes and imports.
+type appender struct {
+	config *Config
+	output *flushOutput
+	log    *proposalLog
+	index  *logIndex
+	queue  *rebaseQueue
+	links  *linkMonitor
+	chains *chainTable
+	turns  *turnTable
+
+	deferred []*pendingAppend // they wait for the confirmation of earlier proposals
 }
 
-func (s *Sequencer) executeAppend(now time.Time, pending *pendingAppend) {
+func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
 	switch {
-	case s.rejectDuplicateRecords(pending.from, pending.records):
+	case a.rejectDuplicateRecords(pending.from, pending.records):
 	case pending.request.Import != nil:
-		s.appendImport(pending.from, *pending.request.Import, pending.records)
+		a.appendImport(pending.from, *pending.request.Import, pending.records)
 	default:
-		s.appendPush(now, pending)
+		a.appendPush(now, pending)
 	}
-}
-
-func (s *Sequencer) reply(to Origin, result AppendResult) {
-	result.HeadSeq = s.head.Seq
-	s.effects.Replies = append(s.effects.Replies, Reply{to, result})
 }
 
 func decodeRequest(request AppendRequest) (records []eventlog.Record, err error) {
@@ -81,12 +72,12 @@ func decodeRequest(request AppendRequest) (records []eventlog.Record, err error)
 	return records, nil
 }
 
-func (s *Sequencer) rejectDuplicateRecords(from Origin, records []eventlog.Record) bool {
+func (a *appender) rejectDuplicateRecords(from Origin, records []eventlog.Record) bool {
 	var duplicates []Duplicate
 	for index := range records {
-		outcome, isFound, err := s.findOutcome(records[index].Key())
+		outcome, isFound, err := a.index.findOutcome(records[index].Key())
 		if err != nil {
-			s.reply(from, AppendResult{Status: AppendUnavailable, Message: err.Error()})
+			a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: err.Error()})
 			return true
 		}
 		if isFound {
@@ -94,127 +85,122 @@ func (s *Sequencer) rejectDuplicateRecords(from Origin, records []eventlog.Recor
 		}
 	}
 	if len(duplicates) > 0 {
-		s.config.Counters.DuplicateEventCount += uint64(len(duplicates))
-		s.replyAfterConfirmation(from, AppendResult{Status: AppendDuplicate, HeadSeq: s.proposedHead.Seq, Duplicates: duplicates})
+		a.config.Counters.DuplicateEventCount += uint64(len(duplicates))
+		a.log.replyAfterConfirmation(from, AppendResult{Status: AppendDuplicate, HeadSeq: a.log.proposedHead.Seq, Duplicates: duplicates})
 	}
 	return len(duplicates) > 0
 }
 
-func (s *Sequencer) rejectAppend(from Origin, turnToken string) {
-	s.config.Counters.RejectionCount++
-	s.replyAfterConfirmation(from, AppendResult{Status: AppendServerAhead, HeadSeq: s.proposedHead.Seq, Turn: turnToken})
-}
-
-func (s *Sequencer) appendPush(now time.Time, pending *pendingAppend) {
+func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 	from, request, records, scope := pending.from, pending.request, pending.records, pending.scope
-	if request.BaseSeq > s.head.Seq {
-		s.reply(from, AppendResult{Status: AppendBaseUnknown})
+	if request.BaseSeq > a.log.head.Seq {
+		a.log.reply(from, AppendResult{Status: AppendBaseUnknown})
 		return
 	}
-	link, items := s.links.getLink(now, records[0].ClientID), make([]*item, len(records))
-	held, turnScope := s.redeemTurn(now, request.Turn, link), scope
+	link, items := a.links.byClient.getLink(now, records[0].ClientID), make([]*item, len(records))
+	held, turnScope := a.turns.redeemTurn(now, request.Turn, link), scope
 	if held != nil && !held.scopes.covers(scope) {
 		// The replay chose other keys and may do so each time, so only the whole store ensures progress.
-		s.removeTurn(held)
+		a.turns.removeTurn(held)
 		held, turnScope = nil, nil
 	}
 	// The events that fill the store may be waiting for this turn. MaxProposedSize bounds the excess.
-	if (held == nil || !s.canPropose()) && !s.reserveSize(len(request.Records)) {
-		s.removeTurn(held) // or its expiry would count against the client
-		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+	if (held == nil || !a.log.canPropose()) && !a.chains.reserveSize(len(request.Records)) {
+		a.turns.removeTurn(held) // or its expiry would count against the client
+		a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 		return
 	}
 	for index, record := range records {
 		items[index] = &item{record: record, scope: record.ConflictKeys, baseSeq: request.BaseSeq, refusal: request.Refusal}
 	}
-	conflictSeq, _ := s.findConflict(scope, request.BaseSeq, nil, &pending.check)
+	conflictSeq, _ := a.index.findConflict(scope, request.BaseSeq, nil, &pending.check)
 	isStale := conflictSeq > 0
 	isBlocked, isDependent := false, false
 	if held == nil {
-		isBlocked, isDependent = s.findQueueConflicts(scope, nil)
+		isBlocked, isDependent = a.queue.findQueueConflicts(scope, nil)
 	}
 	switch {
 	case isStale && held != nil:
-		s.rejectAppend(from, held.token)
+		a.log.rejectAppend(from, held.token)
 	case (isStale || isDependent) && request.WaitForTurn:
-		s.requestTurn(from, link, records[0].ID, turnScope)
+		a.turns.requestTurn(from, link, records[0].ID, turnScope)
 	case isStale || isDependent:
-		s.rejectAppend(from, "")
+		a.log.rejectAppend(from, "")
 	case isBlocked:
 		// Its events depend on nothing, but they may not pass a whole-store entry.
-		c := s.startChain(now, from, link, 0)
+		c := a.chains.startChain(now, from, link, 0)
 		c.isAppend = true
-		s.addItems(c, items)
-	case !s.canPropose() && held == nil:
-		s.unproposedSize += len(request.Records)
-		s.deferred = append(s.deferred, pending)
+		a.chains.addItems(c, items)
+	case !a.log.canPropose() && held == nil:
+		a.chains.unproposedSize += len(request.Records)
+		a.deferred = append(a.deferred, pending)
 	default:
-		s.proposeAppend(from, items)
+		a.proposeAppend(from, items)
 		link.recordProgress()
 		if held != nil {
-			s.endTurn(now, held, scope)
+			a.turns.endTurn(now, held, scope)
 		}
 	}
 }
 
-func (s *Sequencer) proposeAppend(from Origin, items []*item) {
-	firstSeq := s.proposedHead.Seq + 1
+func (a *appender) proposeAppend(from Origin, items []*item) {
+	firstSeq := a.log.proposedHead.Seq + 1
 	for _, appended := range items {
-		s.supersedeItem(appended.record.Key())
-		s.proposeItem(appended, noChain)
+		a.chains.supersedeItem(appended.record.Key())
+		a.chains.proposeItem(appended, noChain)
 	}
-	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: firstSeq, HeadSeq: s.proposedHead.Seq})
+	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: firstSeq, HeadSeq: a.log.proposedHead.Seq})
 }
 
-func (s *Sequencer) retryDeferredAppends(now time.Time) {
-	for len(s.deferred) > 0 && s.canPropose() {
-		retried := s.deferred[0]
-		s.deferred = slices.Delete(s.deferred, 0, 1)
-		s.unproposedSize -= len(retried.request.Records)
-		if !s.holdAppend(retried) {
-			s.executeAppend(now, retried)
+func (a *appender) retryDeferredAppends(now time.Time) {
+	for len(a.deferred) > 0 && a.log.canPropose() {
+		retried := a.deferred[0]
+		a.deferred = slices.Delete(a.deferred, 0, 1)
+		a.chains.unproposedSize -= len(retried.request.Records)
+		if !a.index.holdAppend(retried) {
+			a.executeAppend(now, retried)
 		}
 	}
 }
 
 // withdrawAppends forgets the requests from matching origins that wait for an answer.
-func (s *Sequencer) withdrawAppends(isMatch func(Origin) bool) {
-	s.deferred = slices.DeleteFunc(s.deferred, func(waiting *pendingAppend) bool {
+func (a *appender) withdrawAppends(isMatch func(Origin) bool) {
+	a.deferred = slices.DeleteFunc(a.deferred, func(waiting *pendingAppend) bool {
 		if isMatch(waiting.from) {
-			s.unproposedSize -= len(waiting.request.Records)
+			a.chains.unproposedSize -= len(waiting.request.Records)
 		}
 		return isMatch(waiting.from)
 	})
-	s.withdrawTurns(isMatch)
-	s.withdrawHeldInputs(isMatch)
+	a.turns.withdrawTurns(isMatch)
+	a.index.withdrawHeldInputs(isMatch)
 }
 
 // appendImport proposes block as a commit of its own, so that it is stored as it is.
-func (s *Sequencer) appendImport(from Origin, block eventlog.Block, records []eventlog.Record) {
-	isBlocked, _ := s.findQueueConflicts(nil, nil)
+func (a *appender) appendImport(from Origin, block eventlog.Block, records []eventlog.Record) {
+	isBlocked, _ := a.queue.findQueueConflicts(nil, nil)
 	switch {
-	case block.Start.Seq > s.proposedHead.Seq:
-		s.reply(from, AppendResult{Status: AppendBaseUnknown})
+	case block.Start.Seq > a.log.proposedHead.Seq:
+		a.log.reply(from, AppendResult{Status: AppendBaseUnknown})
 		return
-	case block.Start != s.proposedHead || isBlocked:
-		s.rejectAppend(from, "")
+	case block.Start != a.log.proposedHead || isBlocked:
+		a.log.rejectAppend(from, "")
 		return
-	case !s.reserveSize(block.PlainSize):
-		s.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+	case !a.chains.reserveSize(block.PlainSize):
+		a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 		return
 	}
 	keys := make([]eventlog.EventKey, len(records))
 	for index := range records {
 		keys[index] = records[index].Key()
-		s.supersedeItem(keys[index])
-		s.proposed[keys[index]] = eventlog.Outcome{Seq: records[index].Seq}
+		a.chains.supersedeItem(keys[index])
+		a.log.proposed[keys[index]] = eventlog.Outcome{Seq: records[index].Seq}
 	}
-	s.closeBatch()
+	a.log.closeBatch()
 	commit := eventlog.Commit{Block: block}
-	s.batches = append(s.batches, &batch{commit: commit, imported: keys})
-	s.effects.Commits = append(s.effects.Commits, commit)
-	s.proposedHead, s.reorderedSeq = block.End, block.End.Seq
-	s.proposedSize += block.PlainSize
-	s.recordImport(block.End.Seq)
-	s.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
+	a.log.batches = append(a.log.batches, &batch{commit: commit, imported: keys})
+	a.output.effects.Commits = append(a.output.effects.Commits, commit)
+	a.log.proposedHead, a.log.reorderedSeq = block.End, block.End.Seq
+	a.log.proposedSize += block.PlainSize
+	a.index.recordImport(block.End.Seq)
+	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
 }

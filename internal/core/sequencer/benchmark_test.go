@@ -34,6 +34,6 @@ func BenchmarkFlushWithOverdueChains(b *testing.B) {
 	now = now.Add(10 * time.Second)
 	for chain := uint64(1); b.Loop(); chain++ {
 		now = now.Add(time.Millisecond)
-		push("live", chain, s.head.Seq, fmt.Sprintf("e.%d:live", chain))
+		push("live", chain, s.log.head.Seq, fmt.Sprintf("e.%d:live", chain))
 	}
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -93,55 +94,70 @@ type chain struct {
 	// isContended caches a search of the queue until the next answer; see isUncontended.
 	isContended bool
 
-	isWaiting, isActive bool // membership of Sequencer.waiting and Sequencer.active
+	isWaiting, isActive bool // membership of rebaseQueue.waiting and rebaseQueue.active
 	activeTime          time.Time
 }
 
 func (c *chain) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.items)) }
 
-func (s *Sequencer) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
-	if previous := s.chains[origin]; previous != nil {
-		s.endChain(previous)
+// chainTable holds the unproposed items, and applies the pushes and replays of their authors.
+type chainTable struct {
+	config *Config
+	log    *proposalLog
+	index  *logIndex
+	queue  *rebaseQueue
+	links  *linkMonitor
+
+	byOrigin       map[Origin]*chain
+	lastChainID    uint64
+	unproposed     map[eventlog.EventKey]*item
+	unproposedSize int
+	unacknowledged []*chain
+}
+
+func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
+	if previous := t.byOrigin[origin]; previous != nil {
+		t.endChain(previous)
 	}
-	s.lastChainID++
-	c := &chain{id: s.lastChainID, number: number, origin: origin, link: link, activeTime: now}
-	s.chains[origin] = c
+	t.lastChainID++
+	c := &chain{id: t.lastChainID, number: number, origin: origin, link: link, activeTime: now}
+	t.byOrigin[origin] = c
 	return c
 }
 
-// endChain discards the unproposed items of c. The chain stays in s.chains, so
+// endChain discards the unproposed items of c. The chain stays in t.byOrigin, so
 // that its pipelined pushes are ignored.
-func (s *Sequencer) endChain(c *chain) {
+func (t *chainTable) endChain(c *chain) {
 	c.isEnded = true
-	s.dequeueItems(c, 0)
+	t.queue.dequeueItems(c, 0)
 	for _, discarded := range c.items {
-		s.unstageItem(discarded)
-		delete(s.unproposed, discarded.record.Key())
+		t.queue.unstageItem(discarded)
+		delete(t.unproposed, discarded.record.Key())
 	}
-	s.unproposedSize -= c.size
+	t.unproposedSize -= c.size
 	c.items, c.size, c.offers, c.needsOffer = nil, 0, nil, false
 }
 
 // restartChain ends c and tells its author. The message follows the confirmation
 // of everything proposed so far, so restart.MinSeq may be any proposed position.
-func (s *Sequencer) restartChain(c *chain, restart *wire.Restart) {
-	s.endChain(c)
+func (t *chainTable) restartChain(c *chain, restart *wire.Restart) {
+	t.endChain(c)
 	if c.isAppend {
-		s.replyAfterConfirmation(c.origin, AppendResult{Status: AppendUnavailable, Message: restart.GetMessage()})
+		t.log.replyAfterConfirmation(c.origin, AppendResult{Status: AppendUnavailable, Message: restart.GetMessage()})
 		return
 	}
 	restart.Chain = c.number
-	s.sendAfterConfirmation(c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
+	t.log.sendAfterConfirmation(c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
 }
 
-func (s *Sequencer) breakChain(c *chain, format string, arguments ...any) {
-	s.restartChain(c, &wire.Restart{Code: wire.CodeChainBroken, Message: fmt.Sprintf(format, arguments...)})
+func (t *chainTable) breakChain(c *chain, format string, arguments ...any) {
+	t.restartChain(c, &wire.Restart{Code: wire.CodeChainBroken, Message: fmt.Sprintf(format, arguments...)})
 }
 
-func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wire.Push) {
-	c := s.chains[from]
+func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *wire.Push) {
+	c := t.byOrigin[from]
 	if c == nil || push.GetChain() > c.number {
-		c = s.startChain(now, from, link, push.GetChain())
+		c = t.startChain(now, from, link, push.GetChain())
 		c.order = push.GetOrder()
 	}
 	if c.isEnded || c.number != push.GetChain() {
@@ -150,13 +166,13 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 	c.activeTime = now
 	versions, err := decodeVersions(push.GetVersions())
 	if err != nil {
-		s.breakChain(c, "decode push: %v", err)
+		t.breakChain(c, "decode push: %v", err)
 		return
 	}
 	items, size := make([]*item, len(versions)), 0
 	for offset, pushed := range versions {
 		if expectedIndex := c.getNextIndex() + uint64(offset); pushed.index != expectedIndex {
-			s.breakChain(c, "push has chain index %d, expected %d", pushed.index, expectedIndex)
+			t.breakChain(c, "push has chain index %d, expected %d", pushed.index, expectedIndex)
 			return
 		}
 		items[offset] = &item{
@@ -166,63 +182,72 @@ func (s *Sequencer) receivePush(now time.Time, from Origin, link *link, push *wi
 		size += len(pushed.record.Bytes)
 	}
 	// Look for duplicates before checking the base: a retry has a stale base.
-	if items = s.resolveDuplicates(c, items); c.isEnded {
+	if items = t.resolveDuplicates(c, items); c.isEnded {
 		return
 	}
-	s.recordLag(c, push.GetIsLagging(), push.GetBaseSeq())
+	t.recordLag(c, push.GetIsLagging(), push.GetBaseSeq())
 	switch {
-	case push.GetBaseSeq() > s.head.Seq:
-		s.breakChain(c, "base_seq %d is beyond this leader's head %d", push.GetBaseSeq(), s.head.Seq)
+	case push.GetBaseSeq() > t.log.head.Seq:
+		t.breakChain(c, "base_seq %d is beyond this leader's head %d", push.GetBaseSeq(), t.log.head.Seq)
 	case len(c.items)+len(items) > wire.MaxChainEventCount || c.size+size > 2*wire.MaxChainSize:
-		s.breakChain(c, "chain has %d unresolved events and %d bytes, maximum %d and %d",
+		t.breakChain(c, "chain has %d unresolved events and %d bytes, maximum %d and %d",
 			len(c.items)+len(items), c.size+size, wire.MaxChainEventCount, wire.MaxChainSize)
-	case !s.reserveSize(size):
-		s.restartChain(c, &wire.Restart{Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000})
+	case !t.reserveSize(size):
+		t.restartChain(c, &wire.Restart{Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000})
 	default:
-		s.addItems(c, items)
+		t.addItems(c, items)
 	}
 }
 
 const overloadMessage = "the store has too many unconfirmed events"
 
 // reserveSize reports whether the store can hold size more bytes, and counts a refusal if not.
-func (s *Sequencer) reserveSize(size int) bool {
-	hasRoom := s.unproposedSize+s.proposedSize+size <= s.config.MaxSize
+func (t *chainTable) reserveSize(size int) bool {
+	hasRoom := t.unproposedSize+t.log.proposedSize+size <= t.config.MaxSize
 	if !hasRoom {
-		s.config.Counters.RefusalCount++
+		t.config.Counters.RefusalCount++
 	}
 	return hasRoom
 }
 
-func (s *Sequencer) addItems(c *chain, items []*item) {
-	if s.rejectOutdatedPush(c, items) {
+func (t *chainTable) addItems(c *chain, items []*item) {
+	if t.rejectOutdatedPush(c, items) {
 		return
 	}
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
 		added.chain, added.pushTime = c, c.activeTime
-		if earlier := s.unproposed[added.record.Key()]; earlier != nil {
+		if earlier := t.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
 			added.supersededCount, added.pushTime = earlier.supersededCount+1, earlier.pushTime
 		}
-		if s.supersedeItem(added.record.Key()); c.isEnded {
+		if t.supersedeItem(added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
-		s.unproposed[added.record.Key()] = added
+		t.unproposed[added.record.Key()] = added
 		c.items = append(c.items, added)
 		c.size += len(added.record.Bytes)
-		s.unproposedSize += len(added.record.Bytes)
+		t.unproposedSize += len(added.record.Bytes)
 	}
-	s.markWaiting(c)
+	t.queue.markWaiting(c)
 }
 
 // supersedeItem ends the chain that holds an earlier attempt at key, if any.
-func (s *Sequencer) supersedeItem(key eventlog.EventKey) {
-	if earlier := s.unproposed[key]; earlier != nil {
-		s.config.Counters.SupersededCount++
+func (t *chainTable) supersedeItem(key eventlog.EventKey) {
+	if earlier := t.unproposed[key]; earlier != nil {
+		t.config.Counters.SupersededCount++
 		delay := min(time.Duration(earlier.supersededCount+1)*supersededDelay, idleTimeout)
-		s.restartChain(earlier.chain, &wire.Restart{
+		t.restartChain(earlier.chain, &wire.Restart{
 			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
 		})
+	}
+}
+
+func (t *chainTable) removeChains(isMatch func(*chain) bool) {
+	matches := slices.DeleteFunc(slices.Collect(maps.Values(t.byOrigin)), func(c *chain) bool { return !isMatch(c) })
+	slices.SortFunc(matches, func(a, b *chain) int { return int(a.id) - int(b.id) })
+	for _, c := range matches {
+		t.endChain(c)
+		delete(t.byOrigin, c.origin)
 	}
 }

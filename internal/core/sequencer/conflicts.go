@@ -41,8 +41,8 @@ func newWriteHistory(headSeq uint64) writeHistory {
 	return writeHistory{anyScope: lastWrite{seq: headSeq}, keyIndex: keyIndex{horizonSeq: headSeq, currentSeq: headSeq, lastSeq: headSeq}}
 }
 
-func (s *Sequencer) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
-	h, account := &s.history, &s.config.Counters.keys
+func (x *logIndex) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
+	h, account := &x.history, &x.config.Counters.keys
 	h.anyScope = h.anyScope.add(seq, chainID)
 	if scope.IsWholeStore() {
 		h.wholeStore = h.wholeStore.add(seq, chainID)
@@ -50,16 +50,16 @@ func (s *Sequencer) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
 	for _, key := range scope {
 		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID)
 	}
-	if len(h.current) >= s.config.GenerationKeyCount && s.canDropGeneration() {
+	if len(h.current) >= x.config.GenerationKeyCount && x.canDropGeneration() {
 		account.dropGeneration(&h.keyIndex)
 	}
-	account.enforceLimit(s.config.MaxKeyIndexSize)
+	account.enforceLimit(x.config.MaxKeyIndexSize)
 }
 
 // recordImport leaves the keys of the events up to lastSeq to lookups, so that an import does not pay for them.
-func (s *Sequencer) recordImport(lastSeq uint64) {
-	s.history.anyScope = s.history.anyScope.add(lastSeq, noChain)
-	s.config.Counters.keys.dropKeys(&s.history.keyIndex, lastSeq)
+func (x *logIndex) recordImport(lastSeq uint64) {
+	x.history.anyScope = x.history.anyScope.add(lastSeq, noChain)
+	x.config.Counters.keys.dropKeys(&x.history.keyIndex, lastSeq)
 }
 
 // findLastWrite returns the latest remembered event that the keys of scope depend on and that is

@@ -8,8 +8,8 @@ import (
 // resolveDuplicates returns the pushed items that have no outcome yet. c continues past leading
 // duplicates that the log has as they were pushed. Any other duplicate restarts c, because the
 // items after it were replayed on a version or an order that the log does not have.
-func (s *Sequencer) resolveDuplicates(c *chain, items []*item) (rest []*item) {
-	exactCount := s.countExactDuplicates(c, items)
+func (t *chainTable) resolveDuplicates(c *chain, items []*item) (rest []*item) {
+	exactCount := t.countExactDuplicates(c, items)
 	var (
 		duplicates   []*wire.Duplicate
 		drops        dropList
@@ -17,10 +17,10 @@ func (s *Sequencer) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 		needsRestart bool
 	)
 	for offset, pushed := range items {
-		outcome, isFound, err := s.findOutcome(pushed.record.Key())
+		outcome, isFound, err := t.index.findOutcome(pushed.record.Key())
 		switch {
 		case err != nil:
-			s.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
+			t.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
 			return nil
 		case !isFound:
 			continue
@@ -31,11 +31,11 @@ func (s *Sequencer) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 		default:
 			duplicates, minSeq = append(duplicates, &wire.Duplicate{EventId: pushed.record.ID, Seq: outcome.Seq}), max(minSeq, outcome.Seq)
 		}
-		s.config.Counters.DuplicateEventCount++
+		t.config.Counters.DuplicateEventCount++
 		needsRestart = offset >= exactCount
 	}
-	if s.reportDropped(c.origin, drops); needsRestart {
-		s.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: minSeq, Duplicates: duplicates})
+	if t.reportDropped(c.origin, drops); needsRestart {
+		t.restartChain(c, &wire.Restart{Code: wire.CodeDuplicate, MinSeq: minSeq, Duplicates: duplicates})
 		return nil
 	}
 	c.firstIndex += uint64(exactCount)
@@ -44,13 +44,13 @@ func (s *Sequencer) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 
 // countExactDuplicates counts the leading items, in whole atomic groups, that follow their
 // base and the earlier events of c in the log, with the same bytes and in the same order.
-func (s *Sequencer) countExactDuplicates(c *chain, items []*item) (exactCount int) {
+func (t *chainTable) countExactDuplicates(c *chain, items []*item) (exactCount int) {
 	if len(c.items) > 0 {
 		return 0
 	}
 	previousSeq := c.lastOwnSeq
 	for offset, pushed := range items {
-		switch outcome, isFound, err := s.findOutcome(pushed.record.Key()); {
+		switch outcome, isFound, err := t.index.findOutcome(pushed.record.Key()); {
 		case !isFound || err != nil:
 			return exactCount
 		case outcome.IsDropped():
@@ -60,7 +60,7 @@ func (s *Sequencer) countExactDuplicates(c *chain, items []*item) (exactCount in
 			}
 		case outcome.Seq <= max(previousSeq, pushed.baseSeq):
 			return exactCount
-		case !s.isExactDuplicate(&pushed.record) && !planted.IsActive(planted.SkipChangedDuplicate):
+		case !t.index.isExactDuplicate(&pushed.record) && !planted.IsActive(planted.SkipChangedDuplicate):
 			return exactCount
 		default:
 			previousSeq = outcome.Seq

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/storage/lookup"
@@ -94,3 +97,11 @@ type Effects struct {
 	// Lookup, if not nil, must be answered from the applied state, on any goroutine. CompleteLookup follows.
 	Lookup *lookup.Batch
 }
+
+// flushOutput collects the results of the next Flush.
+type flushOutput struct {
+	effects  Effects
+	deadline time.Time
+}
+
+func (o *flushOutput) setDeadline(at time.Time) { o.deadline = deadline.Earliest(o.deadline, at) }

@@ -8,12 +8,12 @@ import (
 // getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
 // queued items. A search visits the whole queue, and a device that blocks nobody
 // may stay overdue for its whole catch-up.
-func (s *Sequencer) getNextSearchTime() time.Time {
-	return s.searchTime.Add(time.Duration(len(s.queue)/100) * time.Millisecond)
+func (s *scheduler) getNextSearchTime() time.Time {
+	return s.searchTime.Add(time.Duration(len(s.queue.items)/100) * time.Millisecond)
 }
 
-func (s *Sequencer) getEvictionTime(c *chain) time.Time {
-	timeout := min(scaleDuration(s.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
+func (s *scheduler) getEvictionTime(c *chain) time.Time {
+	timeout := min(scaleDuration(s.links.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
 		return c.entryTime.Add(timeout)
@@ -25,13 +25,13 @@ func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 
 
 // evictOverdueChains evicts the overdue chains that another device waits for. If
 // none does, a timeout has no reason to evict.
-func (s *Sequencer) evictOverdueChains(now time.Time) {
-	if len(s.active) == 0 || now.Before(s.getNextSearchTime()) {
+func (s *scheduler) evictOverdueChains(now time.Time) {
+	if len(s.queue.active) == 0 || now.Before(s.getNextSearchTime()) {
 		return
 	}
 	var overdue []*chain
-	s.updateThresholds(now)
-	for _, c := range s.active {
+	s.links.updateThresholds(now)
+	for _, c := range s.queue.active {
 		if c.canTimeOut() && !s.getEvictionTime(c).After(now) && c.findInvalidOffset() < c.queuedCount {
 			overdue = append(overdue, c)
 		}
@@ -39,9 +39,9 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 	if len(overdue) == 0 {
 		return
 	}
-	s.searchTime, s.needsSearch = now, false
-	if !s.isWindowContended() {
-		s.markBlockingItems()
+	s.searchTime, s.queue.needsSearch = now, false
+	if !s.queue.isWindowContended() {
+		s.queue.markBlockingItems()
 		overdue = slices.DeleteFunc(overdue, func(c *chain) bool {
 			return !slices.ContainsFunc(c.items[c.findInvalidOffset():c.queuedCount], func(queued *item) bool { return queued.isBlocking })
 		})
@@ -53,33 +53,33 @@ func (s *Sequencer) evictOverdueChains(now time.Time) {
 			c.link.recordMiss(now)
 		}
 		c.isEvicted = true
-		s.releaseItems(c, c.findInvalidOffset())
-		s.markWaiting(c)
+		s.queue.releaseItems(c, c.findInvalidOffset())
+		s.queue.markWaiting(c)
 	}
-	s.removeReleasedItems()
+	s.queue.removeReleasedItems()
 }
 
-func (s *Sequencer) isWindowContended() bool { return !s.hasWindowRoom() && len(s.waiting) > 0 }
+func (q *rebaseQueue) isWindowContended() bool { return !q.hasWindowRoom() && len(q.waiting) > 0 }
 
 // scheduleEvictions sets the deadline for the next timeout, and for another search
 // if the queue may have given an overdue chain a device to block.
-func (s *Sequencer) scheduleEvictions(now time.Time) {
-	if len(s.active) == 0 {
+func (s *scheduler) scheduleEvictions(now time.Time) {
+	if len(s.queue.active) == 0 {
 		return
 	}
-	s.updateThresholds(now)
-	needsSearch := s.needsSearch || s.isWindowContended()
-	for _, c := range s.active {
+	s.links.updateThresholds(now)
+	needsSearch := s.queue.needsSearch || s.queue.isWindowContended()
+	for _, c := range s.queue.active {
 		if !c.canTimeOut() {
 			continue
 		}
 		evictionTime := s.getEvictionTime(c)
-		if t := &s.thresholds; t.peak > t.usual && evictionTime.After(now) {
+		if t := &s.links.thresholds; t.peak > t.usual && evictionTime.After(now) {
 			// The timeout may be shorter by then.
-			s.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))
+			s.output.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))
 		}
 		if evictionTime.After(now) || ((needsSearch || evictionTime.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
-			s.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))
+			s.output.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))
 		}
 	}
 }
@@ -103,10 +103,10 @@ func (a authorSet) hasOtherThan(author *chain) bool {
 }
 
 // markBlockingItems sets isBlocking on the items that another chain's item may not pass.
-func (s *Sequencer) markBlockingItems() {
+func (q *rebaseQueue) markBlockingItems() {
 	var anyScope, wholeStore authorSet
 	byKey := map[string]authorSet{}
-	for _, queued := range slices.Backward(s.queue) {
+	for _, queued := range slices.Backward(q.items) {
 		if queued.isProposed {
 			continue
 		}

@@ -18,7 +18,7 @@ func measureHeap() int {
 }
 
 func mayConflict(s *Sequencer, key string, baseSeq uint64) bool {
-	seq, _ := s.findConflict(eventlog.Scope{key}, baseSeq, nil, &logCheck{})
+	seq, _ := s.index.findConflict(eventlog.Scope{key}, baseSeq, nil, &logCheck{})
 	return seq > 0
 }
 
@@ -27,12 +27,12 @@ func TestKeyIndexesShareOneLimit(t *testing.T) {
 	config.MaxKeyIndexSize = 4 << 20
 	startSize := measureHeap()
 	small := New(config, 1, eventlog.Cursor{})
-	small.recordWrite(1, noChain, eventlog.Scope{"written"})
+	small.index.recordWrite(1, noChain, eventlog.Scope{"written"})
 	large := make([]*Sequencer, 20)
 	for index := range large {
 		large[index] = New(config, 1, eventlog.Cursor{})
 		for seq := uint64(1); seq <= 30_000; seq++ {
-			large[index].recordWrite(seq, noChain, eventlog.Scope{fmt.Sprint(seq)})
+			large[index].index.recordWrite(seq, noChain, eventlog.Scope{fmt.Sprint(seq)})
 		}
 		require.Less(t, measureHeap()-startSize, config.MaxKeyIndexSize)
 	}

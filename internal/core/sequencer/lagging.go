@@ -14,9 +14,9 @@ import (
 // would push all acknowledged events again in a new chain.
 const laggingIdleTimeout = 10 * time.Minute
 
-func (s *Sequencer) recordLag(c *chain, isLagging bool, baseSeq uint64) {
-	c.isLagging, c.isFarBehind = isLagging, isLagging && s.head.Seq > baseSeq+s.config.OldConflictEventCount
-	s.requestAcknowledgement(c)
+func (t *chainTable) recordLag(c *chain, isLagging bool, baseSeq uint64) {
+	c.isLagging, c.isFarBehind = isLagging, isLagging && t.log.head.Seq > baseSeq+t.config.OldConflictEventCount
+	t.requestAcknowledgement(c)
 }
 
 func (c *chain) isIdle(now time.Time) bool {
@@ -27,22 +27,22 @@ func (c *chain) isIdle(now time.Time) bool {
 	return len(c.items) == 0 && now.Sub(c.activeTime) > timeout
 }
 
-func (s *Sequencer) requestAcknowledgement(c *chain) {
+func (t *chainTable) requestAcknowledgement(c *chain) {
 	if c.isLagging && !c.needsAcknowledgement && c.firstIndex > c.acknowledgedIndex {
 		c.needsAcknowledgement = true
-		s.unacknowledged = append(s.unacknowledged, c)
+		t.unacknowledged = append(t.unacknowledged, c)
 	}
 }
 
 // sendAcknowledgements follows the proposals of a Flush.
-func (s *Sequencer) sendAcknowledgements() {
-	for _, c := range s.unacknowledged {
+func (t *chainTable) sendAcknowledgements() {
+	for _, c := range t.unacknowledged {
 		if c.needsAcknowledgement, c.acknowledgedIndex = false, c.firstIndex; !c.isEnded {
 			message := &wire.Acknowledgement{Chain: c.number, EndIndex: c.firstIndex}
-			s.sendAfterConfirmation(c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Acknowledgement{Acknowledgement: message}})
+			t.log.sendAfterConfirmation(c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Acknowledgement{Acknowledgement: message}})
 		}
 	}
-	s.unacknowledged = nil
+	t.unacknowledged = nil
 }
 
 // hasLogOffer reports whether c must wait for a replay. A device does not
@@ -54,32 +54,32 @@ func (c *chain) hasLogOffer() bool {
 // sendLogOffer asks a lagging chain for a replay on the log up to the conflict of its first
 // item, and reports whether it did. In the queue, the item would need the log up to the head.
 // Progress is ensured once the device is in step, when its chain stops lagging.
-func (s *Sequencer) sendLogOffer(now time.Time, c *chain) bool {
+func (s *scheduler) sendLogOffer(now time.Time, c *chain) bool {
 	first := c.items[0]
 	if !c.isLagging || c.queuedCount > 0 || len(first.scope) == 0 {
 		return false
 	}
 	s.config.Counters.RejectionCount++
 	c.needsOffer, c.isDeferred = false, false
-	s.addOffer(now, c, &wire.Offer{FirstIndex: c.firstIndex, MinSeq: s.findRequiredSeq(first)})
+	s.addOffer(now, c, &wire.Offer{FirstIndex: c.firstIndex, MinSeq: s.index.findRequiredSeq(first)})
 	return true
 }
 
 // findRequiredSeq returns the event up to which the author of conflicting must read the log.
-func (s *Sequencer) findRequiredSeq(conflicting *item) uint64 {
-	if seq, _ := s.findItemConflict(conflicting); seq != 0 {
-		return min(seq, s.proposedHead.Seq)
+func (x *logIndex) findRequiredSeq(conflicting *item) uint64 {
+	if seq, _ := x.findItemConflict(conflicting); seq != 0 {
+		return min(seq, x.log.proposedHead.Seq)
 	}
-	return s.proposedHead.Seq // The conflict is with the queue.
+	return x.log.proposedHead.Seq // The conflict is with the queue.
 }
 
 // applyLogReplay has the effect of pushing the items of c, none of which is queued, on a later base.
-func (s *Sequencer) applyLogReplay(c *chain, baseSeq uint64, replacements []replacement) {
+func (t *chainTable) applyLogReplay(c *chain, baseSeq uint64, replacements []replacement) {
 	if planted.IsActive(planted.TrustLogReplay) {
-		baseSeq = s.head.Seq
+		baseSeq = t.log.head.Seq
 	}
 	for _, next := range replacements {
-		s.replaceItem(c.items[next.offset], next)
+		t.replaceItem(c.items[next.offset], next)
 	}
 	for _, replayed := range c.items {
 		replayed.baseSeq, replayed.isSpeculative, replayed.check = baseSeq, false, logCheck{}

@@ -34,21 +34,21 @@ func (c *logCheck) recordResult(query *lookup.ConflictQuery, err error) {
 
 // findConflict returns the latest known event after baseSeq that scope depends on, or 0. The events of
 // chain own, which may be nil, do not count. If not isDecided, a lookup is required, and seq is an upper bound.
-func (s *Sequencer) findConflict(scope eventlog.Scope, baseSeq uint64, own *chain, check *logCheck) (seq uint64, isDecided bool) {
+func (x *logIndex) findConflict(scope eventlog.Scope, baseSeq uint64, own *chain, check *logCheck) (seq uint64, isDecided bool) {
 	chainID, ownSeqs := uint64(noChain), lookup.SeqSet(nil)
 	if own != nil {
 		chainID, ownSeqs = own.id, own.ownSeqs
 	}
-	latestSeq := ownSeqs.FindAbsent(s.history.anyScope.findForeignSeq(chainID))
+	latestSeq := ownSeqs.FindAbsent(x.history.anyScope.findForeignSeq(chainID))
 	switch {
 	case scope.IsEmpty() || latestSeq <= baseSeq:
 		return 0, true
 	case scope.IsWholeStore():
 		return latestSeq, true
 	}
-	seq, afterSeq := s.history.findLastWrite(scope, chainID), max(baseSeq, check.checkedSeq)
+	seq, afterSeq := x.history.findLastWrite(scope, chainID), max(baseSeq, check.checkedSeq)
 	// A duplicate in ownSeqs was written by an earlier chain, and hides the write before it.
-	requiredSeq := max(seq, s.history.horizonSeq)
+	requiredSeq := max(seq, x.history.horizonSeq)
 	switch {
 	case seq > afterSeq && !ownSeqs.Contains(seq):
 		return seq, true
@@ -64,56 +64,56 @@ func (s *Sequencer) findConflict(scope eventlog.Scope, baseSeq uint64, own *chai
 	return requiredSeq, check.lookupCount >= maxCheckCount
 }
 
-func (s *Sequencer) findItemConflict(pushed *item) (seq uint64, isDecided bool) {
+func (x *logIndex) findItemConflict(pushed *item) (seq uint64, isDecided bool) {
 	switch {
 	case pushed.scope.IsEmpty():
 		return 0, true
 	case pushed.isSpeculative:
 		return math.MaxUint64, true
 	}
-	return s.findConflict(pushed.scope, pushed.baseSeq, pushed.chain, &pushed.check)
+	return x.findConflict(pushed.scope, pushed.baseSeq, pushed.chain, &pushed.check)
 }
 
 // isCurrentInLog reports whether the replay behind pushed is known to have seen all its
 // dependencies among the proposed events, and no tentative one.
-func (s *Sequencer) isCurrentInLog(pushed *item) bool {
-	seq, _ := s.findItemConflict(pushed)
+func (x *logIndex) isCurrentInLog(pushed *item) bool {
+	seq, _ := x.findItemConflict(pushed)
 	return seq == 0
 }
 
-func (s *Sequencer) isAppendChecked(pending *pendingAppend) bool {
-	_, isDecided := s.findConflict(pending.scope, pending.request.BaseSeq, nil, &pending.check)
+func (x *logIndex) isAppendChecked(pending *pendingAppend) bool {
+	_, isDecided := x.findConflict(pending.scope, pending.request.BaseSeq, nil, &pending.check)
 	return isDecided
 }
 
 // awaitLogCheck reports whether the first waiting item of c must wait for a lookup, and requests that.
-func (s *Sequencer) awaitLogCheck(c *chain) bool {
-	_, isDecided := s.findItemConflict(c.items[c.queuedCount])
-	if !isDecided && s.lookups.batch == nil {
-		s.lookups.unchecked = append(s.lookups.unchecked, c)
+func (x *logIndex) awaitLogCheck(c *chain) bool {
+	_, isDecided := x.findItemConflict(c.items[c.queuedCount])
+	if !isDecided && x.lookups.batch == nil {
+		x.lookups.unchecked = append(x.lookups.unchecked, c)
 	}
 	return !isDecided
 }
 
-func (s *Sequencer) addChainQueries(c *chain) {
+func (x *logIndex) addChainQueries(c *chain) {
 	excluded := slices.Clone(c.ownSeqs)
 	for _, waiting := range c.items[c.queuedCount:] {
-		if len(s.lookups.checks) >= targetQueryCount {
+		if len(x.lookups.checks) >= targetQueryCount {
 			return
 		}
-		if _, isDecided := s.findItemConflict(waiting); !isDecided {
-			s.addConflictQuery(&waiting.check, waiting.scope, waiting.baseSeq, excluded)
+		if _, isDecided := x.findItemConflict(waiting); !isDecided {
+			x.addConflictQuery(&waiting.check, waiting.scope, waiting.baseSeq, excluded)
 		}
 	}
 }
 
 // addConflictQuery does nothing until check.requiredSeq is applied. The query reaches the next
 // horizon, so that its result still suffices after the index has dropped a generation.
-func (s *Sequencer) addConflictQuery(check *logCheck, scope eventlog.Scope, baseSeq uint64, excluded lookup.SeqSet) {
-	if check.requiredSeq > s.head.Seq {
+func (x *logIndex) addConflictQuery(check *logCheck, scope eventlog.Scope, baseSeq uint64, excluded lookup.SeqSet) {
+	if check.requiredSeq > x.log.head.Seq {
 		return
 	}
-	l, untilSeq := &s.lookups, min(s.history.currentSeq, s.head.Seq)
+	l, untilSeq := &x.lookups, min(x.history.currentSeq, x.log.head.Seq)
 	l.checks, l.checkedSeq = append(l.checks, check), untilSeq
 	l.batch.Conflicts = append(l.batch.Conflicts, lookup.ConflictQuery{
 		Keys: scope, AfterSeq: max(baseSeq, check.checkedSeq), UntilSeq: max(untilSeq, check.requiredSeq), Excluded: excluded,
@@ -121,11 +121,11 @@ func (s *Sequencer) addConflictQuery(check *logCheck, scope eventlog.Scope, base
 }
 
 // canDropGeneration reports whether lookups can, or the current one will, replace the older generation of keys.
-func (s *Sequencer) canDropGeneration() bool {
-	if len(s.lookups.checks) > 0 {
-		return s.history.currentSeq <= s.lookups.checkedSeq
+func (x *logIndex) canDropGeneration() bool {
+	if len(x.lookups.checks) > 0 {
+		return x.history.currentSeq <= x.lookups.checkedSeq
 	}
-	return s.history.currentSeq <= s.head.Seq
+	return x.history.currentSeq <= x.log.head.Seq
 }
 
 // addOwnSeq records that the event seq is part of c, and forgets those up to baseSeq.

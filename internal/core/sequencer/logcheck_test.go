@@ -21,7 +21,7 @@ func TestExcludedEventHidesNoEarlierConflict(t *testing.T) {
 		store.runLine(t, "push client=b events=(b1:"+otherKey+")")
 		store.runLine(t, "push client=a base=1 events=(a1:job)")
 		store.runLine(t, "push client=a chain=2 events=(a0:none)")
-		store.sequencer.chains[store.getOrigin("a")].ownSeqs.Add(2)
+		store.sequencer.chains.byOrigin[store.getOrigin("a")].ownSeqs.Add(2)
 		require.Contains(t, store.runLine(t, "push client=a chain=2 index=1 events=(a2:job)"), expected)
 	}
 }
@@ -36,7 +36,7 @@ func TestExactDuplicateHasTheSameBytes(t *testing.T) {
 		for text, isExact := range map[string]bool{"a1=1": true, "a1=2": false} {
 			record, err := eventlog.DecodeRecord(parseEvent("a", text))
 			require.NoError(t, err)
-			require.Equal(t, isExact, store.sequencer.isExactDuplicate(&record))
+			require.Equal(t, isExact, store.sequencer.index.isExactDuplicate(&record))
 		}
 	}
 }

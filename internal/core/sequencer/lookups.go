@@ -57,19 +57,30 @@ type lookupState struct {
 	outcomeTable
 }
 
+// logIndex finds the duplicates and conflicts in the log, and holds the inputs that need a lookup for that.
+type logIndex struct {
+	config *Config
+	output *flushOutput
+	log    *proposalLog
+
+	history  writeHistory
+	lookups  lookupState
+	heldSize int
+}
+
 // holdInput reports whether the store has room for input.
-func (s *Sequencer) holdInput(input *heldInput) bool {
-	if s.heldSize > s.config.MaxSize {
-		s.config.Counters.RefusalCount++
+func (x *logIndex) holdInput(input *heldInput) bool {
+	if x.heldSize > x.config.MaxSize {
+		x.config.Counters.RefusalCount++
 		return false
 	}
-	l := &s.lookups
+	l := &x.lookups
 	if l.heldCounts == nil {
 		l.heldCounts = map[Origin]int{}
 	}
 	l.held = append(l.held, input)
 	l.heldCounts[input.getOrderKey()]++
-	s.heldSize += input.estimateSize()
+	x.heldSize += input.estimateSize()
 	return true
 }
 
@@ -77,54 +88,34 @@ func (h *heldInput) estimateSize() int {
 	return h.size + heldInputOverhead + heldKeyOverhead*len(h.keys)
 }
 
-func (s *Sequencer) releaseInput(input *heldInput) {
-	counts, key := s.lookups.heldCounts, input.getOrderKey()
+func (x *logIndex) releaseInput(input *heldInput) {
+	counts, key := x.lookups.heldCounts, input.getOrderKey()
 	if counts[key]--; counts[key] == 0 {
 		delete(counts, key)
 	}
-	s.heldSize -= input.estimateSize()
-}
-
-// holdMessage reports whether message must wait, or was refused because it cannot.
-func (s *Sequencer) holdMessage(from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) bool {
-	versions := message.GetPush().GetVersions()
-	needsLookup := func(version *wire.Version) bool { return s.needsLookup(eventlog.DecodeKey(version.GetRecord())) }
-	if s.lookups.heldCounts[from] == 0 && !slices.ContainsFunc(versions, needsLookup) {
-		return false
-	}
-	input := &heldInput{from: from, size: message.SizeVT(), clientID: clientID, roundTrip: roundTrip, message: message}
-	for _, version := range versions {
-		input.keys = append(input.keys, eventlog.DecodeKey(version.GetRecord()))
-	}
-	if !s.holdInput(input) {
-		s.Disconnect(from)
-		s.sendAfterConfirmation(from, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
-			Chain: max(message.GetPush().GetChain(), message.GetReplay().GetChain()), Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000,
-		}}})
-	}
-	return true
+	x.heldSize -= input.estimateSize()
 }
 
 // holdAppend reports whether pending must wait, or was refused because it cannot.
-func (s *Sequencer) holdAppend(pending *pendingAppend) bool {
+func (x *logIndex) holdAppend(pending *pendingAppend) bool {
 	input := heldInput{from: pending.from, size: pending.getSize(), append: pending}
-	needsLookup := func(record eventlog.Record) bool { return s.needsLookup(record.Key()) }
-	if s.lookups.heldCounts[input.getOrderKey()] == 0 && !slices.ContainsFunc(pending.records, needsLookup) && s.isAppendChecked(pending) {
+	needsLookup := func(record eventlog.Record) bool { return x.needsLookup(record.Key()) }
+	if x.lookups.heldCounts[input.getOrderKey()] == 0 && !slices.ContainsFunc(pending.records, needsLookup) && x.isAppendChecked(pending) {
 		return false
 	}
 	input.keys = make([]eventlog.EventKey, len(pending.records))
 	for index := range pending.records {
 		input.keys[index] = pending.records[index].Key()
 	}
-	if !s.holdInput(new(input)) {
-		s.reply(pending.from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
+	if !x.holdInput(new(input)) {
+		x.log.reply(pending.from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 	}
 	return true
 }
 
 // withdrawHeldInputs discards the inputs of matching origins.
-func (s *Sequencer) withdrawHeldInputs(isMatch func(Origin) bool) {
-	l := &s.lookups
+func (x *logIndex) withdrawHeldInputs(isMatch func(Origin) bool) {
+	l := &x.lookups
 	for _, covered := range l.held[:l.coveredCount] {
 		if isMatch(covered.from) {
 			l.coveredCount--
@@ -132,15 +123,15 @@ func (s *Sequencer) withdrawHeldInputs(isMatch func(Origin) bool) {
 	}
 	l.held = slices.DeleteFunc(l.held, func(input *heldInput) bool {
 		if isMatch(input.from) {
-			s.releaseInput(input)
+			x.releaseInput(input)
 		}
 		return isMatch(input.from)
 	})
 }
 
 // startLookup ends a Flush.
-func (s *Sequencer) startLookup() {
-	l := &s.lookups
+func (x *logIndex) startLookup() {
+	l := &x.lookups
 	unchecked := l.unchecked
 	if l.unchecked = nil; l.batch != nil || len(l.held)+len(unchecked) == 0 {
 		return
@@ -153,50 +144,28 @@ func (s *Sequencer) startLookup() {
 	l.batch.Events, l.queryIndexes = make([]lookup.EventQuery, 0, keyCount), make(map[eventlog.EventKey]int, keyCount)
 	for _, input := range l.held[:l.coveredCount] {
 		for _, key := range input.keys {
-			s.addEventQuery(key, input.message != nil)
+			x.addEventQuery(key, input.message != nil)
 		}
-		if pending := input.append; pending != nil && !s.isAppendChecked(pending) {
-			s.addConflictQuery(&pending.check, pending.scope, pending.request.BaseSeq, nil)
+		if pending := input.append; pending != nil && !x.isAppendChecked(pending) {
+			x.addConflictQuery(&pending.check, pending.scope, pending.request.BaseSeq, nil)
 		}
 	}
 	for _, c := range unchecked {
-		s.addChainQueries(c)
+		x.addChainQueries(c)
 	}
 	if l.coveredCount+len(l.checks) == 0 {
 		l.batch = nil
 	}
-	s.effects.Lookup = l.batch
+	x.output.effects.Lookup = l.batch
 }
 
-// CompleteLookup reports that the latest Effects.Lookup has its results, or has failed with err.
-func (s *Sequencer) CompleteLookup(err error) {
-	l := &s.lookups
+func (x *logIndex) completeLookup(err error) {
+	l := &x.lookups
 	l.isComplete, l.err = true, err
 	for index, check := range l.checks {
 		check.recordResult(&l.batch.Conflicts[index], err)
 	}
 	if err == nil {
-		s.recordCounterLimits()
-	}
-}
-
-// runHeldInputs runs the inputs whose lookup is complete, as far as the store can propose.
-func (s *Sequencer) runHeldInputs(now time.Time) {
-	l := &s.lookups
-	for l.isComplete && l.coveredCount > 0 && s.canPropose() {
-		input := l.held[0]
-		l.held[0], l.held, l.coveredCount = nil, l.held[1:], l.coveredCount-1
-		s.releaseInput(input)
-		switch pending := input.append; {
-		case pending == nil:
-			s.executeMessage(now, input.from, input.clientID, input.roundTrip, input.message)
-		case l.err != nil || s.isAppendChecked(pending):
-			s.executeAppend(now, pending)
-		default:
-			s.holdAppend(pending)
-		}
-	}
-	if l.isComplete && l.coveredCount == 0 {
-		*l = lookupState{held: l.held, heldCounts: l.heldCounts}
+		x.recordCounterLimits()
 	}
 }

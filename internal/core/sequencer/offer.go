@@ -13,14 +13,6 @@ type offer struct {
 	sendTime time.Time
 }
 
-func (s *Sequencer) requestOffer(c *chain) {
-	c.needsOffer = true
-	if !c.isActive {
-		c.isActive = true
-		s.active = append(s.active, c)
-	}
-}
-
 // findInvalidOffset returns the offset of the first queued item that needs a
 // replay, or queuedCount.
 func (c *chain) findInvalidOffset() int {
@@ -38,11 +30,11 @@ func (c *chain) isLatestOfferIncomplete() bool {
 	return offset < c.queuedCount && c.firstIndex+uint64(offset) < c.offers[len(c.offers)-1].message.GetFirstIndex()
 }
 
-func (s *Sequencer) sendOffers(now time.Time) {
-	s.active = slices.DeleteFunc(s.active, func(c *chain) bool {
+func (s *scheduler) sendOffers(now time.Time) {
+	s.queue.active = slices.DeleteFunc(s.queue.active, func(c *chain) bool {
 		if c.needsOffer && (len(c.offers) < s.config.MaxOfferCount || c.isLatestOfferIncomplete()) {
 			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); len(c.offers) > 0 && now.Before(sendTime) {
-				s.setDeadline(sendTime)
+				s.output.setDeadline(sendTime)
 			} else {
 				s.sendOffer(now, c)
 			}
@@ -54,23 +46,23 @@ func (s *Sequencer) sendOffers(now time.Time) {
 
 // sendOffer asks for a replay. For a deferred chain it is a probe: it measures
 // the link and updates the versions while a late answer delays nobody.
-func (s *Sequencer) sendOffer(now time.Time, c *chain) {
+func (s *scheduler) sendOffer(now time.Time, c *chain) {
 	c.needsOffer = false
 	offset := c.findInvalidOffset()
 	if offset == c.queuedCount && !c.isDeferred {
 		return
 	}
 	if c.isDeferred {
-		s.stageItems(c)
+		s.queue.stageItems(c)
 	}
-	s.addOffer(now, c, &wire.Offer{Term: s.term, FirstIndex: c.firstIndex + uint64(offset), MinSeq: s.reorderedSeq, MinRevision: s.revision})
+	s.addOffer(now, c, &wire.Offer{Term: s.log.term, FirstIndex: c.firstIndex + uint64(offset), MinSeq: s.log.reorderedSeq, MinRevision: s.queue.revision})
 }
 
-func (s *Sequencer) addOffer(now time.Time, c *chain, message *wire.Offer) {
+func (s *scheduler) addOffer(now time.Time, c *chain, message *wire.Offer) {
 	c.lastOfferNumber++
 	c.lastOfferTime = now
 	message.Chain, message.Number = c.number, c.lastOfferNumber
 	c.offers = append(c.offers, offer{message: message, sendTime: now})
 	s.config.Counters.OfferCount++
-	s.effects.Messages = append(s.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})
+	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})
 }

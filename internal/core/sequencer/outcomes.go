@@ -23,51 +23,51 @@ type outcomeTable struct {
 }
 
 // needsLookup is false for the next counter of a source that has pushed before.
-func (s *Sequencer) needsLookup(key eventlog.EventKey) bool {
+func (x *logIndex) needsLookup(key eventlog.EventKey) bool {
 	source, counter, hasCounter := lookup.ParseEventKey(key)
-	known := s.history.sources[source]
+	known := x.history.sources[source]
 	return !hasCounter || known == nil || !known.isKnown || counter < known.limit
 }
 
-func (s *Sequencer) addEventQuery(key eventlog.EventKey, needsRecordHash bool) {
-	l := &s.lookups
+func (x *logIndex) addEventQuery(key eventlog.EventKey, needsRecordHash bool) {
+	l := &x.lookups
 	if index, isRepeated := l.queryIndexes[key]; isRepeated {
 		l.batch.Events[index].NeedsRecordHash = true
 		return
 	}
 	l.queryIndexes[key] = len(l.batch.Events)
 	l.batch.Events = append(l.batch.Events, lookup.EventQuery{Key: key, NeedsRecordHash: needsRecordHash})
-	if source, _, hasCounter := lookup.ParseEventKey(key); hasCounter && s.history.sources[source] == nil {
-		account := &s.config.Counters.keys
-		account.addSource(&s.history.keyIndex, source)
-		account.enforceLimit(s.config.MaxKeyIndexSize)
+	if source, _, hasCounter := lookup.ParseEventKey(key); hasCounter && x.history.sources[source] == nil {
+		account := &x.config.Counters.keys
+		account.addSource(&x.history.keyIndex, source)
+		account.enforceLimit(x.config.MaxKeyIndexSize)
 	}
 }
 
-func (s *Sequencer) recordCounterLimits() {
-	for index := range s.lookups.batch.Events {
-		query := &s.lookups.batch.Events[index]
+func (x *logIndex) recordCounterLimits() {
+	for index := range x.lookups.batch.Events {
+		query := &x.lookups.batch.Events[index]
 		source, _, hasCounter := lookup.ParseEventKey(query.Key)
-		if known := s.history.sources[source]; hasCounter && known != nil {
+		if known := x.history.sources[source]; hasCounter && known != nil {
 			known.limit, known.isKnown = max(known.limit, query.CounterLimit), true
 		}
 	}
 }
 
 // confirmOutcome moves the outcome of key from the proposed to the applied state. record is nil for an import.
-func (s *Sequencer) confirmOutcome(key eventlog.EventKey, record []byte) {
+func (x *logIndex) confirmOutcome(key eventlog.EventKey, record []byte) {
 	source, counter, hasCounter := lookup.ParseEventKey(key)
-	if known := s.history.sources[source]; hasCounter && known != nil {
+	if known := x.history.sources[source]; hasCounter && known != nil {
 		known.limit = max(known.limit, counter+1)
 	}
-	l := &s.lookups
+	l := &x.lookups
 	if _, isQueried := l.queryIndexes[key]; isQueried && !planted.IsActive(planted.TrustStaleLookup) {
 		if l.confirmed == nil {
 			l.confirmed = map[eventlog.EventKey]*lookup.EventQuery{}
 		}
-		l.confirmed[key] = &lookup.EventQuery{IsFound: true, Outcome: s.proposed[key], RecordHash: xxh3.Hash128(record)}
+		l.confirmed[key] = &lookup.EventQuery{IsFound: true, Outcome: x.log.proposed[key], RecordHash: xxh3.Hash128(record)}
 	}
-	delete(s.proposed, key)
+	delete(x.log.proposed, key)
 }
 
 // findResult returns nil for an event that needed no lookup.
@@ -83,26 +83,26 @@ func (l *lookupState) findResult(key eventlog.EventKey) *lookup.EventQuery {
 }
 
 // findOutcome is valid only for the events of the push or the append that is being executed.
-func (s *Sequencer) findOutcome(key eventlog.EventKey) (_ eventlog.Outcome, isFound bool, _ error) {
-	if outcome, isProposed := s.proposed[key]; isProposed {
+func (x *logIndex) findOutcome(key eventlog.EventKey) (_ eventlog.Outcome, isFound bool, _ error) {
+	if outcome, isProposed := x.log.proposed[key]; isProposed {
 		return outcome, true, nil
 	}
-	result := s.lookups.findResult(key)
-	if result == nil || planted.IsActive(planted.NoDeduplicationAfterFailover) && s.term > 2 {
+	result := x.lookups.findResult(key)
+	if result == nil || planted.IsActive(planted.NoDeduplicationAfterFailover) && x.log.term > 2 {
 		return eventlog.Outcome{}, false, nil
 	}
-	return result.Outcome, result.IsFound, s.lookups.err
+	return result.Outcome, result.IsFound, x.lookups.err
 }
 
 // isExactDuplicate reports whether the log has the bytes of record. It is valid where findOutcome is.
-func (s *Sequencer) isExactDuplicate(record *eventlog.Record) bool {
+func (x *logIndex) isExactDuplicate(record *eventlog.Record) bool {
 	key := record.Key()
-	outcome, isProposed := s.proposed[key]
+	outcome, isProposed := x.log.proposed[key]
 	if !isProposed {
-		result := s.lookups.findResult(key)
+		result := x.lookups.findResult(key)
 		return result != nil && !result.Outcome.IsDropped() && result.RecordHash == xxh3.Hash128(record.Bytes)
 	}
-	for _, proposal := range s.batches {
+	for _, proposal := range x.log.batches {
 		if block := &proposal.commit.Block; outcome.Seq > block.Start.Seq && outcome.Seq <= block.End.Seq && len(proposal.items) > 0 {
 			// Tombstones have no seq, so they move the event to a later index.
 			for _, proposed := range proposal.items[outcome.Seq-block.Start.Seq-1:] {

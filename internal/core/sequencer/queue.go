@@ -1,16 +1,40 @@
 package sequencer
 
 import (
+	"slices"
+
 	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/tentative"
 )
+
+// rebaseQueue holds the published order of the items, and which of them need a replay.
+type rebaseQueue struct {
+	config *Config
+	log    *proposalLog
+	index  *logIndex
+
+	items            []*item // in published order, until confirmed
+	revision         uint64
+	changes          tentative.ChangeList // since the last Flush
+	entryCount, size int                  // of the unproposed items
+	window           window
+	staged           stagingArea
+	released         []*item  // see releaseItems
+	waiting          []*chain // chains with items beyond the window, oldest first
+	active           []*chain // chains that need or await a replay
+
+	isDirty            bool // an item may have become ready
+	hasInvalidatedItem bool // see item.wasInvalidated
+	needsSearch        bool // the queue has changed since the last search for blocking chains
+}
 
 // findQueueConflicts compares scope with the unproposed items outside chain own.
 // isBlocked reports that an event with scope may not pass them, and isDependent
 // that it depends on one.
-func (s *Sequencer) findQueueConflicts(scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
-	for index := len(s.queue) - 1; index >= 0; index-- {
-		queued := s.queue[index]
+func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
+	for index := len(q.items) - 1; index >= 0; index-- {
+		queued := q.items[index]
 		switch {
 		case queued.isProposed || (own != nil && queued.chain == own):
 		case queued.turn != nil && !queued.turn.scopes.blocks(scope):
@@ -26,120 +50,115 @@ func (s *Sequencer) findQueueConflicts(scope eventlog.Scope, own *chain) (isBloc
 }
 
 // enqueueItem publishes the first waiting item of c at the end of the queue.
-func (s *Sequencer) enqueueItem(c *chain) *item {
+func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	added := c.items[c.queuedCount]
-	if added.isValid = s.isCurrentInLog(added); added.isValid && !added.scope.IsEmpty() {
-		_, isDependent := s.findQueueConflicts(added.scope, c)
+	if added.isValid = q.index.isCurrentInLog(added); added.isValid && !added.scope.IsEmpty() {
+		_, isDependent := q.findQueueConflicts(added.scope, c)
 		added.isValid = !isDependent
 	}
-	added.ref = s.incrementRevision()
-	added.minRevision, added.minSeq = added.ref, s.reorderedSeq
-	s.publishEnqueue(added)
-	s.queue = append(s.queue, added)
+	added.ref = q.incrementRevision()
+	added.minRevision, added.minSeq = added.ref, q.log.reorderedSeq
+	q.publishEnqueue(added)
+	q.items = append(q.items, added)
 	c.queuedCount++
 	c.queuedSize += len(added.record.Bytes)
-	s.queuedSize += len(added.record.Bytes)
+	q.size += len(added.record.Bytes)
 	if !added.isValid {
-		s.requestOffer(c)
+		q.requestOffer(c)
 	}
 	return added
 }
 
 // releaseWindow returns the share of the window that queued holds.
-func (s *Sequencer) releaseWindow(queued *item) {
+func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
 	queued.chain.queuedSize -= len(queued.record.Bytes)
-	s.queuedSize -= len(queued.record.Bytes)
+	q.size -= len(queued.record.Bytes)
 	if queued.endsEntry {
 		queued.endsEntry = false
-		s.entryCount--
+		q.entryCount--
 	}
 }
 
 // dequeueItems moves the queued items of c, from offset on, back beyond the window.
-func (s *Sequencer) dequeueItems(c *chain, offset int) {
-	s.releaseItems(c, offset)
-	s.removeReleasedItems()
+func (q *rebaseQueue) dequeueItems(c *chain, offset int) {
+	q.releaseItems(c, offset)
+	q.removeReleasedItems()
 }
 
 // releaseItems is the part of dequeueItems that does not visit the whole queue, so
 // that one call of removeReleasedItems can follow it for many chains.
-func (s *Sequencer) releaseItems(c *chain, offset int) {
+func (q *rebaseQueue) releaseItems(c *chain, offset int) {
 	for _, queued := range c.items[offset:c.queuedCount] {
-		s.publishDequeue(queued)
-		s.releaseWindow(queued)
+		q.publishDequeue(queued)
+		q.releaseWindow(queued)
 		queued.isRemoved = true
-		s.released = append(s.released, queued)
+		q.released = append(q.released, queued)
 	}
 }
 
-func (s *Sequencer) removeReleasedItems() {
-	if len(s.released) == 0 {
+func (q *rebaseQueue) removeReleasedItems() {
+	if len(q.released) == 0 {
 		return
 	}
-	s.incrementRevision()
-	if !planted.IsActive(planted.KeepReplaysAfterDemotion) || s.released[0].demotionCount == 0 {
-		s.invalidateDependents(nil, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
+	q.incrementRevision()
+	if !planted.IsActive(planted.KeepReplaysAfterDemotion) || q.released[0].demotionCount == 0 {
+		q.invalidateDependents(nil, func(queued *item) bool { return queued.isRemoved && !queued.record.IsTombstone() })
 	}
-	s.compactQueue()
-	for _, queued := range s.released {
+	q.compactQueue()
+	for _, queued := range q.released {
 		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved, queued.wasInvalidated = 0, 0, false, false, false
 	}
-	s.released, s.isQueueDirty = nil, true
+	q.released, q.isDirty = nil, true
 }
 
 // invalidateDependents requires a new replay for every item outside chain author
 // that depends on a changed item ahead of it.
-func (s *Sequencer) invalidateDependents(author *chain, isChanged func(*item) bool) {
+func (q *rebaseQueue) invalidateDependents(author *chain, isChanged func(*item) bool) {
 	var changed scopeSet
-	for _, queued := range s.queue {
+	for _, queued := range q.items {
 		if isChanged(queued) {
 			changed.add(queued.scope)
 		} else if queued.chain != author && changed.isDependencyOf(queued.scope) {
-			s.invalidateItem(queued)
+			q.invalidateItem(queued)
 		}
 	}
 }
 
-func (s *Sequencer) invalidateItem(queued *item) {
+func (q *rebaseQueue) invalidateItem(queued *item) {
 	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
-		queued.isValid, queued.minRevision, queued.minSeq = false, s.revision, s.reorderedSeq
-		queued.wasInvalidated, s.hasInvalidatedItem, s.needsSearch = true, true, true
-		s.requestOffer(queued.chain)
+		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.log.reorderedSeq
+		queued.wasInvalidated, q.hasInvalidatedItem, q.needsSearch = true, true, true
+		q.requestOffer(queued.chain)
 	}
 }
 
-// proposeReadyItems proposes each valid item that nothing ahead of it blocks.
-func (s *Sequencer) proposeReadyItems() {
-	if !s.isQueueDirty {
-		return
+func (q *rebaseQueue) markWaiting(c *chain) {
+	if !c.isWaiting {
+		c.isWaiting = true
+		q.waiting = append(q.waiting, c)
 	}
-	s.isQueueDirty = false
-	var remaining, passed scopeSet
-	for _, queued := range s.queue {
-		// With one key, an item cannot depend on both sides of a change of order.
-		if passed.isDependencyOf(queued.scope) && len(queued.scope) != 1 {
-			s.invalidateItem(queued)
-		}
-		switch {
-		case queued.isProposed:
-			// It passed the remaining items in an earlier call, and blocks nothing.
-		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope):
-			if remaining.add(queued.scope); remaining.hasWholeStore && !passed.hasAny {
-				return
-			}
-		case !s.canProposeNext(queued.chain):
-			remaining.add(nil)
-			s.isQueueDirty = true
-		default:
-			if s.proposeFirstGroup(queued.chain); endsChain(queued) {
-				queued.chain.isEnded = true
-				defer s.restartAfterRefusal(queued) // It changes s.queue.
-			}
-			if remaining.hasAny && !queued.record.IsTombstone() {
-				s.reorderedSeq = s.proposedHead.Seq
-				passed.add(queued.scope)
-			}
-		}
+}
+
+func (q *rebaseQueue) requestOffer(c *chain) {
+	c.needsOffer = true
+	if !c.isActive {
+		c.isActive = true
+		q.active = append(q.active, c)
 	}
+}
+
+func (q *rebaseQueue) compactQueue() {
+	q.items = slices.DeleteFunc(q.items, func(queued *item) bool { return queued.isRemoved })
+}
+
+func (q *rebaseQueue) incrementRevision() uint64 {
+	counters := q.config.Counters
+	if q.revision == 0 {
+		q.revision = counters.highestRevision
+	}
+	q.revision++
+	q.needsSearch = true
+	counters.highestRevision = max(counters.highestRevision, q.revision)
+	return q.revision
 }

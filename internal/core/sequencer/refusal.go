@@ -31,10 +31,10 @@ func (l *dropList) addDuplicate(retried *item, outcome eventlog.Outcome) {
 	l.addTombstone(retried.record.ID, refusal)
 }
 
-func (s *Sequencer) reportDropped(to Origin, drops dropList) {
+func (t *chainTable) reportDropped(to Origin, drops dropList) {
 	for _, dropped := range drops {
-		dropped.Seq = s.proposedHead.Seq
-		s.sendAfterConfirmation(to, &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: dropped}})
+		dropped.Seq = t.log.proposedHead.Seq
+		t.log.sendAfterConfirmation(to, &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: dropped}})
 	}
 }
 
@@ -44,6 +44,6 @@ func endsChain(proposed *item) bool {
 	return proposed.refusal != "" && !proposed.chain.isAppend && !planted.IsActive(planted.ContinueAfterRefusal)
 }
 
-func (s *Sequencer) restartAfterRefusal(refused *item) {
-	s.restartChain(refused.chain, &wire.Restart{Code: wire.CodeEventRefused, Message: refused.refusal})
+func (t *chainTable) restartAfterRefusal(refused *item) {
+	t.restartChain(refused.chain, &wire.Restart{Code: wire.CodeEventRefused, Message: refused.refusal})
 }

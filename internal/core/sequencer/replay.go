@@ -14,48 +14,48 @@ type replacement struct {
 	*version
 }
 
-func (s *Sequencer) receiveReplay(now time.Time, from Origin, replay *wire.Replay) {
-	c := s.chains[from]
+func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Replay) {
+	c := t.byOrigin[from]
 	if c == nil || c.isEnded || c.number != replay.GetChain() {
 		return
 	}
 	c.activeTime = now
 	offerIndex := slices.IndexFunc(c.offers, func(sent offer) bool { return sent.message.GetNumber() == replay.GetOfferNumber() })
 	if offerIndex < 0 || replay.GetTerm() != c.offers[offerIndex].message.GetTerm() {
-		s.breakChain(c, "offer %d of term %d is not outstanding", replay.GetOfferNumber(), replay.GetTerm())
+		t.breakChain(c, "offer %d of term %d is not outstanding", replay.GetOfferNumber(), replay.GetTerm())
 		return
 	}
 	answered := c.offers[offerIndex]
 	if replay.GetRevision() < answered.message.GetMinRevision() || replay.GetBaseSeq() < answered.message.GetMinSeq() ||
-		replay.GetBaseSeq() > s.head.Seq || (s.revision > 0 && replay.GetRevision() > s.revision) {
-		s.breakChain(c, "replay at seq %d and revision %d does not match offer %d", replay.GetBaseSeq(), replay.GetRevision(), replay.GetOfferNumber())
+		replay.GetBaseSeq() > t.log.head.Seq || (t.queue.revision > 0 && replay.GetRevision() > t.queue.revision) {
+		t.breakChain(c, "replay at seq %d and revision %d does not match offer %d", replay.GetBaseSeq(), replay.GetRevision(), replay.GetOfferNumber())
 		return
 	}
 	firstIndex := max(answered.message.GetFirstIndex(), c.firstIndex)
-	replacements, isValid := s.decodeReplacements(c, firstIndex, replay.GetVersions())
+	replacements, isValid := t.decodeReplacements(c, firstIndex, replay.GetVersions())
 	if !isValid {
 		return
 	}
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
 	c.isEvicted, c.isContended = false, false
-	if s.recordLag(c, replay.GetIsLagging(), replay.GetBaseSeq()); replay.GetTerm() == 0 {
-		s.applyLogReplay(c, replay.GetBaseSeq(), replacements)
+	if t.recordLag(c, replay.GetIsLagging(), replay.GetBaseSeq()); replay.GetTerm() == 0 {
+		t.applyLogReplay(c, replay.GetBaseSeq(), replacements)
 		return
 	}
-	c.link.addSample(now, now.Sub(answered.sendTime), s.thresholds.isDelayCommon())
-	s.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
-	s.isQueueDirty = true
+	c.link.addSample(now, now.Sub(answered.sendTime), t.links.thresholds.isDelayCommon())
+	t.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
+	t.queue.isDirty = true
 	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {
-		s.requestOffer(c)
+		t.queue.requestOffer(c)
 	}
 }
 
 // decodeReplacements breaks c unless messages replace its unproposed items from
 // minIndex on, in order, by whole atomic groups and within the size limit.
-func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, messages []*wire.Version) ([]replacement, bool) {
+func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*wire.Version) ([]replacement, bool) {
 	versions, err := decodeVersions(messages)
 	if err != nil {
-		s.breakChain(c, "decode replay: %v", err)
+		t.breakChain(c, "decode replay: %v", err)
 		return nil, false
 	}
 	replacements, growth, isGroupStart := make([]replacement, len(versions)), 0, true
@@ -64,7 +64,7 @@ func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, messages []*wi
 		offset := int(next.index - c.firstIndex)
 		if next.index < minIndex || next.index >= c.getNextIndex() || next.record.Key() != c.items[offset].record.Key() ||
 			next.hasSuccessor != c.items[offset].hasSuccessor || isGroupStart != c.isGroupStart(offset) {
-			s.breakChain(c, "replay cannot replace chain index %d", next.index)
+			t.breakChain(c, "replay cannot replace chain index %d", next.index)
 			return nil, false
 		}
 		replacements[index] = replacement{offset, next}
@@ -72,8 +72,8 @@ func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, messages []*wi
 		minIndex, isGroupStart = next.index+1, !next.hasSuccessor
 	}
 	// Growth within the window is bounded too, because it is published at once.
-	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && s.queuedSize+growth > 2*s.config.WindowSize+wire.MaxChainSize) {
-		s.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
+	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && t.queue.size+growth > 2*t.config.WindowSize+wire.MaxChainSize) {
+		t.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
 		return nil, false
 	}
 	return replacements, true
@@ -81,14 +81,14 @@ func (s *Sequencer) decodeReplacements(c *chain, minIndex uint64, messages []*wi
 
 // applyReplay installs the versions of a replay that covered the items of c from
 // offset firstOffset, and validates those for which it saw the current state.
-func (s *Sequencer) applyReplay(c *chain, firstOffset int, replay *wire.Replay, replacements []replacement) {
-	previousRevision := s.revision
+func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay, replacements []replacement) {
+	previousRevision := t.queue.revision
 	var changed scopeSet
 	for offset := firstOffset; offset < len(c.items); offset++ {
 		replayed := c.items[offset]
 		isAffected := changed.isDependencyOf(replayed.scope)
 		if len(replacements) > 0 && replacements[0].offset == offset {
-			s.replaceItem(replayed, replacements[0])
+			t.replaceItem(replayed, replacements[0])
 			replacements, isAffected = replacements[1:], true
 			changed.add(replayed.scope)
 		}
@@ -100,21 +100,21 @@ func (s *Sequencer) applyReplay(c *chain, firstOffset int, replay *wire.Replay, 
 			wasValid := replayed.isValid
 			replayed.isValid = isCurrent || replayed.scope.IsEmpty() || (wasValid && !isAffected)
 			if !replayed.isValid && (wasValid || replayed.minRevision > previousRevision) {
-				s.requestOffer(c)
+				t.queue.requestOffer(c)
 			}
 		}
 	}
-	if s.revision != previousRevision {
-		s.invalidateDependents(c, func(queued *item) bool { return queued.ref > previousRevision })
+	if t.queue.revision != previousRevision {
+		t.queue.invalidateDependents(c, func(queued *item) bool { return queued.ref > previousRevision })
 	}
 }
 
-func (s *Sequencer) replaceItem(replaced *item, version replacement) {
-	s.config.Counters.ReplacementCount++
-	s.unstageItem(replaced)
+func (t *chainTable) replaceItem(replaced *item, version replacement) {
+	t.config.Counters.ReplacementCount++
+	t.queue.unstageItem(replaced)
 	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
 	c.size += growth
-	s.unproposedSize += growth
+	t.unproposedSize += growth
 	replaced.record, replaced.refusal = version.record, version.refusal
 	isWidened := !replaced.scope.Covers(version.scope)
 	if isWidened {
@@ -127,14 +127,14 @@ func (s *Sequencer) replaceItem(replaced *item, version replacement) {
 	if replaced.ref == 0 {
 		return
 	}
-	s.window.recordReplacement(replaced)
+	t.queue.window.recordReplacement(replaced)
 	c.queuedSize += growth
-	s.queuedSize += growth
-	ref := s.incrementRevision()
-	s.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
+	t.queue.size += growth
+	ref := t.queue.incrementRevision()
+	t.queue.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
 	replaced.ref = ref
 	if isWidened {
 		// Events in the added scope may have changed or passed it without notice.
-		replaced.minRevision, replaced.minSeq = ref, s.reorderedSeq
+		replaced.minRevision, replaced.minSeq = ref, t.log.reorderedSeq
 	}
 }

@@ -138,7 +138,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "answer-probes":
 		// It ends with the answer that admits the chain.
 		start := s.now
-		for c := s.sequencer.chains[s.getOrigin(name)]; c.queuedCount == 0 && s.now.Sub(start) < 10*time.Minute; s.flush(t, true) {
+		for c := s.sequencer.chains.byOrigin[s.getOrigin(name)]; c.queuedCount == 0 && s.now.Sub(start) < 10*time.Minute; s.flush(t, true) {
 			s.sleep(t, command)
 			s.output.Reset()
 			replay(s.queue.Revision)
@@ -151,7 +151,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		}
 		s.sequencer.Append(s.now, s.getOrigin(name), request)
 	case "import":
-		block := eventlog.NewBlock(s.sequencer.proposedHead, records, len(events)).Compress()
+		block := eventlog.NewBlock(s.sequencer.log.proposedHead, records, len(events)).Compress()
 		s.sequencer.Append(s.now, s.getOrigin(name), AppendRequest{Import: &block})
 	case "disconnect":
 		s.sequencer.Disconnect(s.getOrigin(name))
@@ -167,14 +167,14 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		command.MaybeScanArgs(t, "max-demotions", &s.config.MaxDemotionCount)
 		command.MaybeScanArgs(t, "slow-wait", &s.config.SlowWait)
 		command.MaybeScanArgs(t, "max-offers", &s.config.MaxOfferCount)
-		s.startTerm(s.sequencer.term)
+		s.startTerm(s.sequencer.log.term)
 	case "add-fast-links":
 		// They hold the median, so the threshold stays at SlowRoundTrip.
 		for index := range 16 {
-			s.sequencer.links.getLink(s.now.Add(time.Hour), fmt.Sprint("fast", index)).setInitialRoundTrip(time.Millisecond)
+			s.sequencer.links.byClient.getLink(s.now.Add(time.Hour), fmt.Sprint("fast", index)).setInitialRoundTrip(time.Millisecond)
 		}
 	case "fail-over":
-		s.startTerm(s.sequencer.term + 1)
+		s.startTerm(s.sequencer.log.term + 1)
 	case "stall-disk", "resume-disk":
 		s.isDiskStalled = command.Cmd == "stall-disk"
 	case "fail-lookup":

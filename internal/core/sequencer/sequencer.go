@@ -15,11 +15,9 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -31,65 +29,40 @@ const idleTimeout = 30 * time.Second
 // Sequencer orders one store during one Raft term.
 type Sequencer struct {
 	config Config
-	term   uint64
 
-	head         eventlog.Cursor // confirmed
-	proposedHead eventlog.Cursor
-	// reorderedSeq is the last proposed event whose position the published queue
-	// does not show, so that a replay must see it confirmed.
-	reorderedSeq uint64
-	history      writeHistory
-	batches      []*batch // proposed, oldest first
-	proposed     map[eventlog.EventKey]eventlog.Outcome
-	proposedSize int
+	// Each component uses only those above it.
+	output    flushOutput
+	log       proposalLog
+	index     logIndex
+	queue     rebaseQueue
+	links     linkMonitor
+	chains    chainTable
+	scheduler scheduler
+	turns     turnTable
+	appends   appender
 
-	chains         map[Origin]*chain
-	lastChainID    uint64
-	unproposed     map[eventlog.EventKey]*item
-	unproposedSize int
-	unacknowledged []*chain
-	links          linkTable
-
-	queue        []*item // in published order, until confirmed
-	revision     uint64
-	entryCount   int // of the unproposed items in queue
-	queuedSize   int
-	window       window
-	staged       stagingArea
-	released     []*item  // see releaseItems
-	isQueueDirty bool     // an item may have become ready
-	waiting      []*chain // chains with items beyond the window, oldest first
-	active       []*chain // chains that need or await a replay
-	turns        turnTable
-	deferred     []*pendingAppend // they wait for the confirmation of earlier proposals
-
-	lookups  lookupState
-	heldSize int
-
-	thresholds          thresholds
-	sweepTime, deadline time.Time
-
-	hasInvalidatedItem bool // see item.wasInvalidated
-	// needsSearch reports a change to the queue since the last search for blocking chains.
-	needsSearch bool
-	searchTime  time.Time
-
-	changes    tentative.ChangeList
+	sweepTime  time.Time
 	needsReset bool
-	effects    Effects
 }
 
 // New returns the Sequencer of a store whose applied log ends at head.
 func New(config Config, term uint64, head eventlog.Cursor) *Sequencer {
-	return &Sequencer{
-		config: config, term: term, head: head, proposedHead: head,
-		window:     window{entryLimit: config.WindowEntryCount},
-		history:    newWriteHistory(head.Seq),
-		proposed:   map[eventlog.EventKey]eventlog.Outcome{},
-		chains:     map[Origin]*chain{},
-		unproposed: map[eventlog.EventKey]*item{},
-		links:      linkTable{},
+	s := &Sequencer{config: config}
+	s.log = proposalLog{
+		config: &s.config, output: &s.output,
+		term: term, head: head, proposedHead: head, proposed: map[eventlog.EventKey]eventlog.Outcome{},
 	}
+	s.index = logIndex{config: &s.config, output: &s.output, log: &s.log, history: newWriteHistory(head.Seq)}
+	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, window: window{entryLimit: config.WindowEntryCount}}
+	s.links = linkMonitor{config: &s.config, queue: &s.queue, byClient: linkTable{}}
+	s.chains = chainTable{
+		config: &s.config, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links,
+		byOrigin: map[Origin]*chain{}, unproposed: map[eventlog.EventKey]*item{},
+	}
+	s.scheduler = scheduler{config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links, chains: &s.chains}
+	s.turns = turnTable{config: &s.config, output: &s.output, log: &s.log, queue: &s.queue}
+	s.appends = appender{config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links, chains: &s.chains, turns: &s.turns}
+	return s
 }
 
 // Receive handles a Push or Replay that passed wire.ValidateMessage. roundTrip is
@@ -101,167 +74,195 @@ func (s *Sequencer) Receive(now time.Time, from Origin, clientID string, roundTr
 }
 
 func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
-	link := s.links.getLink(now, clientID)
+	link := s.links.byClient.getLink(now, clientID)
 	link.setInitialRoundTrip(roundTrip)
 	if push := message.GetPush(); push != nil {
-		s.receivePush(now, from, link, push)
+		s.chains.receivePush(now, from, link, push)
 	} else if replay := message.GetReplay(); replay != nil {
-		s.receiveReplay(now, from, replay)
+		s.chains.receiveReplay(now, from, replay)
 	}
 }
 
 // Disconnect releases the state of a closed connection or a withdrawn append.
 func (s *Sequencer) Disconnect(from Origin) {
-	if c := s.chains[from]; c != nil {
-		s.endChain(c)
-		delete(s.chains, from)
+	if c := s.chains.byOrigin[from]; c != nil {
+		s.chains.endChain(c)
+		delete(s.chains.byOrigin, from)
 	}
-	s.withdrawAppends(func(origin Origin) bool { return origin == from })
+	s.appends.withdrawAppends(func(origin Origin) bool { return origin == from })
 }
 
 // DisconnectNode releases the state of every connection and append of a node.
 func (s *Sequencer) DisconnectNode(nodeID uint64) {
-	s.removeChains(func(c *chain) bool { return c.origin.NodeID == nodeID })
-	s.withdrawAppends(func(origin Origin) bool { return origin.NodeID == nodeID })
-}
-
-func (s *Sequencer) removeChains(isMatch func(*chain) bool) {
-	matches := slices.DeleteFunc(slices.Collect(maps.Values(s.chains)), func(c *chain) bool { return !isMatch(c) })
-	slices.SortFunc(matches, func(a, b *chain) int { return int(a.id) - int(b.id) })
-	for _, c := range matches {
-		s.endChain(c)
-		delete(s.chains, c.origin)
-	}
+	s.chains.removeChains(func(c *chain) bool { return c.origin.NodeID == nodeID })
+	s.appends.withdrawAppends(func(origin Origin) bool { return origin.NodeID == nodeID })
 }
 
 // Flush advances the queue and returns everything that resulted since the last call.
 func (s *Sequencer) Flush(now time.Time) Effects {
-	s.deadline = time.Time{}
+	s.output.deadline = time.Time{}
 	s.sweepIdleState(now)
-	s.retryDeferredAppends(now)
+	s.appends.retryDeferredAppends(now)
 	s.runHeldInputs(now)
-	s.expireTurns(now)
-	s.evictOverdueChains(now)
-	s.demoteSlowChains(now)
-	s.shrinkWindow()
-	s.proposeReadyItems()
-	s.admitWaitingChains(now)
-	s.advanceTurns(now)
-	s.sendOffers(now)
-	s.scheduleEvictions(now)
-	s.sendAcknowledgements()
-	s.closeBatch()
-	s.startLookup()
+	s.turns.expireTurns(now)
+	s.scheduler.evictOverdueChains(now)
+	s.scheduler.demoteSlowChains(now)
+	s.queue.shrinkWindow()
+	s.chains.proposeReadyItems()
+	s.scheduler.admitWaitingChains(now)
+	s.turns.advanceTurns(now)
+	s.scheduler.sendOffers(now)
+	s.scheduler.scheduleEvictions(now)
+	s.chains.sendAcknowledgements()
+	s.log.closeBatch()
+	s.index.startLookup()
 
-	effects := s.effects
-	s.effects = Effects{}
-	if changes := s.changes.Take(); s.needsReset {
+	effects := s.output.effects
+	s.output.effects = Effects{}
+	if changes := s.queue.changes.Take(); s.needsReset {
 		effects.Update, s.needsReset = s.Snapshot(), false
 	} else if len(changes) > 0 {
-		effects.Update = &wire.Update{Changes: changes, HeadSeq: s.head.Seq, HeadHash: s.head.Hash, Revision: s.revision}
+		effects.Update = &wire.Update{Changes: changes, HeadSeq: s.log.head.Seq, HeadHash: s.log.head.Hash, Revision: s.queue.revision}
 	}
 	return effects
 }
 
 // Deadline returns when Flush must be called without further input, or the zero time.
-func (s *Sequencer) Deadline() time.Time { return s.deadline }
-
-func (s *Sequencer) setDeadline(at time.Time) { s.deadline = deadline.Earliest(s.deadline, at) }
+func (s *Sequencer) Deadline() time.Time { return s.output.deadline }
 
 // Snapshot returns the reset for a new subscriber. No input may come between the
 // last Flush and this call.
 func (s *Sequencer) Snapshot() *wire.Update {
 	var changes tentative.ChangeList
-	for _, queued := range s.queue {
+	for _, queued := range s.queue.items {
 		if queued.turn == nil {
 			changes.AddEnqueue(queued.ref, queued.record.Bytes)
 		}
 	}
-	s.staged.addSnapshot(&changes)
-	return &wire.Update{ResetTerm: s.term, Changes: changes.Take(), HeadSeq: s.head.Seq, HeadHash: s.head.Hash, Revision: s.revision}
+	s.queue.staged.addSnapshot(&changes)
+	return &wire.Update{ResetTerm: s.log.term, Changes: changes.Take(), HeadSeq: s.log.head.Seq, HeadHash: s.log.head.Hash, Revision: s.queue.revision}
 }
 
 // IsIdle reports whether, after a Flush, the Sequencer can be discarded.
 func (s *Sequencer) IsIdle() bool {
-	return len(s.links) == 0 && len(s.chains) == 0 && len(s.batches) == 0 && s.turns.countTurns() == 0 && len(s.deferred) == 0 && s.lookups.batch == nil
+	return len(s.links.byClient) == 0 && len(s.chains.byOrigin) == 0 && len(s.log.batches) == 0 && s.turns.countTurns() == 0 && len(s.appends.deferred) == 0 && s.index.lookups.batch == nil
 }
 
 // Close returns the Sequencer's share of the node's memory. No call may follow it.
-func (s *Sequencer) Close() { s.config.Counters.keys.shrinkIndex(&s.history.keyIndex, 0) }
+func (s *Sequencer) Close() { s.config.Counters.keys.shrinkIndex(&s.index.history.keyIndex, 0) }
 
 func (s *Sequencer) sweepIdleState(now time.Time) {
 	if !now.Before(s.sweepTime) {
 		s.sweepTime = now.Add(idleTimeout)
 		cutoff := now.Add(-idleTimeout)
-		s.removeChains(func(c *chain) bool { return c.isIdle(now) })
-		for _, c := range s.chains {
+		s.chains.removeChains(func(c *chain) bool { return c.isIdle(now) })
+		for _, c := range s.chains.byOrigin {
 			c.link.activeTime = now
 		}
 		for _, waiting := range slices.Concat(s.turns.waiting, s.turns.queued) {
 			waiting.link.activeTime = now
 		}
-		s.links.removeIdleLinks(cutoff)
+		s.links.byClient.removeIdleLinks(cutoff)
 	}
-	if len(s.links) > 0 {
-		s.setDeadline(s.sweepTime)
+	if len(s.links.byClient) > 0 {
+		s.output.setDeadline(s.sweepTime)
 	}
 }
 
-func (s *Sequencer) incrementRevision() uint64 {
-	counters := s.config.Counters
-	if s.revision == 0 {
-		s.revision = counters.highestRevision
+// CompleteLookup reports that the latest Effects.Lookup has its results, or has failed with err.
+func (s *Sequencer) CompleteLookup(err error) { s.index.completeLookup(err) }
+
+// Append handles an atomic push or one block of an import.
+func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
+	records, err := decodeRequest(request)
+	if err != nil {
+		s.log.reply(from, AppendResult{Status: AppendInvalid, Message: err.Error()})
+		return
 	}
-	s.revision++
-	s.needsSearch = true
-	counters.highestRevision = max(counters.highestRevision, s.revision)
-	return s.revision
-}
-
-// QueuedEvent describes one event in the window of the rebase queue.
-type QueuedEvent struct {
-	ClientID string `json:"client_id"`
-	ID       string `json:"id"`
-	Type     string `json:"type"`
-	// State is "replaying", "ready", "proposed" or "turn".
-	State string `json:"state"`
-}
-
-// Stats describes a Sequencer for operators.
-type Stats struct {
-	HeadSeq uint64 `json:"head_seq"`
-	// QueuedEventCount counts the events in the window, WaitingEventCount those beyond it.
-	QueuedEventCount  int `json:"queued_event_count"`
-	WaitingEventCount int `json:"waiting_event_count"`
-	// Events lists the front of the queue.
-	Events []QueuedEvent `json:"events"`
-}
-
-const maxListedEventCount = 100
-
-// QueueDepth returns the number of events that are pushed but not proposed.
-func (s *Sequencer) QueueDepth() int { return len(s.unproposed) }
-
-// UnconfirmedSize returns the size of the held, queued and proposed events, in bytes.
-func (s *Sequencer) UnconfirmedSize() int { return s.heldSize + s.unproposedSize + s.proposedSize }
-
-// Stats returns the current state of the queue.
-func (s *Sequencer) Stats() Stats {
-	stats := Stats{HeadSeq: s.head.Seq, QueuedEventCount: len(s.queue)}
-	for _, c := range s.waiting {
-		stats.WaitingEventCount += len(c.items) - c.queuedCount
-	}
-	for _, queued := range s.queue[:min(len(s.queue), maxListedEventCount)] {
-		event := QueuedEvent{queued.record.ClientID, queued.record.ID, queued.record.Type, "replaying"}
-		switch {
-		case queued.turn != nil:
-			event.ClientID, event.State = queued.turn.link.clientID, "turn"
-		case queued.isProposed:
-			event.State = "proposed"
-		case queued.isValid:
-			event.State = "ready"
+	pending := &pendingAppend{from: from, request: request, records: records, scope: eventlog.Scope{}}
+	for index := 0; index < len(records) && request.Import == nil && !pending.scope.IsWholeStore(); index++ {
+		if pending.scope = append(pending.scope, records[index].ConflictKeys...); records[index].ConflictKeys.IsWholeStore() {
+			pending.scope = nil
 		}
-		stats.Events = append(stats.Events, event)
 	}
-	return stats
+	if !s.index.holdAppend(pending) {
+		s.appends.executeAppend(now, pending)
+	}
+}
+
+// Confirm reports that the oldest outstanding commit was applied.
+func (s *Sequencer) Confirm() {
+	confirmed := s.log.batches[0]
+	s.log.batches[0] = nil
+	s.log.batches = s.log.batches[1:]
+	s.log.head = confirmed.commit.Block.End
+	s.config.Counters.ConfirmedEventCount += uint64(confirmed.commit.Block.EventCount())
+	s.config.Counters.DroppedEventCount += uint64(len(confirmed.commit.Tombstones))
+
+	wasQueued := slices.ContainsFunc(confirmed.items, func(done *item) bool { return done.ref != 0 })
+	for _, done := range confirmed.items {
+		s.index.confirmOutcome(done.record.Key(), done.record.Bytes)
+		s.log.proposedSize -= len(done.record.Bytes)
+		if done.ref != 0 {
+			s.queue.changes.AddConfirmQueued(done.ref)
+			done.isRemoved = true
+		} else if wasQueued && !done.record.IsTombstone() {
+			s.queue.changes.AddConfirmRecords(done.record.Bytes)
+		}
+	}
+	if wasQueued {
+		s.queue.compactQueue()
+	} else if records := confirmed.commit.Block.Data; len(confirmed.items) > 0 && len(records) > 0 {
+		s.queue.changes.AddConfirmRecords(records)
+	}
+	if len(confirmed.imported) > 0 {
+		for _, key := range confirmed.imported {
+			s.index.confirmOutcome(key, nil)
+		}
+		s.log.proposedSize -= confirmed.commit.Block.PlainSize
+		s.needsReset = true
+	}
+	s.output.effects.Messages = append(s.output.effects.Messages, confirmed.messages...)
+	s.output.effects.Replies = append(s.output.effects.Replies, confirmed.replies...)
+}
+
+// holdMessage reports whether message must wait, or was refused because it cannot.
+func (s *Sequencer) holdMessage(from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) bool {
+	versions := message.GetPush().GetVersions()
+	needsLookup := func(version *wire.Version) bool { return s.index.needsLookup(eventlog.DecodeKey(version.GetRecord())) }
+	if s.index.lookups.heldCounts[from] == 0 && !slices.ContainsFunc(versions, needsLookup) {
+		return false
+	}
+	input := &heldInput{from: from, size: message.SizeVT(), clientID: clientID, roundTrip: roundTrip, message: message}
+	for _, version := range versions {
+		input.keys = append(input.keys, eventlog.DecodeKey(version.GetRecord()))
+	}
+	if !s.index.holdInput(input) {
+		s.Disconnect(from)
+		s.log.sendAfterConfirmation(from, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
+			Chain: max(message.GetPush().GetChain(), message.GetReplay().GetChain()), Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000,
+		}}})
+	}
+	return true
+}
+
+// runHeldInputs runs the inputs whose lookup is complete, as far as the store can propose.
+func (s *Sequencer) runHeldInputs(now time.Time) {
+	l := &s.index.lookups
+	for l.isComplete && l.coveredCount > 0 && s.log.canPropose() {
+		input := l.held[0]
+		l.held[0], l.held, l.coveredCount = nil, l.held[1:], l.coveredCount-1
+		s.index.releaseInput(input)
+		switch pending := input.append; {
+		case pending == nil:
+			s.executeMessage(now, input.from, input.clientID, input.roundTrip, input.message)
+		case l.err != nil || s.index.isAppendChecked(pending):
+			s.appends.executeAppend(now, pending)
+		default:
+			s.index.holdAppend(pending)
+		}
+	}
+	if l.isComplete && l.coveredCount == 0 {
+		*l = lookupState{held: l.held, heldCounts: l.heldCounts}
+	}
 }

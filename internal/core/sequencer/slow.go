@@ -61,21 +61,21 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 }
 
 // isWithinDelayLimit reports whether the store may wait for c now.
-func (s *Sequencer) isWithinDelayLimit(now time.Time, c *chain) bool {
-	threshold := s.getSlowThreshold(now)
+func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
+	threshold := s.links.getSlowThreshold(now)
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
-	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= c.getDelayLimit(now, threshold, &s.config)
+	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= c.getDelayLimit(now, threshold, s.config)
 }
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
-func (s *Sequencer) isUncontended(c *chain, wasQueueEmpty bool) bool {
+func (s *scheduler) isUncontended(c *chain, wasQueueEmpty bool) bool {
 	if c.link.missCount > toleratedMissCount {
 		return false // The queue may be empty because it has just been evicted.
 	}
 	if !wasQueueEmpty && !c.isContended {
 		c.isContended = slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool {
-			_, isDependent := s.findQueueConflicts(waiting.scope, c)
+			_, isDependent := s.queue.findQueueConflicts(waiting.scope, c)
 			return isDependent
 		})
 	}
@@ -84,36 +84,36 @@ func (s *Sequencer) isUncontended(c *chain, wasQueueEmpty bool) bool {
 
 // getTimeoutFactor returns the timeout for the offers of c as a multiple of the
 // threshold, so that one that was set during a common delay ends with it.
-func (s *Sequencer) getTimeoutFactor(now time.Time, c *chain) float64 {
-	threshold := s.getSlowThreshold(now)
-	delay := min(c.predictDelay(now, threshold, s.config.MaxTimeout), c.getDelayLimit(now, threshold, &s.config))
+func (s *scheduler) getTimeoutFactor(now time.Time, c *chain) float64 {
+	threshold := s.links.getSlowThreshold(now)
+	delay := min(c.predictDelay(now, threshold, s.config.MaxTimeout), c.getDelayLimit(now, threshold, s.config))
 	return 1 + s.config.TimeoutFactor*float64(delay)/float64(threshold)
 }
 
 // deferChain keeps c outside the queue and its measurement fresh. Probes leave half of
 // MaxOfferCount for the offers that follow its admission.
-func (s *Sequencer) deferChain(now time.Time, c *chain) {
+func (s *scheduler) deferChain(now time.Time, c *chain) {
 	c.isDeferred = true
 	if 2*len(c.offers) >= s.config.MaxOfferCount {
 		return
 	}
 	probeTime := c.lastOfferTime.Add(probeInterval)
 	if !now.Before(probeTime) {
-		s.requestOffer(c)
+		s.queue.requestOffer(c)
 		probeTime = now.Add(probeInterval)
 	}
-	s.setDeadline(probeTime)
+	s.output.setDeadline(probeTime)
 }
 
 // demoteSlowChains returns the invalidated items of slow chains to waiting. Those behind
 // them usually need a new replay for the same change, so they pass at no further cost.
 // The items keep their pushTime, and most enter again at once, at the end of the queue.
-func (s *Sequencer) demoteSlowChains(now time.Time) {
-	if !s.hasInvalidatedItem {
+func (s *scheduler) demoteSlowChains(now time.Time) {
+	if !s.queue.hasInvalidatedItem {
 		return
 	}
-	threshold := s.getSlowThreshold(now)
-	for _, queued := range s.queue {
+	threshold := s.links.getSlowThreshold(now)
+	for _, queued := range s.queue.items {
 		// Few items are behind a recent one. Without the bound, constant changes would starve c.
 		if !queued.wasInvalidated || queued.isValid || queued.isRemoved || queued.isProposed ||
 			now.Sub(queued.enqueueTime) < threshold || queued.demotionCount >= s.config.MaxDemotionCount {
@@ -121,13 +121,13 @@ func (s *Sequencer) demoteSlowChains(now time.Time) {
 		}
 		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold {
 			queued.demotionCount++
-			s.releaseItems(c, slices.Index(c.items, queued))
-			s.markWaiting(c)
+			s.queue.releaseItems(c, slices.Index(c.items, queued))
+			s.queue.markWaiting(c)
 		}
 	}
-	s.removeReleasedItems()
-	for _, queued := range s.queue {
+	s.queue.removeReleasedItems()
+	for _, queued := range s.queue.items {
 		queued.wasInvalidated = false
 	}
-	s.hasInvalidatedItem = false
+	s.queue.hasInvalidatedItem = false
 }

@@ -21,11 +21,11 @@ func TestFaultyDeviceGetsBoundedShare(t *testing.T) {
 		runLine("push client=%s events=(%[1]s)", name)
 	}
 	const stepCount = 30_000
-	faulty, blockedCount := s.sequencer.chains[s.getOrigin("faulty")], 0
+	faulty, blockedCount := s.sequencer.chains.byOrigin[s.getOrigin("faulty")], 0
 	for step := range stepCount {
 		runLine("sleep ms=20")
 		name := []string{"a", "b"}[step%2]
-		fast := s.sequencer.chains[s.getOrigin(name)]
+		fast := s.sequencer.chains.byOrigin[s.getOrigin(name)]
 		if len(fast.offers) > 0 {
 			runLine("replay client=%s", name)
 		}

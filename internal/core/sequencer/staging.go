@@ -41,14 +41,14 @@ func (a *stagingArea) addSnapshot(changes *tentative.ChangeList) {
 	}
 }
 
-func (s *Sequencer) canStage(waiting *item) bool {
+func (q *rebaseQueue) canStage(waiting *item) bool {
 	size := len(waiting.record.Bytes)
-	return waiting.chain.stagedSize+size <= s.config.ChainWindowSize && s.staged.size+size <= s.config.StagingSize
+	return waiting.chain.stagedSize+size <= q.config.ChainWindowSize && q.staged.size+size <= q.config.StagingSize
 }
 
 // stageItems publishes the waiting items of c that its next entry can hold, if
 // other devices will have to wait for that entry.
-func (s *Sequencer) stageItems(c *chain) {
+func (q *rebaseQueue) stageItems(c *chain) {
 	if !slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool { return waiting.scope.IsWholeStore() }) {
 		return
 	}
@@ -56,38 +56,38 @@ func (s *Sequencer) stageItems(c *chain) {
 		if waiting.stagedRef != 0 {
 			continue
 		}
-		if !s.canStage(waiting) {
+		if !q.canStage(waiting) {
 			return
 		}
-		s.staged.add(waiting)
-		s.changes.AddStage(waiting.stagedRef, waiting.record.Bytes)
+		q.staged.add(waiting)
+		q.changes.AddStage(waiting.stagedRef, waiting.record.Bytes)
 	}
 }
 
 // unstageItem must precede a change of waiting.record.
-func (s *Sequencer) unstageItem(waiting *item) {
+func (q *rebaseQueue) unstageItem(waiting *item) {
 	if waiting.stagedRef != 0 {
-		s.changes.AddRemoveStaged(waiting.stagedRef)
-		s.staged.remove(waiting)
+		q.changes.AddRemoveStaged(waiting.stagedRef)
+		q.staged.remove(waiting)
 	}
 }
 
 // publishEnqueue announces that added has joined the queue.
-func (s *Sequencer) publishEnqueue(added *item) {
+func (q *rebaseQueue) publishEnqueue(added *item) {
 	if added.stagedRef == 0 {
-		s.changes.AddEnqueue(added.ref, added.record.Bytes)
+		q.changes.AddEnqueue(added.ref, added.record.Bytes)
 		return
 	}
-	s.changes.AddEnqueueStaged(added.stagedRef, added.ref)
-	s.staged.remove(added)
+	q.changes.AddEnqueueStaged(added.stagedRef, added.ref)
+	q.staged.remove(added)
 }
 
 // publishDequeue announces that removed has left the queue.
-func (s *Sequencer) publishDequeue(removed *item) {
-	if removed.chain.isEnded || !s.canStage(removed) {
-		s.changes.AddRemove(removed.ref)
+func (q *rebaseQueue) publishDequeue(removed *item) {
+	if removed.chain.isEnded || !q.canStage(removed) {
+		q.changes.AddRemove(removed.ref)
 		return
 	}
-	s.staged.add(removed)
-	s.changes.AddStageQueued(removed.ref, removed.stagedRef)
+	q.staged.add(removed)
+	q.changes.AddStageQueued(removed.ref, removed.stagedRef)
 }

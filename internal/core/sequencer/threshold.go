@@ -27,29 +27,38 @@ func (t *thresholds) isDelayCommon() bool {
 	return t.current > scaleDuration(t.usual, commonDelayFactor)
 }
 
-func (s *Sequencer) updateThresholds(now time.Time) {
-	t, linkCount := &s.thresholds, len(s.links)
+// linkMonitor holds the links of a store and the thresholds that follow from them.
+type linkMonitor struct {
+	config *Config
+	queue  *rebaseQueue
+
+	byClient   linkTable
+	thresholds thresholds
+}
+
+func (m *linkMonitor) updateThresholds(now time.Time) {
+	t, linkCount := &m.thresholds, len(m.byClient)
 	if now.Sub(t.updateTime) < thresholdLifetime || linkCount == 0 {
 		return
 	}
 	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
-	for _, c := range s.active {
+	for _, c := range m.queue.active {
 		c.link.delay = max(c.link.delay, c.estimateDelay(now))
 	}
-	for _, l := range s.links {
+	for _, l := range m.byClient {
 		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
 		l.delay = 0
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
-	t.usual = max(s.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], s.config.SlowFactor))
-	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], s.config.SlowFactor)), now
+	t.usual = max(m.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], m.config.SlowFactor))
+	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], m.config.SlowFactor)), now
 	if t.current >= t.peak || !now.Before(t.peakEndTime) {
 		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
 	}
 }
 
-func (s *Sequencer) getSlowThreshold(now time.Time) time.Duration {
-	s.updateThresholds(now)
-	return s.thresholds.current
+func (m *linkMonitor) getSlowThreshold(now time.Time) time.Duration {
+	m.updateThresholds(now)
+	return m.thresholds.current
 }

@@ -39,6 +39,11 @@ type turn struct {
 
 // turnTable holds the turns of a store, each list oldest first.
 type turnTable struct {
+	config *Config
+	output *flushOutput
+	log    *proposalLog
+	queue  *rebaseQueue
+
 	waiting, queued []*turn
 	// isDirty reports that a waiting turn may have become eligible, as one will at admissionTime.
 	isDirty       bool
@@ -85,35 +90,35 @@ func (t *turn) getScope() eventlog.Scope {
 
 // requestTurn lets a retry replace its earlier request. A turn that was granted to an
 // abandoned request would be missed, and the penalty would outlast the retry too.
-func (s *Sequencer) requestTurn(from Origin, link *link, eventID string, scope eventlog.Scope) {
-	for _, turns := range [][]*turn{s.turns.queued, s.turns.waiting} {
+func (t *turnTable) requestTurn(from Origin, link *link, eventID string, scope eventlog.Scope) {
+	for _, turns := range [][]*turn{t.queued, t.waiting} {
 		for _, earlier := range turns {
 			if earlier.link == link && earlier.eventID == eventID && earlier.token == "" {
-				s.rejectAppend(earlier.origin, "")
+				t.log.rejectAppend(earlier.origin, "")
 				earlier.origin = from
 				return
 			}
 		}
 	}
-	if turnCount := s.turns.countTurns(); turnCount >= maxTurnCount {
-		s.config.Counters.RefusalCount++
-		s.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
+	if turnCount := t.countTurns(); turnCount >= maxTurnCount {
+		t.config.Counters.RefusalCount++
+		t.log.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
 		return
 	}
 	requested := &turn{origin: from, link: link, eventID: strings.Clone(eventID), scopes: newTurnScopes(scope)}
 	requested.position = &item{turn: requested, scope: requested.getScope()}
-	s.turns.waiting, s.turns.isDirty = append(s.turns.waiting, requested), true
+	t.waiting, t.isDirty = append(t.waiting, requested), true
 }
 
 // redeemTurn returns the granted turn that token names, or nil.
-func (s *Sequencer) redeemTurn(now time.Time, token string, link *link) *turn {
+func (t *turnTable) redeemTurn(now time.Time, token string, link *link) *turn {
 	if token == "" {
 		return nil
 	}
 	if usage := &link.turnUsage; token == usage.missedToken {
-		usage.recordUse(now.Sub(usage.missedStartTime), s.config.MaxTimeout)
+		usage.recordUse(now.Sub(usage.missedStartTime), t.config.MaxTimeout)
 	}
-	for _, queued := range s.turns.queued {
+	for _, queued := range t.queued {
 		if queued.token == token && queued.link == link && !queued.startTime.IsZero() {
 			return queued
 		}
@@ -122,59 +127,58 @@ func (s *Sequencer) redeemTurn(now time.Time, token string, link *link) *turn {
 }
 
 // advanceTurns queues the eligible turns, and grants those that nothing ahead blocks.
-func (s *Sequencer) advanceTurns(now time.Time) {
-	if s.turns.isDirty || deadline.IsDue(s.turns.admissionTime, now) {
-		s.enqueueTurns(now)
+func (t *turnTable) advanceTurns(now time.Time) {
+	if t.isDirty || deadline.IsDue(t.admissionTime, now) {
+		t.enqueueTurns(now)
 	}
-	s.setDeadline(s.turns.admissionTime)
-	if slices.ContainsFunc(s.turns.queued, func(queued *turn) bool { return queued.token == "" }) {
-		s.grantTurns()
+	t.output.setDeadline(t.admissionTime)
+	if slices.ContainsFunc(t.queued, func(queued *turn) bool { return queued.token == "" }) {
+		t.grantTurns()
 	}
-	for _, queued := range s.turns.queued {
-		if queued.token != "" && queued.startTime.IsZero() && s.head.Seq >= queued.grantSeq {
+	for _, queued := range t.queued {
+		if queued.token != "" && queued.startTime.IsZero() && t.log.head.Seq >= queued.grantSeq {
 			queued.startTime, queued.deadline = now, now.Add(queued.link.turnUsage.getTimeout())
 		}
-		s.setDeadline(queued.deadline)
+		t.output.setDeadline(queued.deadline)
 	}
 }
 
 // enqueueTurns lets no turn pass an eligible one that it conflicts with, so that a
 // wide scope does not starve.
-func (s *Sequencer) enqueueTurns(now time.Time) {
-	turns := &s.turns
-	turns.isDirty, turns.admissionTime = false, time.Time{}
+func (t *turnTable) enqueueTurns(now time.Time) {
+	t.isDirty, t.admissionTime = false, time.Time{}
 	var ahead scopeSet
-	for _, queued := range turns.queued {
+	for _, queued := range t.queued {
 		ahead.add(queued.position.scope)
 	}
-	turns.waiting = slices.DeleteFunc(turns.waiting, func(next *turn) bool {
-		if ahead.hasWholeStore || len(turns.queued) >= maxQueuedTurnCount {
+	t.waiting = slices.DeleteFunc(t.waiting, func(next *turn) bool {
+		if ahead.hasWholeStore || len(t.queued) >= maxQueuedTurnCount {
 			return false
 		}
 		if now.Before(next.link.admissionTime) {
-			turns.admissionTime = deadline.Earliest(turns.admissionTime, next.link.admissionTime)
+			t.admissionTime = deadline.Earliest(t.admissionTime, next.link.admissionTime)
 			return false
 		}
 		isBlocked := ahead.blocks(next.position.scope)
 		if ahead.add(next.position.scope); !isBlocked {
-			turns.queued = append(turns.queued, next)
-			s.queue, s.needsSearch = append(s.queue, next.position), true
+			t.queued = append(t.queued, next)
+			t.queue.items, t.queue.needsSearch = append(t.queue.items, next.position), true
 		}
 		return !isBlocked
 	})
 }
 
-func (s *Sequencer) grantTurns() {
+func (t *turnTable) grantTurns() {
 	var ahead scopeSet
-	for _, queued := range s.queue {
+	for _, queued := range t.queue.items {
 		if queued.isProposed {
 			continue
 		}
 		if next := queued.turn; next != nil && next.token == "" && !ahead.blocks(queued.scope) {
-			counters := s.config.Counters
+			counters := t.config.Counters
 			counters.TurnCount++
-			next.token, next.grantSeq = fmt.Sprintf("%d.%d", s.term, counters.TurnCount), s.proposedHead.Seq
-			s.rejectAppend(next.origin, next.token)
+			next.token, next.grantSeq = fmt.Sprintf("%d.%d", t.log.term, counters.TurnCount), t.log.proposedHead.Seq
+			t.log.rejectAppend(next.origin, next.token)
 		}
 		if ahead.add(queued.scope); ahead.hasWholeStore {
 			return
@@ -182,14 +186,14 @@ func (s *Sequencer) grantTurns() {
 	}
 }
 
-func (s *Sequencer) expireTurns(now time.Time) {
-	s.removeQueuedTurns(func(granted *turn) bool {
+func (t *turnTable) expireTurns(now time.Time) {
+	t.removeQueuedTurns(func(granted *turn) bool {
 		if !deadline.IsDue(granted.deadline, now) {
 			return false
 		}
-		s.config.Counters.EvictionCount++
+		t.config.Counters.EvictionCount++
 		link := granted.link
-		link.admissionTime = now.Add(4 * max(granted.deadline.Sub(granted.startTime), link.growTimeout(defaultTurnTimeout, s.config.MaxTimeout)))
+		link.admissionTime = now.Add(4 * max(granted.deadline.Sub(granted.startTime), link.growTimeout(defaultTurnTimeout, t.config.MaxTimeout)))
 		link.missCount++
 		link.turnUsage.recordMiss(granted)
 		return true
@@ -197,37 +201,37 @@ func (s *Sequencer) expireTurns(now time.Time) {
 }
 
 // endTurn follows the proposal of events with scope, which the queue never showed.
-func (s *Sequencer) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
-	used.link.turnUsage.recordUse(now.Sub(used.startTime), s.config.MaxTimeout)
-	s.removeTurn(used)
-	for _, queued := range s.queue {
+func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
+	used.link.turnUsage.recordUse(now.Sub(used.startTime), t.config.MaxTimeout)
+	t.removeTurn(used)
+	for _, queued := range t.queue.items {
 		if queued.turn == nil && queued.scope.DependsOn(scope) {
-			s.invalidateItem(queued)
+			t.queue.invalidateItem(queued)
 		}
 	}
 }
 
-func (s *Sequencer) removeTurn(removed *turn) {
-	s.removeQueuedTurns(func(queued *turn) bool { return queued == removed })
+func (t *turnTable) removeTurn(removed *turn) {
+	t.removeQueuedTurns(func(queued *turn) bool { return queued == removed })
 }
 
 // withdrawTurns removes the turns of matching origins that have no token yet.
-func (s *Sequencer) withdrawTurns(isMatch func(Origin) bool) {
+func (t *turnTable) withdrawTurns(isMatch func(Origin) bool) {
 	isWithdrawn := func(requested *turn) bool { return requested.token == "" && isMatch(requested.origin) }
-	if slices.ContainsFunc(s.turns.waiting, isWithdrawn) {
-		s.turns.waiting, s.turns.isDirty = slices.DeleteFunc(s.turns.waiting, isWithdrawn), true
+	if slices.ContainsFunc(t.waiting, isWithdrawn) {
+		t.waiting, t.isDirty = slices.DeleteFunc(t.waiting, isWithdrawn), true
 	}
-	s.removeQueuedTurns(isWithdrawn)
+	t.removeQueuedTurns(isWithdrawn)
 }
 
-func (s *Sequencer) removeQueuedTurns(isRemoved func(*turn) bool) {
-	queuedCount := len(s.turns.queued)
-	s.turns.queued = slices.DeleteFunc(s.turns.queued, func(queued *turn) bool {
+func (t *turnTable) removeQueuedTurns(isRemoved func(*turn) bool) {
+	queuedCount := len(t.queued)
+	t.queued = slices.DeleteFunc(t.queued, func(queued *turn) bool {
 		queued.position.isRemoved = isRemoved(queued)
 		return queued.position.isRemoved
 	})
-	if len(s.turns.queued) < queuedCount {
-		s.turns.isDirty, s.isQueueDirty = true, true
-		s.compactQueue()
+	if len(t.queued) < queuedCount {
+		t.isDirty, t.queue.isDirty = true, true
+		t.queue.compactQueue()
 	}
 }

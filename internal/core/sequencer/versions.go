@@ -76,18 +76,3 @@ func mergeGroup(group []version) error {
 
 // isGroupStart reports whether the item at offset does not continue an atomic group.
 func (c *chain) isGroupStart(offset int) bool { return offset == 0 || !c.items[offset-1].hasSuccessor }
-
-// proposeFirstGroup proposes the first item of c and the rest of its atomic group. They are
-// consecutive in one commit, so a leader change keeps all of them or none.
-func (s *Sequencer) proposeFirstGroup(c *chain) {
-	var drops dropList
-	for hasNext := true; hasNext; {
-		first := c.items[0]
-		s.proposeFirstItem(c)
-		if hasNext = first.hasSuccessor; first.record.IsTombstone() {
-			drops.addTombstone(first.record.ID, first.refusal)
-		}
-	}
-	s.reportDropped(c.origin, drops)
-	s.requestAcknowledgement(c)
-}

@@ -16,11 +16,11 @@ type window struct {
 	excessCount int
 }
 
-func (s *Sequencer) hasWindowRoom() bool {
-	if s.config.Policy == PolicyTurns {
-		return s.entryCount == 0
+func (q *rebaseQueue) hasWindowRoom() bool {
+	if q.config.Policy == PolicyTurns {
+		return q.entryCount == 0
 	}
-	return s.entryCount < s.window.entryLimit && s.queuedSize < s.config.WindowSize
+	return q.entryCount < q.window.entryLimit && q.size < q.config.WindowSize
 }
 
 func (w *window) recordReplacement(queued *item) {
@@ -37,20 +37,20 @@ func (w *window) recordProposal(queued *item, maxEntryLimit int) {
 }
 
 // shrinkWindow ends a cascade: all but the first entries go back to waiting.
-func (s *Sequencer) shrinkWindow() {
-	if s.window.excessCount < len(s.queue)+minExcessCount {
+func (q *rebaseQueue) shrinkWindow() {
+	if q.window.excessCount < len(q.items)+minExcessCount {
 		return
 	}
-	s.window = window{entryLimit: max(s.entryCount/8, 1)}
-	for index := len(s.queue) - 1; index >= 0 && s.entryCount > s.window.entryLimit; index = min(index, len(s.queue)) - 1 {
-		if last := s.queue[index]; last.endsEntry {
+	q.window = window{entryLimit: max(q.entryCount/8, 1)}
+	for index := len(q.items) - 1; index >= 0 && q.entryCount > q.window.entryLimit; index = min(index, len(q.items)) - 1 {
+		if last := q.items[index]; last.endsEntry {
 			c := last.chain
 			offset := c.queuedCount - 1
 			for offset > 0 && !c.items[offset-1].endsEntry {
 				offset--
 			}
-			s.dequeueItems(c, offset)
-			s.markWaiting(c)
+			q.dequeueItems(c, offset)
+			q.markWaiting(c)
 		}
 	}
 }

@@ -1,0 +1,102 @@
+package sequencer
+
+// proposeUnblockedItems is the fast path: no queue, no offer, no second round trip.
+func (t *chainTable) proposeUnblockedItems(c *chain) {
+	for c.queuedCount == 0 && len(c.items) > 0 && t.log.canProposeNext(c) && t.index.isCurrentInLog(c.items[0]) {
+		if isBlocked, _ := t.queue.findQueueConflicts(c.items[0].scope, c); isBlocked {
+			return
+		}
+		first := c.items[0]
+		if t.proposeFirstGroup(c); endsChain(first) {
+			t.restartAfterRefusal(first)
+		}
+	}
+}
+
+// proposeReadyItems proposes each valid item that nothing ahead of it blocks.
+func (t *chainTable) proposeReadyItems() {
+	if !t.queue.isDirty {
+		return
+	}
+	t.queue.isDirty = false
+	var remaining, passed scopeSet
+	for _, queued := range t.queue.items {
+		// With one key, an item cannot depend on both sides of a change of order.
+		if passed.isDependencyOf(queued.scope) && len(queued.scope) != 1 {
+			t.queue.invalidateItem(queued)
+		}
+		switch {
+		case queued.isProposed:
+			// It passed the remaining items in an earlier call, and blocks nothing.
+		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope):
+			if remaining.add(queued.scope); remaining.hasWholeStore && !passed.hasAny {
+				return
+			}
+		case !t.log.canProposeNext(queued.chain):
+			remaining.add(nil)
+			t.queue.isDirty = true
+		default:
+			if t.proposeFirstGroup(queued.chain); endsChain(queued) {
+				queued.chain.isEnded = true
+				defer t.restartAfterRefusal(queued) // It changes t.queue.items.
+			}
+			if remaining.hasAny && !queued.record.IsTombstone() {
+				t.log.reorderedSeq = t.log.proposedHead.Seq
+				passed.add(queued.scope)
+			}
+		}
+	}
+}
+
+// proposeFirstGroup proposes the first item of c and the rest of its atomic group. They are
+// consecutive in one commit, so a leader change keeps all of them or none.
+func (t *chainTable) proposeFirstGroup(c *chain) {
+	var drops dropList
+	for hasNext := true; hasNext; {
+		first := c.items[0]
+		t.proposeFirstItem(c)
+		if hasNext = first.hasSuccessor; first.record.IsTombstone() {
+			drops.addTombstone(first.record.ID, first.refusal)
+		}
+	}
+	t.reportDropped(c.origin, drops)
+	t.requestAcknowledgement(c)
+}
+
+// proposeFirstItem proposes the first item of c, queued or not.
+func (t *chainTable) proposeFirstItem(c *chain) {
+	first := c.items[0]
+	t.queue.unstageItem(first)
+	if first.ref != 0 {
+		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
+		t.queue.releaseWindow(first)
+	}
+	if c.isAppend && c.firstIndex == 0 {
+		defer t.log.replyAfterConfirmation(c.origin, AppendResult{
+			Status: AppendCommitted, FirstSeq: t.log.proposedHead.Seq + 1, HeadSeq: t.log.proposedHead.Seq + uint64(len(c.items)),
+		})
+	}
+	c.items[0] = nil
+	c.items = c.items[1:]
+	c.firstIndex++
+	c.size -= len(first.record.Bytes)
+	t.unproposedSize -= len(first.record.Bytes)
+	delete(t.unproposed, first.record.Key())
+	c.link.recordProgress()
+	if len(c.items) == 0 {
+		c.isEvicted, c.isDeferred = false, false
+		if c.isAppend {
+			delete(t.byOrigin, c.origin)
+		}
+	}
+	if t.proposeItem(first, c.id); !first.record.IsTombstone() {
+		c.addOwnSeq(t.log.proposedHead.Seq, first.baseSeq)
+	}
+}
+
+// proposeItem gives proposed its final position.
+func (t *chainTable) proposeItem(proposed *item, chainID uint64) {
+	if t.log.addItem(proposed); !proposed.record.IsTombstone() {
+		t.index.recordWrite(t.log.proposedHead.Seq, chainID, proposed.record.ConflictKeys)
+	}
+}
