@@ -16,10 +16,14 @@ import (
 // sharedState is a multi-version copy of a store's confirmed view after the preload.
 type sharedState struct {
 	// headSeq is the last event that has been reduced, or 0.
-	headSeq  atomic.Uint64
-	mutex    sync.RWMutex
-	versions map[string]*[]sharedVersion
+	headSeq atomic.Uint64
+	// mutex serializes writers. Readers take no lock: in a burst, each write would wait for them.
+	mutex sync.Mutex
+	// versions maps a key to a *versionList.
+	versions sync.Map
 }
+
+type versionList = atomic.Pointer[[]sharedVersion]
 
 type sharedVersion struct {
 	seq   uint64
@@ -27,7 +31,7 @@ type sharedVersion struct {
 }
 
 // sharedTransaction reads the state after event seq, or writes that event's
-// effects. It requires the mutex.
+// effects. A write requires the mutex.
 type sharedTransaction struct {
 	state *sharedState
 	seq   uint64
@@ -35,8 +39,8 @@ type sharedTransaction struct {
 
 func (t sharedTransaction) Get(key string) ([]byte, bool) {
 	var versions []sharedVersion
-	if found := t.state.versions[key]; found != nil {
-		versions = *found
+	if found, isFound := t.state.versions.Load(key); isFound {
+		versions = *found.(*versionList).Load()
 	}
 	versionCount := sort.Search(len(versions), func(index int) bool { return versions[index].seq > t.seq })
 	if versionCount == 0 {
@@ -46,15 +50,14 @@ func (t sharedTransaction) Get(key string) ([]byte, bool) {
 }
 
 func (t sharedTransaction) Set(key string, value []byte) {
-	if t.state.versions == nil {
-		t.state.versions = map[string]*[]sharedVersion{}
+	if found, isFound := t.state.versions.Load(key); isFound {
+		list := found.(*versionList)
+		list.Store(new(append(*list.Load(), sharedVersion{t.seq, value})))
+		return
 	}
-	versions := t.state.versions[key]
-	if versions == nil {
-		versions = new([]sharedVersion)
-		t.state.versions[strings.Clone(key)] = versions
-	}
-	*versions = append(*versions, sharedVersion{t.seq, value})
+	list := new(versionList)
+	list.Store(&[]sharedVersion{{t.seq, value}})
+	t.state.versions.Store(strings.Clone(key), list)
 }
 
 // SharedDevice is a Device that shares its confirmed view with the other devices of
@@ -90,8 +93,6 @@ func (v *layeredView) Get(key string) ([]byte, bool) {
 	if value, isFound := v.startView[key]; isFound {
 		return value, true
 	}
-	v.confirmed.state.mutex.RLock()
-	defer v.confirmed.state.mutex.RUnlock()
 	return v.confirmed.Get(key)
 }
 
