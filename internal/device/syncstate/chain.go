@@ -14,7 +14,7 @@ const (
 	// Pushing pauses at a number of unresolved bytes that starts at minInFlightSize
 	// on each connection and grows with the resolved bytes. An answer to an offer
 	// waits behind an upload, and 256 KiB take 4 s at 0.5 Mbit/s.
-	minInFlightSize = 16 << 10
+	minInFlightSize = 64 << 10
 	maxInFlightSize = 256 << 10
 	// A chain restarts after pushTimeout without an outcome or an offer, plus the
 	// time that its bytes take at minUploadRate, in bytes per second.

@@ -126,7 +126,7 @@ func (g *generator) commitEvents(link *simulatedLink) {
 		key := drawElement(g, "a", "é", "\uff21", "\U0001f600", "__proto__")
 		data := `"` + key + `"`
 		if g.random.IntN(20) == 0 {
-			eventType, data = drawElement(g, "fail", "invalid", "throw", "note"), drawElement(g, data, "#9000")
+			eventType, data = drawElement(g, "fail", "invalid", "throw", "note"), drawElement(g, data, "#36000")
 		}
 		g.eventCount++
 		words[index] = fmt.Sprintf("%s/e.%d:%s:%s%s", link.clientID, g.eventCount, eventType, data, drawElement(g, "", "", "@", "@"+key, "@"+key, "@a,"+key))

@@ -19,7 +19,7 @@ import type { ScratchView } from "./scratch.js";
 
 // Pushing pauses at a number of unresolved bytes that starts at the minimum on each connection
 // and grows with the resolved bytes, because an answer to an offer waits behind an upload.
-const MIN_IN_FLIGHT_SIZE = 16 << 10;
+const MIN_IN_FLIGHT_SIZE = 64 << 10;
 const MAX_IN_FLIGHT_SIZE = 256 << 10;
 /** A chain restarts after this time without an outcome or an offer, plus the time for its upload. */
 const PUSH_TIMEOUT_MS = 15_000;
