@@ -116,6 +116,10 @@ func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event
 
 func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
 	result := d.world.scenario.rebase(view, event)
+	if result != nil && result.Type != event.Type {
+		// Like a timestamp, this gives the retry after a crash other content than the log has.
+		result.Data = fmt.Appendf(nil, "[%s,%q]", result.Data, d.idPrefix)
+	}
 	if !d.isReading {
 		d.recorder.RecordReplay(view, event, result)
 	}
