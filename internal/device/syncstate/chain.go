@@ -23,6 +23,10 @@ const (
 	// The delays between consecutive failed chains double between these bounds.
 	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// A push applies the chain and the queue again after any other author's event. So the
+	// next waits 1 ms for each stepsPerMillisecond of them, and carries more events.
+	stepsPerMillisecond = 64
+	maxPushInterval = 100 * time.Millisecond
 )
 
 const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"
@@ -43,6 +47,7 @@ type chain struct {
 	resolvedSize                    int         // on this connection
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
+	nextPushTime time.Time
 
 	// The next chain starts no earlier than at minSeq and retryTime.
 	minSeq       uint64
@@ -258,6 +263,11 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 }
 
 func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
+	c := &m.connection.chain
+	if !hasQueueInScratch && c.eventCount > 0 && now.Before(c.nextPushTime) {
+		m.setDeadline(c.nextPushTime)
+		return
+	}
 	selected := m.selectUnsentEvents(now)
 	if len(selected) == 0 {
 		return
@@ -272,7 +282,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		}
 		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
 	}
-	c := &m.connection.chain
+	c.nextPushTime = now.Add(min(time.Duration(m.scratch.nextIndex/stepsPerMillisecond)*time.Millisecond, maxPushInterval))
 	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	// Replacements may be larger than their originals.
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getInFlightLimit()) {

@@ -27,6 +27,10 @@ const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
 // The delays between consecutive failed chains double between these bounds.
 const MIN_RETRY_DELAY_MS = 25;
 const MAX_RETRY_DELAY_MS = 5000;
+// A push applies the chain and the queue again after any other author's event. So the
+// next waits 1 ms for each STEPS_PER_MS of them, and carries more events.
+const STEPS_PER_MS = 64;
+const MAX_PUSH_INTERVAL_MS = 100;
 const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
@@ -70,6 +74,7 @@ export class Chain {
   #offer: Offer | undefined;
   /** When the chain was last known to be alive; undefined means now. */
   #progressTime: number | undefined;
+  #nextPushTime = -Infinity;
   // The next chain starts no earlier than at minSeq and retryTime.
   #minSeq = 0;
   #retryTime = -Infinity;
@@ -166,12 +171,15 @@ export class Chain {
       this.#context.reportError(new LinealError("network", `push of ${this.#inFlightCount} events timed out`));
       this.#fail(now, 0);
     }
-    this.#pushUnsentEvents(now, cursorSeq, this.#answerOffer(now, cursorSeq));
-    if (this.#inFlightCount === 0) return now < this.#retryTime ? this.#retryTime : Infinity;
+    const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
+    const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
+    if (!isPaced) this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
+    const pushTime = isPaced ? this.#nextPushTime : Infinity;
+    if (this.#inFlightCount === 0) return now < this.#retryTime ? this.#retryTime : pushTime;
     // This requests acknowledgements for events that were pushed while the connection was in step.
     if (!this.#isLagging && !this.#context.queue.isInStep) this.#sendPush(cursorSeq, [], false);
     this.#progressTime ??= now;
-    return this.#getDeadline(now);
+    return Math.min(pushTime, this.#getDeadline(now));
   }
 
   #getDeadline(now: number): number {
@@ -252,7 +260,9 @@ export class Chain {
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
-    isSpeculative ||= this.#context.scratch.hasFailure;
+    const { hasFailure, stepCount } = this.#context.scratch;
+    isSpeculative ||= hasFailure;
+    this.#nextPushTime = now + Math.min(Math.floor(stepCount / STEPS_PER_MS), MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
     for (const group of selected) {
       // Replacements can be larger than their originals.

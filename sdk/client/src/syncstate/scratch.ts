@@ -27,6 +27,10 @@ export class ScratchView {
     this.#layer = new Layer(confirmed);
   }
 
+  get stepCount(): number {
+    return this.#nextIndex;
+  }
+
   /** Starts a replay on the confirmed view. */
   rewind(): void {
     this.#nextIndex = 0;
