@@ -55,7 +55,8 @@ The model changes one node. An exclusion during a move is covered only by the se
 - **Readmission** does not wait for the metadata group, as moves do.
 - **Readiness.** My first version called a returning replica ready as soon as it had the log. It had not applied its own
   demotion yet, and a test that killed the leader at that instant stalled.
-- **Removal** of a dead node waits for its exclusion, since nobody asks a removed node.
+- **Removal** of a dead node waits for its exclusion, since nobody asks a removed node. The simulator showed that one of two
+  voters must not be removed either, if only the controller has lost contact with it.
 - **A new way to wait.** If a voter dies before the excluded node is back, the other two used to serve unless one had restarted.
   Now they cannot. The remaining voter holds every commit, so the operator's assertion [resets](lost-majority.md#accepting-it) the partition
   to it without a loss, at the cost of a snapshot.
@@ -94,3 +95,7 @@ A rolling upgrade from 4a471a4 under the same load, with an old and a new node e
 20,039 events, and its longest wait was 0.5 s. Two new nodes excluded and readmitted an old one.
 
 The simulator's restart phase fails at seed 7 if learners are still awaited.
+
+## Open
+In 1 of 6,000 seeds that all had moves, the simulator wiped two of four voters within 0.3 s, and the partition rightly stopped.
+Its guard misses a voter that a cancelled move has left outside the map, while the group has no leader.

@@ -253,3 +253,16 @@ func TestOldDiskDoesNotReviveAGroupBesideAWipedFormerVoter(t *testing.T) {
 	require.NotContains(t, rolledBack.Host.ListGroups(), uint64(0))
 	require.Zero(t, rolledBack.Host.Counters().ElectionCount)
 }
+
+func TestOneOfTwoVotersIsNotRemovedWhileOnlyTheControllerMissesIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 6, partitionCount: 1})
+	voters := getManager(c.GetNode(1)).Map().Replicas(0)
+	followers := slices.DeleteFunc(slices.Clone(voters), func(nodeID uint64) bool { return nodeID == c.FindLeader(0).ID })
+	c.GetNode(followers[0]).Crash(true)
+	c.CutLink(followers[1], c.FindLeader(replication.MetadataGroup).ID)
+	c.Run(10 * time.Second)
+	getManager(c.FindLeader(0)).Submit(0, placement.Request{Action: placement.ActionRemove, Node: placement.Node{ID: followers[1]}})
+	c.Run(2 * time.Second)
+	require.ErrorContains(t, c.results[0].Err, "still counts on it")
+}

@@ -28,8 +28,8 @@ type groupReport struct {
 	HasArrived bool `json:"a,omitempty"`
 	// IsDegraded means that a replica lags, or that the membership differs from the map.
 	IsDegraded bool `json:"d,omitempty"`
-	// ExcludingNodes lists the silent nodes that the group is yet to exclude from its quorum.
-	ExcludingNodes []uint64 `json:"x,omitempty"`
+	// NeededNodes lists the nodes that must not be removed: both of two voters, or those that are yet to be excluded.
+	NeededNodes []uint64 `json:"x,omitempty"`
 }
 
 // instruction answers a report, or passes on a change at once.

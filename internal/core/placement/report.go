@@ -24,8 +24,10 @@ func (m *Manager) sendReport(isDue bool) {
 			Group: leader.Group, Load: measureLoad(m.reportedLoads[leader.Group], leader.Load, m.now-m.lastReportTime),
 			HasArrived: isPlaced && assigned.Target != nil, IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
 		}
-		if leader.CanExclude {
-			group.ExcludingNodes = leader.BlockingNodes
+		if len(leader.Voters) == 2 {
+			group.NeededNodes = leader.Voters
+		} else if leader.CanExclude {
+			group.NeededNodes = leader.BlockingNodes
 		}
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
 		isDue = isDue || (group.HasArrived && m.attemptCount == 0)

@@ -103,7 +103,7 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 			return fmt.Errorf("group %d on nodes %v has no leader and may need it; start it again, with an empty disk if its data is lost", next.getGroupID(index), group.Replicas)
 		}
 		// Nobody waits for a removed node, so the other voters must first hold everything that it has acknowledged.
-		if slices.Contains(health.excludingNodes, nodeID) {
+		if slices.Contains(health.neededNodes, nodeID) {
 			return fmt.Errorf("group %d still counts on it; repeat the command in a few seconds", next.getGroupID(index))
 		}
 	}

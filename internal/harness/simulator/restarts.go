@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -72,7 +73,7 @@ func (w *world) requireRecovery() {
 
 func (w *world) findRestartObstacle() string {
 	for _, current := range w.nodes {
-		if current == w.downNode || !current.isMember {
+		if listed, _ := w.newestMap.FindNode(current.id); current == w.downNode || !current.isMember || listed.State == placement.NodeRemoved {
 			continue
 		}
 		if current.isStopped {
