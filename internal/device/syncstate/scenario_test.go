@@ -107,6 +107,10 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 		}
 	case "connect":
 		s.machine.Connect(s.now, "")
+	case "dial":
+		s.hello = s.machine.NewHello("")
+	case "attach":
+		s.machine.Attach(s.hello)
 	case "disconnect":
 		s.machine.Disconnect()
 	case "wait":

@@ -3,7 +3,7 @@ import { describe, expect, onTestFinished, test } from "vitest";
 import { WebSocketServer } from "ws";
 import { ClientEnvelope, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { createReader, ServerError } from "../src/index.js";
-import { Redialer } from "../src/transport/redial.js";
+import { Planner } from "../src/transport/failover.js";
 import { openDevice, shareNode, startProxy } from "./support/fixture.js";
 import { collect, createNotes } from "./support/jobs.js";
 import { createStoreId, findUnusedUrl, listenOnLoopback, mintToken } from "./support/server.js";
@@ -119,12 +119,12 @@ describe("addresses", () => {
       true,
     ],
   ])("the attempt after a redirect that %s", (_, errors, url, acceptsRedirect) => {
-    const redialer = new Redialer(["https://a.example"]);
-    for (const error of errors) redialer.recordEnd(redialer.takeTarget(), undefined, error);
-    const target = redialer.takeTarget();
+    const planner = new Planner(["https://a.example"]);
+    for (const error of errors) planner.recordFailure(0, planner.begin(), error);
+    const target = planner.begin();
     expect(target).toMatchObject({ url, acceptsRedirect });
     if (acceptsRedirect) return;
-    redialer.recordEnd(target, undefined, new Error("refused"));
-    expect(redialer.takeTarget()).toMatchObject({ url: "https://a.example", acceptsRedirect: false });
+    planner.recordFailure(0, target, new Error("refused"));
+    expect(planner.begin()).toMatchObject({ url: "https://a.example", acceptsRedirect: false });
   });
 });

@@ -1,5 +1,4 @@
 import { getMessage, LinealError, ServerError } from "../errors.js";
-import { Hello } from "../generated/lineal/v1/sync_pb.js";
 import type { Connection } from "../transport/connection.js";
 import type { PassedEvent } from "../types.js";
 
@@ -19,12 +18,10 @@ export class EventMarks {
   }
 
   /**
-   * Resolves once the failed event of hello is marked. The connection gets no events, and shows
+   * Resolves once the event at failedSeq is marked. The connection gets no events, and shows
    * the failure to operators. It calls onUnmarked if the node has no mark yet.
    */
-  async waitForMark(connection: Connection, hello: Partial<Hello>, onUnmarked: () => void): Promise<void> {
-    const defaults = Hello.decode(new Uint8Array());
-    connection.send([{ $case: "hello", value: { ...defaults, ...hello } }]);
+  async waitForMark(connection: Connection, failedSeq: number, onUnmarked: () => void): Promise<void> {
     for (;;) {
       await connection.waitForMessages();
       const body = connection.takeMessage()?.body;
@@ -34,13 +31,11 @@ export class EventMarks {
           onUnmarked();
           throw new LinealError("network", "the node is too old to know marked events");
         case "heartbeat":
-          if (!body.value.isCurrent) throw new LinealError("network", "the node's marks may be outdated");
-          connection.setHeartbeatInterval(body.value.heartbeatIntervalMs);
           if (body.value.pingId !== 0n) connection.send([{ $case: "pong", value: { pingId: body.value.pingId } }]);
           break;
         case "marks":
           this.#seqs = new Set(body.value.seqs.map(Number));
-          if (this.#seqs.has(Number(hello.report?.failedSeq))) return;
+          if (this.#seqs.has(failedSeq)) return;
           onUnmarked();
           break;
         case "error":

@@ -10,26 +10,24 @@ import {
   yieldToEventLoop,
 } from "../async.js";
 import { hasCode, LinealError, ReducerError, wrapError } from "../errors.js";
-import { getHash } from "../eventlog/cursor.js";
-import type { Report, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import type { Hello, Report, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { Effects, Machine } from "../syncstate/machine.js";
-import { Connection } from "../transport/connection.js";
+import type { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
-import { type DialTarget, getBackoffMs, Redialer } from "../transport/redial.js";
+import { Planner } from "../transport/failover.js";
+import { getBackoffMs } from "../transport/redial.js";
+import { Session, type SessionHost } from "../transport/session.js";
 import type { ConnectionState, PassedEvent } from "../types.js";
 import type { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
 import type { Rebuilder } from "./rebuilder.js";
 
-/** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
-const STALE_TIMEOUT_MS = 2000;
 /** The silence up to which a connection survives notifyNetworkAvailable. */
 const ACTIVE_SILENCE_MS = 2000;
 /** Limits the rate of refreshes when a token source repeats a token. */
 const MIN_REFRESH_DELAY_MS = 100;
 /** A socket cannot be paused, so it is closed when the callbacks have held up sync for this long. */
 const CALLBACK_TIMEOUT_MS = 5000;
-const MAX_MARGIN_FACTOR = 256;
 const MAX_REPORTED_ERROR_LENGTH = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
@@ -60,10 +58,11 @@ export class Syncer {
   #isOffline: boolean;
   /** Ends the backoff, or the wait for going online. */
   readonly #wakeup = new Notifier();
-  /** Ends the current attempt, in any phase. */
-  #attempt: AbortController | undefined;
+  readonly #planner: Planner;
+  #session: Session | undefined;
+  /** The connection that the machine is attached to. */
   #connection: Connection | undefined;
-  #url: string | undefined;
+  #isStale = false;
   #error: LinealError | undefined;
   /** Lasts until its event is known to be marked. It counts as a stop once isUnmarked, or while offline. */
   #reducerError: ReducerError | undefined;
@@ -72,13 +71,10 @@ export class Syncer {
   #reportedError = "";
   #reportedPassCount = 0;
   #acceptsReports = false;
-  #welcomeTime: number | undefined;
   #liveSeq: number | undefined;
-  #marginFactor = 1;
   #flushTime = Infinity;
-  // The timers belong to the connection. staleTimer runs while the node has no majority.
+  // The timers belong to the connection.
   #flushTimer: Timer | undefined;
-  #staleTimer: Timer | undefined;
   #refreshTimer: Timer | undefined;
 
   constructor(
@@ -90,11 +86,12 @@ export class Syncer {
     isOffline: boolean,
   ) {
     this.#isOffline = isOffline;
+    this.#planner = new Planner(endpoint.urls);
   }
 
   getLinkState(): LinkState {
     const { machine } = this;
-    let state: ConnectionState = this.#staleTimer ? "stale" : "catching_up";
+    let state: ConnectionState = this.#isStale ? "stale" : "catching_up";
     if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
     else if (this.#isOffline) state = "offline";
     else if (!machine.isWelcomed && !this.rebuilder.isReading)
@@ -102,7 +99,7 @@ export class Syncer {
     else if (machine.isLive) state = "live";
     return {
       state,
-      url: this.#url,
+      url: this.#connection?.attempt.url,
       headSeq: machine.headSeq,
       liveSeq: this.#liveSeq ?? 0,
       passedEvents: this.host.marks.passedEvents,
@@ -118,32 +115,31 @@ export class Syncer {
   }
 
   notifyNetworkAvailable(): void {
-    if ((this.#connection?.measureSilenceMs() ?? Infinity) > ACTIVE_SILENCE_MS) this.#interrupt();
+    if ((this.#session?.primary?.measureSilenceMs() ?? Infinity) > ACTIVE_SILENCE_MS) this.#interrupt();
   }
 
   #interrupt(): void {
     this.#wakeup.notify();
-    this.#disconnect();
+    this.#session?.close();
+    this.#detachConnection();
   }
 
-  #disconnect(): void {
-    this.#attempt?.abort();
-    for (const timer of [this.#flushTimer, this.#staleTimer, this.#refreshTimer]) clearTimeout(timer);
-    this.#connection = this.#url = this.#staleTimer = undefined;
+  #detachConnection(): void {
+    for (const timer of [this.#flushTimer, this.#refreshTimer]) clearTimeout(timer);
+    this.#connection = undefined;
     this.#flushTime = Infinity;
-    this.#acceptsReports = false;
+    this.#acceptsReports = this.#isStale = false;
     this.machine.disconnect();
-    this.flush();
+    // A switch shows no status of its own.
+    if (!this.#session?.primary) this.flush();
   }
 
   /** Takes the machine's effects. Call it after machine.commit. */
   flush(): void {
     const now = performance.now();
     const effects = this.machine.flush(now, Date.now());
-    this.#connection?.send(effects.messages);
-    if (effects.error) this.#connection?.fail(effects.error);
+    if (this.#connection) this.#session?.send(this.#connection, effects.messages);
     this.#liveSeq = this.machine.isLive ? (this.#liveSeq ?? this.machine.cursor.seq) : undefined;
-    if (this.machine.isLive) this.#marginFactor = 1;
     // A deadline that moves later leaves the timer alone: an early flush is cheaper
     // than a timer update for every frame.
     if (this.machine.deadline < this.#flushTime) {
@@ -159,6 +155,8 @@ export class Syncer {
     }
     this.#updateReport();
     this.host.onEffects(effects);
+    // This flushes again, so it must follow the delivery of these effects.
+    if (effects.error) this.#connection?.fail(effects.error);
   }
 
   #updateReport(): void {
@@ -192,7 +190,15 @@ export class Syncer {
 
   /** Syncs until stopSignal aborts. */
   async run(): Promise<void> {
-    const redialer = new Redialer(this.endpoint.urls);
+    const sessionHost: SessionHost = {
+      prepare: (signal) => this.#prepareSession(signal),
+      createHello: (token) => ({
+        ...this.machine.createHello(token),
+        report: this.#reducerError && this.#createReport(),
+      }),
+      readPrimary: (connection, hello) => this.#readPrimary(connection, hello),
+      onFailure: (error) => this.#recordFailure(error),
+    };
     // Stored outcomes may be ready without a connection.
     this.flush();
     while (!this.stopSignal.aborted) {
@@ -208,93 +214,86 @@ export class Syncer {
         await this.#wakeup.waitForChange(version, this.stopSignal).catch(() => {});
         continue;
       }
-      const target = redialer.takeTarget();
-      const error = await this.#runConnection(target).catch((cause) =>
-        wrapError("network", `sync with ${target.url}`, cause),
-      );
-      const isInterrupted = version !== this.#wakeup.version || this.stopSignal.aborted;
-      const uptimeMs = this.#welcomeTime === undefined ? undefined : performance.now() - this.#welcomeTime;
-      if (this.#connection?.hasTimedOut) this.#marginFactor = Math.min(2 * this.#marginFactor, MAX_MARGIN_FACTOR);
-      if (!isInterrupted && error.code !== "redirect") this.#error = error;
-      this.endpoint.recordError(error);
-      this.#disconnect();
-      if (hasCode(error, "reducer", "history_mismatch", "store_deleted")) this.#handleFailure(error);
-      if (!isInterrupted) await this.#waitForRetry(redialer.recordEnd(target, uptimeMs, error), version);
-      if (version !== this.#wakeup.version) redialer.failureCount = 0;
+      this.#session = new Session(this.#planner, this.endpoint, sessionHost, this.stopSignal);
+      await this.#session.run();
+      if (version === this.#wakeup.version) await this.#waitForRetry(version);
+      if (version !== this.#wakeup.version) this.#planner.redialer.resetBackoff();
     }
   }
 
   /** A wakeup ends the backoff, but not the delay that a node demanded. */
-  async #waitForRetry(
-    { retryAfterMs, backoffMs }: { retryAfterMs: number; backoffMs: number },
-    version: number,
-  ): Promise<void> {
+  async #waitForRetry(version: number): Promise<void> {
     const controller = deriveController(this.stopSignal);
+    const sleepUntil = (time: number) => time > performance.now() && sleep(time - performance.now(), controller.signal);
+    const { permittedTime, retryTime } = this.#planner.redialer;
     try {
-      if (retryAfterMs > 0) await sleep(retryAfterMs, controller.signal);
-      if (backoffMs > 0)
-        await Promise.race([
-          sleep(backoffMs, controller.signal),
-          this.#wakeup.waitForChange(version, controller.signal),
-        ]);
+      await sleepUntil(permittedTime);
+      await Promise.race([sleepUntil(retryTime), this.#wakeup.waitForChange(version, controller.signal)]);
     } catch {
       // Sync has stopped.
     }
     controller.abort();
   }
 
-  /** Throws the reason for the end of the connection. */
-  async #runConnection(target: DialTarget): Promise<never> {
-    const attempt = deriveController(this.stopSignal);
-    this.#attempt = attempt;
-    this.#welcomeTime = undefined;
+  #recordFailure(error: LinealError): void {
+    this.endpoint.recordError(error);
+    const isFatal = hasCode(error, "reducer", "history_mismatch", "store_deleted");
+    if (isFatal) this.#session?.close();
+    if (this.#session?.primary) return;
+    if (error.code !== "redirect") this.#error = error;
+    this.#detachConnection();
+    if (isFatal) this.#handleFailure(error);
+  }
+
+  async #prepareSession(signal: AbortSignal): Promise<void> {
     if (this.rebuilder.isNeeded && !this.#reducerError) {
-      await this.rebuilder.run(attempt.signal, () => {
+      const startTime = performance.now();
+      await this.rebuilder.run(signal, () => {
         this.#error = undefined;
         // Progress resets the backoff, as a lasting connection does.
-        this.#welcomeTime ??= performance.now();
+        this.#planner.redialer.resetBackoffIfStable(performance.now() - startTime);
         this.flush();
       });
     }
     const { callbacks } = this.host;
-    if (callbacks.isFull) await callbacks.waitUntilIdle(attempt.signal);
-    await this.host.prepareConnection(attempt.signal);
-    const token = await this.endpoint.getToken(attempt.signal);
-    throwIfAborted(attempt.signal);
-    const connection = await Connection.dial(this.endpoint.server, target, this.#marginFactor, attempt);
-    throwIfAborted(attempt.signal);
+    if (callbacks.isFull) await callbacks.waitUntilIdle(signal);
+    await this.host.prepareConnection(signal);
+  }
+
+  async #readPrimary(connection: Connection, hello: Hello): Promise<never> {
+    throwIfAborted(connection.signal);
+    this.#detachConnection();
+    if (this.#reducerError) await this.#waitForMark(connection, this.#reducerError.seq);
     this.#connection = connection;
-    if (this.#reducerError) await this.#waitForMark(connection, token);
-    this.#url = target.url;
-    this.machine.connect(token, target.acceptsRedirect);
+    this.machine.attach(hello);
     for (;;) {
-      this.flush();
-      if (callbacks.isFull) {
-        const createError = () => new LinealError("callback", "sync waits for the promise of onConfirmed or onOutcome");
-        await awaitWithTimeout(callbacks.waitUntilIdle(), attempt, CALLBACK_TIMEOUT_MS, createError);
-      }
-      await connection.waitForMessages();
-      // This lets the page render, and the messages that have arrived share one flush.
-      await yieldToEventLoop();
-      throwIfAborted(attempt.signal);
       const now = performance.now();
       for (let message = connection.takeMessage(); message; message = connection.takeMessage()) {
-        this.#observeMessage(connection, message, attempt.signal);
+        this.#observeMessage(connection, message);
         this.machine.receive(now, message);
         if (performance.now() - now >= TIME_SLICE_MS) break;
       }
+      this.flush();
+      if (this.host.callbacks.isFull) await this.#waitForCallbacks(connection);
+      await connection.waitForMessages();
+      // This lets the page render, and the messages that have arrived share one flush.
+      await yieldToEventLoop();
+      throwIfAborted(connection.signal);
     }
   }
 
-  /** Ends the attempt once the event is marked, so that the next one starts without a backoff. */
-  async #waitForMark(connection: Connection, token: string): Promise<never> {
-    const { cursor } = this.machine;
-    const position = { storeId: this.endpoint.storeId, cursorSeq: BigInt(cursor.seq), cursorHash: getHash(cursor) };
-    const { clientId } = this.host.identity;
-    const hello = { ...position, clientId, token, report: this.#createReport() };
-    await this.host.marks.waitForMark(connection, hello, () => {
+  #waitForCallbacks(connection: Connection): Promise<void> {
+    const controller = deriveController(connection.signal);
+    const createError = () => new LinealError("callback", "sync waits for the promise of onConfirmed or onOutcome");
+    return awaitWithTimeout(this.host.callbacks.waitUntilIdle(), controller, CALLBACK_TIMEOUT_MS, createError).finally(
+      () => controller.abort(),
+    );
+  }
+
+  /** Ends the session once the event is marked, so that the next one starts without a backoff. */
+  async #waitForMark(connection: Connection, failedSeq: number): Promise<never> {
+    await this.host.marks.waitForMark(connection, failedSeq, () => {
       this.#isUnmarked = true;
-      this.#welcomeTime = performance.now();
       this.flush();
     });
     this.#reducerError = this.#error = undefined;
@@ -304,42 +303,33 @@ export class Syncer {
   }
 
   /** Maintains the timers that the machine leaves to its caller. */
-  #observeMessage(connection: Connection, { body }: ServerMessage, signal: AbortSignal): void {
+  #observeMessage(connection: Connection, { body }: ServerMessage): void {
     if (!body) return;
     if (body.$case === "welcome") {
-      this.#welcomeTime = performance.now();
       this.#acceptsReports = body.value.acceptsReports;
       this.#sendReport();
     }
-    if (body.$case === "welcome" || body.$case === "heartbeat")
-      connection.setHeartbeatInterval(body.value.heartbeatIntervalMs);
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {
       this.#error = undefined;
       const lifetimeMs = Number(body.value.tokenLifetimeMs);
       const delayMs = Math.max(lifetimeMs * (0.6 + 0.2 * Math.random()), MIN_REFRESH_DELAY_MS);
-      if (lifetimeMs > 0 && this.endpoint.server.getToken) this.#scheduleRefresh(connection, signal, delayMs, 0);
+      if (lifetimeMs > 0 && this.endpoint.server.getToken) this.#scheduleRefresh(connection, delayMs, 0);
     }
     // The next token may permit the push.
     if (body.$case === "restart" && body.value.code === "forbidden" && this.endpoint.server.getToken)
-      this.#scheduleRefresh(connection, signal, MIN_REFRESH_DELAY_MS, 0);
-    if (body.$case === "heartbeat" && body.value.isCurrent) {
-      clearTimeout(this.#staleTimer);
-      this.#staleTimer = undefined;
-    } else if (body.$case === "heartbeat") {
-      const leaveNode = () =>
-        connection.fail(new LinealError("network", "the node has no contact with a majority of the replicas"));
-      this.#staleTimer ??= setTimeout(leaveNode, STALE_TIMEOUT_MS * (1 + Math.random()));
-    }
+      this.#scheduleRefresh(connection, MIN_REFRESH_DELAY_MS, 0);
+    if (body.$case === "heartbeat") this.#isStale = !body.value.isCurrent;
   }
 
-  #scheduleRefresh(connection: Connection, signal: AbortSignal, delayMs: number, failureCount: number): void {
+  #scheduleRefresh(connection: Connection, delayMs: number, failureCount: number): void {
+    const { signal } = connection;
     const refreshToken = async () => {
       try {
         connection.send([{ $case: "refreshToken", value: { token: await this.endpoint.fetchToken(signal) } }]);
       } catch (error) {
         if (signal.aborted) return;
         this.#error = wrapError("unauthenticated", "refresh the token", error);
-        this.#scheduleRefresh(connection, signal, getBackoffMs(failureCount), failureCount + 1);
+        this.#scheduleRefresh(connection, getBackoffMs(failureCount), failureCount + 1);
         this.flush();
       }
     };

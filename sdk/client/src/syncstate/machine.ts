@@ -14,7 +14,7 @@ import { areBytesEqual } from "../eventlog/bytes.js";
 import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
 import type { LogRecord } from "../eventlog/record.js";
-import type { Block, Dropped, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import type { Block, Dropped, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
 import { Chain, type OutgoingMessage } from "./chain.js";
@@ -186,25 +186,31 @@ export class Machine {
     this.#pending.add(record, metadata);
   }
 
-  /** Starts a new connection and queues its Hello. */
-  connect(token: string, acceptsRedirect = false): void {
-    this.disconnect();
+  /** Returns the first message for another connection. The current one is unaffected. */
+  createHello(token: string): Hello {
     const { storeId, clientId } = this.#config;
-    const position = { cursorSeq: BigInt(this.cursor.seq), cursorHash: getHash(this.cursor) };
-    this.#send({
-      $case: "hello",
-      value: {
-        storeId,
-        clientId,
-        ...position,
-        token,
-        acceptsRedirect,
-        report: undefined,
-        acceptsMove: false,
-        structureVersion: STRUCTURE_VERSION,
-        order: undefined,
-      },
-    });
+    return {
+      storeId,
+      clientId,
+      cursorSeq: BigInt(this.cursor.seq),
+      cursorHash: getHash(this.cursor),
+      token,
+      acceptsRedirect: false,
+      report: undefined,
+      acceptsMove: false,
+      structureVersion: STRUCTURE_VERSION,
+      order: undefined,
+    };
+  }
+
+  /**
+   * Replaces the connection with the one that has sent hello. If the previous one has delivered events since
+   * createHello, the new one repeats them. It pushes nothing until it has reached the cursor, which proves
+   * that its node has the same history.
+   */
+  attach(hello: Hello): void {
+    this.disconnect();
+    this.#connection.queue.isOverlapping = Number(hello.cursorSeq) !== this.cursor.seq;
   }
 
   /** Forgets the connection. Pending events stay pending. */
@@ -274,6 +280,7 @@ export class Machine {
     const bytes = connection.queue.decompressor.decompressData(block);
     if (block.endSeq > held.end.seq) {
       const { end, records } = decodeBlock(block, held.end, bytes);
+      connection.queue.isOverlapping = false;
       const batch = { start: this.cursor, end, records: [...held.records, ...records] };
       const [complete, incomplete] = splitIncompleteGroup(batch, this.#pending);
       connection.incompleteGroup = undefined;
@@ -370,7 +377,8 @@ export class Machine {
     effects.checkpoint = this.#takeCheckpoint();
     this.deadline = Infinity;
     if (this.#connection.isWelcomed) {
-      const chainDeadline = this.#connection.chain.advance(now, this.cursor.seq);
+      const { chain, queue } = this.#connection;
+      const chainDeadline = queue.isOverlapping ? Infinity : chain.advance(now, this.cursor.seq);
       this.deadline = Math.min(this.deadline, chainDeadline);
       effects.error ??= this.#checkDelivery(now) ?? this.#checkBase(now);
     }

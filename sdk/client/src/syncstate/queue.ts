@@ -1,5 +1,5 @@
 import { LinealError } from "../errors.js";
-import { advanceOverRecords, type RecordBatch } from "../eventlog/batch.js";
+import { advanceOverRecords, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { type Cursor, checkCursor, createCursor } from "../eventlog/cursor.js";
 import { Decompressor } from "../eventlog/decompressor.js";
 import { decodeRecord, decodeRecords, type LogRecord } from "../eventlog/record.js";
@@ -20,10 +20,14 @@ export class TentativeQueue {
   readonly #staged = new Map<number, LogRecord>();
   /** The connection's blocks use it too. */
   readonly decompressor = new Decompressor();
+  /** Whether the connection still repeats events that the previous one has delivered; see Machine.attach. */
+  isOverlapping = false;
+  /** The position that the entries follow. */
+  #head: Cursor | undefined;
 
   /** Whether the connection delivers live updates. */
   get isInStep(): boolean {
-    return this.term !== 0n;
+    return this.term !== 0n && !this.isOverlapping;
   }
 
   invalidate(): void {
@@ -38,16 +42,23 @@ export class TentativeQueue {
       const update = Update.decode(this.decompressor.decompressData(frame));
       const head = createCursor(update.headSeq, update.headHash);
       if (update.resetTerm !== 0n) {
-        checkCursor("a reset", head, cursor, "corrupt");
+        if (!this.isOverlapping || head.seq > cursor.seq) checkCursor("a reset", head, cursor, "corrupt");
+        this.#head = head;
         this.invalidate();
         this.term = update.resetTerm;
       }
-      if (!this.isInStep) throw new LinealError("corrupt", "an update precedes the first reset");
+      const start = this.#head;
+      if (!start || this.term === 0n) throw new LinealError("corrupt", "an update precedes the first reset");
       const records: LogRecord[] = [];
-      for (const change of update.changes) this.#applyChange(change, cursor.seq, records);
-      checkCursor("the result of an update", advanceOverRecords(cursor, records), head, "corrupt");
+      for (const change of update.changes) this.#applyChange(change, start.seq, records);
+      checkCursor("the result of an update", advanceOverRecords(start, records), head, "corrupt");
       this.revision = update.revision;
-      return { start: cursor, end: head, records };
+      this.#head = head;
+      if (!this.isOverlapping) return { start, end: head, records };
+      if (head.seq < cursor.seq) return { start: cursor, end: cursor, records: [] };
+      const batch = sliceBatch({ start, end: head, records }, cursor);
+      this.isOverlapping = false;
+      return batch;
     } catch (error) {
       this.invalidate();
       throw error;

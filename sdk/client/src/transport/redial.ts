@@ -6,69 +6,131 @@ const MAX_BACKOFF_MS = 10_000;
 // Beyond LINEAR_BACKOFF_MS, each failure adds BACKOFF_STEP_MS.
 const LINEAR_BACKOFF_MS = 800;
 const BACKOFF_STEP_MS = 50;
-// The dial timeout grows with failures: a short one leaves a hung node quickly,
-// and a slow link needs a long one.
+// A dial that fails LOCAL_FAILURE_FACTOR times as fast as the quickest success took less than a round
+// trip. It cost no node anything, so its backoff is only 1/OFFLINE_BACKOFF_FACTOR of the outage.
+const LOCAL_FAILURE_FACTOR = 8;
+const OFFLINE_BACKOFF_FACTOR = 32;
+// The dial timeout grows with failures, because a slow link needs a long one.
 const MIN_DIAL_TIMEOUT_MS = 4000;
 const MAX_DIAL_TIMEOUT_MS = 20_000;
 /** How long a connection must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;
 
+/** Returns a number in [0, 1). */
+export type Random = () => number;
+
 /**
  * Returns a random delay whose bound doubles at first and then grows linearly. A device on a slow link
  * needs longer to read what it missed than it was away, so the delay must stay a small part of the outage.
  */
-export function getBackoffMs(failureCount: number): number {
+export function getBackoffMs(failureCount: number, random: Random = Math.random): number {
   const linearBoundMs = LINEAR_BACKOFF_MS + failureCount * BACKOFF_STEP_MS;
-  return Math.min(MIN_BACKOFF_MS * 2 ** failureCount, linearBoundMs, MAX_BACKOFF_MS) * (0.25 + 0.75 * Math.random());
+  return drawBackoffMs(random, Math.min(MIN_BACKOFF_MS * 2 ** failureCount, linearBoundMs));
 }
 
-export interface DialTarget {
+function drawBackoffMs(random: Random, boundMs: number): number {
+  const highMs = Math.min(Math.max(boundMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
+  return drawDurationMs(random, highMs / 4, highMs);
+}
+
+export function drawDurationMs(random: Random, lowMs: number, highMs: number): number {
+  return Math.floor(lowMs + random() * (highMs - lowMs));
+}
+
+/** One connection, from before its dial to its end. Each time is undefined until that step. */
+export interface Attempt {
+  readonly number: number;
   readonly url: string;
-  readonly timeoutMs: number;
+  readonly dialTimeoutMs: number;
   readonly isRedirect: boolean;
   readonly acceptsRedirect: boolean;
+  dialTime?: number;
+  openTime?: number;
+  welcomeTime?: number;
 }
 
 /** Decides where and when to connect next. */
 export class Redialer {
-  failureCount = 0;
-  #index = 0;
+  minDialDurationMs = 0;
+  /** The first of the latest consecutive failures that reached no node. */
+  offlineTime: number | undefined;
+  /** A node has forbidden attempts before permittedTime. retryTime adds the backoff. */
+  permittedTime = -Infinity;
+  retryTime = -Infinity;
+  #failureCount = 0;
+  #lastNumber = 0;
+  #urlIndex = 0;
+  #failedUrl: string | undefined;
   #redirectUrl: string | undefined;
   /** Whether the last redirect led to another one, or to an address that this device cannot reach. */
   #hasRedirectFailed = false;
 
-  constructor(readonly urls: readonly string[]) {}
+  constructor(
+    readonly urls: readonly string[],
+    readonly random: Random,
+  ) {}
 
-  takeTarget(): DialTarget {
-    const timeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** this.failureCount, MAX_DIAL_TIMEOUT_MS);
+  createAttempt(usedUrls: readonly (string | undefined)[]): Attempt {
     const isRedirect = this.#redirectUrl !== undefined;
-    const url = this.#redirectUrl ?? (this.urls[this.#index++ % this.urls.length] as string);
+    const url = this.#redirectUrl ?? this.#takeUrl([this.#failedUrl, ...usedUrls]);
+    const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
     this.#redirectUrl = undefined;
-    return { url, timeoutMs, isRedirect, acceptsRedirect: !this.#hasRedirectFailed };
+    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect: !this.#hasRedirectFailed };
   }
 
-  /**
-   * Takes the result of an attempt, whose uptime is undefined if no node welcomed it.
-   * It returns the delay that the node demanded and the backoff that follows it.
-   */
-  recordEnd(
-    target: DialTarget,
-    uptimeMs: number | undefined,
-    error: unknown,
-  ): { retryAfterMs: number; backoffMs: number } {
-    // A node that sheds an attempt is reachable.
-    const isShed = error instanceof ServerError && error.code === "overloaded";
-    if ((target.isRedirect && !isShed) || uptimeMs !== undefined) this.#hasRedirectFailed = uptimeMs === undefined;
-    if ((uptimeMs ?? 0) >= STABLE_DURATION_MS) this.failureCount = 0;
-    // The random part spreads the devices that got the same delay.
-    const retryAfterMs = error instanceof ServerError ? error.retryAfterMs * (1 + Math.random() / 4) : 0;
-    if (error instanceof ServerError && error.redirectUrl) {
-      const url = normalizeUrl(error.redirectUrl);
-      // A redirect must not carry the token without TLS.
-      this.#redirectUrl = target.url.startsWith("https:") && !url?.startsWith("https:") ? undefined : url;
-      this.#hasRedirectFailed ||= this.#redirectUrl === undefined;
-      if (target.acceptsRedirect) return { retryAfterMs, backoffMs: 0 };
+  #takeUrl(avoidedUrls: readonly (string | undefined)[]): string {
+    for (let stepCount = 0; ; stepCount++) {
+      const url = this.urls[++this.#urlIndex % this.urls.length] as string;
+      // One step beyond a full cycle keeps the rotation going if no URL is preferable.
+      if (!avoidedUrls.includes(url) || stepCount === this.urls.length) return url;
     }
-    return { retryAfterMs, backoffMs: getBackoffMs(this.failureCount++) };
+  }
+
+  resetBackoff(): void {
+    this.#failureCount = 0;
+    this.offlineTime = undefined;
+    this.retryTime = this.permittedTime;
+  }
+
+  resetBackoffIfStable(uptimeMs: number): void {
+    if (uptimeMs >= STABLE_DURATION_MS) this.resetBackoff();
+  }
+
+  setRedirect(from: Attempt, redirectUrl: string): void {
+    if (!redirectUrl) return;
+    const url = normalizeUrl(redirectUrl);
+    // A redirect must not carry the token without TLS.
+    this.#redirectUrl = from.url.startsWith("https:") && !url?.startsWith("https:") ? undefined : url;
+    this.#hasRedirectFailed ||= this.#redirectUrl === undefined;
+  }
+
+  recordSuccess(): void {
+    this.#hasRedirectFailed = false;
+    this.#redirectUrl = this.offlineTime = undefined;
+  }
+
+  recordFailure(now: number, attempt: Attempt, error: unknown): void {
+    const refusal = error instanceof ServerError ? error : undefined;
+    // A node that sheds an attempt is reachable.
+    this.#hasRedirectFailed ||=
+      attempt.welcomeTime === undefined && attempt.isRedirect && refusal?.code !== "overloaded";
+    this.#failedUrl = attempt.url;
+    if (refusal) {
+      // The random part spreads the devices that got the same delay.
+      const delayMs = drawDurationMs(this.random, refusal.retryAfterMs, refusal.retryAfterMs * 1.25);
+      this.permittedTime = Math.max(this.permittedTime, now + delayMs);
+      this.setRedirect(attempt, refusal.redirectUrl);
+    }
+    const dialDurationMs = now - (attempt.dialTime ?? -Infinity);
+    const isLocal =
+      !refusal && attempt.openTime === undefined && LOCAL_FAILURE_FACTOR * dialDurationMs < this.minDialDurationMs;
+    this.offlineTime = isLocal ? (this.offlineTime ?? now) : undefined;
+    this.retryTime = Math.max(now, this.permittedTime);
+    if (this.offlineTime !== undefined) {
+      this.retryTime += drawBackoffMs(this.random, (now - this.offlineTime) / OFFLINE_BACKOFF_FACTOR);
+    } else if (!(refusal?.redirectUrl && attempt.acceptsRedirect) && ++this.#failureCount > 1) {
+      // One failure says nothing about the next node.
+      this.retryTime += getBackoffMs(this.#failureCount - 2, this.random);
+    }
   }
 }

@@ -1,4 +1,5 @@
 // Runs the files that Go's internal/device/syncstate runs too.
+
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "vitest";
@@ -6,7 +7,7 @@ import { decodeRecord } from "../../src/eventlog/record.js";
 import { advancePosition, type Drop } from "../../src/eventstream/advance.js";
 import { IdList } from "../../src/eventstream/id-list.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
-import type { Version } from "../../src/generated/lineal/v1/sync_pb.js";
+import type { Hello, Version } from "../../src/generated/lineal/v1/sync_pb.js";
 import { LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
 import { listDrops } from "../../src/storage/saved-state.js";
 import type { OutgoingMessage } from "../../src/syncstate/chain.js";
@@ -63,6 +64,9 @@ class Scenario {
     return [...this.#output, status.filter(Boolean).join(" ")];
   }
 
+  #hello: Hello | undefined;
+  #unsentHello: Hello | undefined;
+
   #printList(title: string, elements: readonly string[] = []): void {
     this.#output.push([title, ...abbreviateList(elements)].join(" "));
   }
@@ -72,6 +76,7 @@ class Scenario {
     if (["save", "recover", "show", "stream"].includes(command.name)) this.#flushDevice();
     switch (command.name) {
       case "open":
+        this.#unsentHello = undefined;
         this.#machine = this.#openDevice(command);
         break;
       case "recover":
@@ -91,10 +96,19 @@ class Scenario {
         break;
       }
       case "connect":
-        machine.connect("");
+        this.#hello = machine.createHello("");
+        machine.attach(this.#hello);
+        this.#unsentHello = this.#hello;
+        break;
+      case "dial":
+        this.#hello = machine.createHello("");
+        break;
+      case "attach":
+        machine.attach(this.#hello as Hello);
         break;
       case "disconnect":
         machine.disconnect();
+        this.#unsentHello = undefined;
         break;
       case "wait":
         this.#now += command.getNumber("ms");
@@ -178,6 +192,8 @@ class Scenario {
 
   #flushDevice(): void {
     const { messages, confirmed, checkpoint, error } = this.#machine.flush(this.#now);
+    if (this.#unsentHello) messages.unshift({ $case: "hello", value: this.#unsentHello });
+    this.#unsentHello = undefined;
     for (const message of messages) this.#printList(...formatOutgoingMessage(message));
     if (confirmed.length > 0) this.#printList("deliver", confirmed.flatMap((batch) => batch.records).map(formatRecord));
     if (checkpoint) {

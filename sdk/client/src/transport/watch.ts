@@ -1,0 +1,86 @@
+import type { ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { type Attempt, drawDurationMs, type Redialer } from "./redial.js";
+
+/** What a node without Ping may take to answer a push, and the default heartbeat interval. */
+const REPLY_INTERVAL_MS = 3000;
+/** In bytes a millisecond. It allows for a push that is still on its way. */
+const MIN_UPLOAD_RATE = 8;
+/** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
+const STALE_TIMEOUT_MS = 2000;
+/** The number of candidates that one Move may cost. They outlast an election. */
+const MOVE_ATTEMPT_COUNT = 5;
+
+/** Judges the primary connection. */
+export class PrimaryWatch {
+  /** By how much a message may be late. */
+  marginMs = 0;
+  /** Is Infinity while the node is current. */
+  staleDeadline = Infinity;
+  /** The number of candidates that the latest Move has left. */
+  remainingMoveCount = 0;
+  #heartbeatIntervalMs = REPLY_INTERVAL_MS;
+  #acceptsPing = false;
+  /** When the first push since the last message was uploaded, or the Ping after it. */
+  #requestTime = Infinity;
+  #hasPinged = false;
+  isLive = false;
+
+  constructor(readonly attempt: Attempt) {}
+
+  recordEnvelope(now: number, envelope: readonly ServerMessage[], redialer: Redialer): void {
+    for (const { body } of envelope) {
+      if (body?.$case === "welcome" || body?.$case === "heartbeat")
+        this.#heartbeatIntervalMs = body.value.heartbeatIntervalMs || this.#heartbeatIntervalMs;
+      switch (body?.$case) {
+        case "welcome":
+          this.#acceptsPing = body.value.acceptsPing;
+          break;
+        case "heartbeat":
+          if (body.value.isCurrent) this.staleDeadline = Infinity;
+          else if (this.staleDeadline === Infinity)
+            this.staleDeadline = now + drawDurationMs(redialer.random, STALE_TIMEOUT_MS, 2 * STALE_TIMEOUT_MS);
+          break;
+        case "frame":
+        case "block":
+          this.isLive = body.$case === "frame";
+          break;
+        case "move":
+          this.remainingMoveCount = MOVE_ATTEMPT_COUNT;
+          redialer.setRedirect(this.attempt, body.value.redirectUrl);
+      }
+    }
+    this.#requestTime = Infinity;
+    this.#hasPinged = false;
+  }
+
+  recordPush(now: number, size: number): void {
+    if (this.#requestTime === Infinity) this.#requestTime = now;
+    if (!this.#hasPinged) this.#requestTime += size / MIN_UPLOAD_RATE;
+  }
+
+  recordPing(now: number): void {
+    this.#requestTime = now;
+    this.#hasPinged = true;
+  }
+
+  get needsPing(): boolean {
+    return this.#acceptsPing && !this.#hasPinged;
+  }
+
+  getReplyDeadline(silenceStart: number): number {
+    return Math.max(this.#requestTime, silenceStart) + this.marginMs + (this.#acceptsPing ? 0 : REPLY_INTERVAL_MS);
+  }
+
+  /** Returns when a heartbeat or a reply is overdue. */
+  getSilenceDeadline(silenceStart: number): number {
+    const replyDeadline = this.needsPing ? Infinity : this.getReplyDeadline(silenceStart);
+    return Math.min(silenceStart + this.#heartbeatIntervalMs + this.marginMs, replyDeadline);
+  }
+
+  /** Returns the time from which the primary needs a replacement. */
+  getSearchTime(silenceStart: number): number {
+    return this.remainingMoveCount > 0
+      ? -Infinity
+      : Math.min(this.getSilenceDeadline(silenceStart), this.staleDeadline);
+  }
+}
