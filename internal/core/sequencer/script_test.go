@@ -132,6 +132,11 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	switch command.Cmd {
 	case "push":
 		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative"), IsLagging: command.HasArg("lagging")}
+		if command.HasArg("instance") {
+			push.Order = new(wire.ConnectionOrder)
+			command.ScanArgs(t, "instance", &push.Order.InstanceId)
+			command.ScanArgs(t, "connection", &push.Order.Number)
+		}
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}})
 	case "replay":
 		replay(revision)

@@ -205,9 +205,12 @@ func (p *Planner) Advance(now time.Time, silence time.Duration) Actions {
 	if p.primary != nil {
 		silenceDeadline := p.getSilenceDeadline(silenceStart)
 		// A candidate that found no network shows that the silence is no stall.
-		if isSilent = isDue(silenceDeadline); isSilent && (!p.offlineTime.IsZero() || isDue(silenceDeadline.Add(maxStallDuration))) {
+		isOffline := !p.offlineTime.IsZero()
+		if isSilent = isDue(silenceDeadline); isSilent && (isOffline || isDue(silenceDeadline.Add(maxStallDuration))) {
 			p.failAttempt(now, p.primary, p.newSilenceError(silence))
-			actions.ShouldPing = false
+			if actions.ShouldPing = false; isOffline {
+				p.alarmCount = max(p.alarmCount-1, 0) // The alarm was right, and cost no node anything.
+			}
 		} else if !isDue(p.getSearchTime(now, silenceStart)) {
 			p.endSearch()
 			p.offlineTime = time.Time{}

@@ -38,6 +38,7 @@ type scenario struct {
 	now       time.Time
 	server    scriptedServer
 	machine   *syncstate.Machine
+	hello     *wire.Hello
 	saved     syncstate.State
 	unsaved   []*syncstate.Checkpoint
 	drops     []eventstream.Drop

@@ -187,6 +187,9 @@ func (d *device) flush() {
 		d.schedule(w.drawDuration(0, w.scenario.maxCheckpointDelay), d.storeCheckpoint)
 	}
 	if len(effects.Messages) > 0 && d.connection != nil {
+		if d.planner.RecordSent(d.readClock(), effects.Messages) {
+			d.plannerTimer.fireWithin(0)
+		}
 		d.connection.sendToNode(effects.Messages)
 		d.connection.loseAnswer(effects.Messages)
 	}

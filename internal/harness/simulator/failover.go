@@ -114,3 +114,14 @@ func (d *device) removeConnection(attempt *failover.Attempt, reason error) {
 		d.requestFlush()
 	}
 }
+
+// moveDevices asks all devices of the node to move. It reports whether there are any.
+func (n *nodeProcess) moveDevices() bool {
+	if n.isStopped {
+		return false
+	}
+	for _, c := range n.connections {
+		c.requestMove()
+	}
+	return len(n.connections) > 0
+}

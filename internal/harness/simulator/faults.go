@@ -44,7 +44,7 @@ var faults = []fault{
 	{"lossy network", (*world).degradeNetwork},
 	{"leadership transfer", (*world).transferLeadership},
 	{"connection reset", func(w *world) bool { return w.disturbConnection((*connection).reset) }},
-	{"connection move", func(w *world) bool { return w.disturbConnection((*connection).requestMove) }},
+	{"connection move", func(w *world) bool { return w.drawNode().moveDevices() }},
 	{"half-open connection", func(w *world) bool {
 		return w.disturbConnection(func(c *connection) {
 			c.cut(w.drawDuration(0, silenceTimeout), w.drawDuration(0, 20*time.Second))

@@ -29,6 +29,7 @@ func TestFixedSeeds(t *testing.T) {
 		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction",
 		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
 		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
+		"device: switch of connections", "device: connections overlap", "device: ping after a push",
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
 	} {
 		require.Contains(t, summary.PathCounts, path)

@@ -36,7 +36,7 @@ const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic com
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
 
 /** Returns the time that size bytes take on the slowest supported link. */
-export function getUploadTimeMs(size: number): number {
+function getUploadTimeMs(size: number): number {
   return Math.floor(size / MIN_UPLOAD_BYTES_PER_SECOND) * 1000;
 }
 
@@ -292,7 +292,14 @@ export class Chain {
     this.#isLagging = !this.#context.queue.isInStep;
     this.#context.send({
       $case: "push",
-      value: { chain: this.#number, baseSeq: BigInt(cursorSeq), versions, isSpeculative, isLagging: this.#isLagging },
+      value: {
+        chain: this.#number,
+        baseSeq: BigInt(cursorSeq),
+        versions,
+        isSpeculative,
+        isLagging: this.#isLagging,
+        order: undefined,
+      },
     });
   }
 

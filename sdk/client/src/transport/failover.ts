@@ -163,9 +163,12 @@ export class Planner {
       const silenceDeadline = primary.getSilenceDeadline(silenceStart);
       isSilent = isDue(silenceDeadline);
       // A candidate that found no network shows that the silence is no stall.
-      if (isSilent && (redialer.offlineTime !== undefined || isDue(silenceDeadline + MAX_STALL_DURATION_MS))) {
+      const isOffline = redialer.offlineTime !== undefined;
+      if (isSilent && (isOffline || isDue(silenceDeadline + MAX_STALL_DURATION_MS))) {
         this.#failAttempt(now, primary.attempt, `has sent nothing for ${Math.round(silenceMs)} ms`);
         actions.shouldPing = false;
+        // The alarm was right, and cost no node anything.
+        if (isOffline && this.#alarmCount > 0) this.#alarmCount--;
       } else if (!isDue(primary.getSearchTime(silenceStart))) {
         this.#endSearch();
         redialer.offlineTime = undefined;
