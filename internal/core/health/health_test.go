@@ -48,7 +48,12 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 		"all processors overloaded": func(c *testCluster, n *testNode) { n.quotaPause = time.Duration(40+c.random.IntN(55)) * ms },
 		"all links congested":       func(c *testCluster, n *testNode) { n.sendDelay = time.Duration(50+c.random.IntN(350)) * ms },
 		"all disks overloaded":      func(c *testCluster, n *testNode) { n.diskDelay = time.Duration(2+c.random.IntN(900)) * ms },
-		"congestion between zones":  func(c *testCluster, _ *testNode) { c.zoneDelay = 100 * ms },
+		"uneven overload": func(_ *testCluster, n *testNode) {
+			if n.diskDelay = 150 * ms; n.ID == 1 {
+				n.diskDelay = 900 * ms
+			}
+		},
+		"congestion between zones": func(c *testCluster, _ *testNode) { c.zoneDelay = 100 * ms },
 		"occasional pauses": func(c *testCluster, n *testNode) {
 			if c.random.IntN(20) == 0 {
 				n.pauseEndTime = c.now + time.Duration(c.random.IntN(400))*ms

@@ -10,6 +10,8 @@ const (
 	DefaultMinOutlierDelay = 50 * time.Millisecond
 	// A delay is an outlier if it is at least Config.MinOutlierDelay and outlierFactor times that of the peers.
 	outlierFactor = 4
+	// Peers with overloadFactor times Config.MinOutlierDelay have no capacity for more work, however slow this node is.
+	overloadFactor = 2
 	// A score rises by scoreIncrement in a tick with an outlier, and falls by 1 in any other.
 	// So it reaches slowScore after 2 s, or later if more than a third of the ticks have one.
 	scoreIncrement = 2
@@ -62,7 +64,7 @@ func (m *Monitor) updateScores() (isDiskStalled bool) {
 		threshold := max(m.config.MinOutlierDelay, outlierFactor*peerDelay)
 		// A stall needs no comparison if no peer offers one.
 		isStalled := resource == Disk && m.disk.delay >= max(stallTimeout, threshold, stallFactor*peerDelay)
-		if peerDelay == unknownDelay && !isStalled {
+		if (peerDelay == unknownDelay || peerDelay > overloadFactor*m.config.MinOutlierDelay) && !isStalled {
 			threshold = math.MaxInt64
 		}
 		best := scoreGauges(m.gauges[resource], threshold)

@@ -83,7 +83,7 @@ func (w *world) cutLink() bool {
 	return true
 }
 
-// followVerdict disconnects the devices when the node begins to shed them, as the gateway does.
+// followVerdict moves or disconnects the devices when the node begins to shed them, as the gateway does.
 func (n *nodeProcess) followVerdict(verdict *health.Verdict) {
 	w, previous := n.world, n.healthState
 	if len(verdict.Detours) > 0 {
@@ -95,7 +95,11 @@ func (n *nodeProcess) followVerdict(verdict *health.Verdict) {
 	w.log("%s %s", n.name, verdict.Describe())
 	if w.cover("health: " + string(verdict.State)); verdict.State.ShedsDevices() && !previous.ShedsDevices() {
 		for _, c := range slices.Clone(n.connections) {
-			c.closeFromNode("the node is degraded")
+			if w.drawChance(0.7) {
+				c.requestMove()
+			} else {
+				c.closeFromNode("the node is degraded")
+			}
 		}
 	}
 }

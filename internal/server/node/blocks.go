@@ -49,12 +49,13 @@ func (n *Node) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, 
 }
 
 // listRemoteReplicas returns the other replicas of a partition in random order, but
-// those that have failed a call recently last.
+// those that have failed a call recently last. It omits the silent ones: after a failover,
+// the events that only the old leader had applied soon appear on the others.
 func (n *Node) listRemoteReplicas(partition uint64) []uint64 {
 	var healthy, suspect []uint64
 	for _, nodeID := range n.placement.Load().Replicas(partition) {
 		switch {
-		case nodeID == n.config.NodeID:
+		case nodeID == n.config.NodeID || slices.Contains(n.health.verdict.Load().SilentPeers, nodeID):
 		case n.calls.isSuspect(nodeID):
 			suspect = append(suspect, nodeID)
 		default:

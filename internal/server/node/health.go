@@ -98,8 +98,12 @@ func (n *Node) qualifyUnavailability(ctx context.Context, status *ClusterStatus)
 	if len(status.UnavailablePartitions) == 0 {
 		return
 	}
-	verdict, current, isLate := n.health.verdict.Load(), n.placement.Load(), map[uint64]bool{}
 	livePeers, _ := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.Status().LivePeers }) // After an error, nobody reads status.
+	n.markUnknownPartitions(status, livePeers)
+}
+
+func (n *Node) markUnknownPartitions(status *ClusterStatus, livePeers []uint64) {
+	verdict, current, isLate := n.health.verdict.Load(), n.placement.Load(), map[uint64]bool{}
 	for _, member := range status.Nodes {
 		isLate[member.NodeID] = member.Status == nil && (verdict.AvoidsLeadership || slices.Contains(livePeers, member.NodeID))
 	}
