@@ -55,8 +55,9 @@ The model changes one node. An exclusion during a move is covered only by the se
 - **Readmission** does not wait for the metadata group, as moves do.
 - **Readiness.** My first version called a returning replica ready as soon as it had the log. It had not applied its own
   demotion yet, and a test that killed the leader at that instant stalled.
-- **Removal** of a dead node waits for its exclusion, since nobody asks a removed node. The simulator showed that one of two
-  voters must not be removed either, if only the controller has lost contact with it.
+- **Removal** of a dead node waits for its exclusion, since nobody asks a removed node. One of two voters is never removed. In two
+  seeds it still was, and I wrongly blamed a cut link to the controller: a node back from a long pause had reported its former
+  leadership. A leader's report now counts for a removal only after 3 s of reports.
 - **A new way to wait.** If a voter dies before the excluded node is back, the other two used to serve unless one had restarted.
   Now they cannot. The remaining voter holds every commit, so the operator's assertion [resets](lost-majority.md#accepting-it) the partition
   to it without a loss, at the cost of a snapshot.

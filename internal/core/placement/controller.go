@@ -35,6 +35,8 @@ type nodeHealth struct {
 	// reportTime starts as the time at which the controller first knew the node.
 	reportTime  time.Duration
 	hasReported bool
+	// liveTime is the start of the node's current run of reports.
+	liveTime time.Duration
 	// availableTime is the start of the node's current run of reports that say it is available.
 	availableTime time.Duration
 	mapVersion    uint64
@@ -97,6 +99,9 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		return
 	}
 	health := c.getNodeHealth(now, from)
+	if !c.isLive(now, health) {
+		health.liveTime = now
+	}
 	if !incoming.IsAvailable || !c.isLive(now, health) {
 		health.availableTime = now
 	}

@@ -103,7 +103,8 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 			return fmt.Errorf("group %d on nodes %v has no leader and may need it; start it again, with an empty disk if its data is lost", next.getGroupID(index), group.Replicas)
 		}
 		// Nobody waits for a removed node, so the other voters must first hold everything that it has acknowledged.
-		if slices.Contains(health.neededNodes, nodeID) {
+		// A node that returns from a pause still reports its former leaderships for a moment.
+		if slices.Contains(health.neededNodes, nodeID) || health.reportTime-c.getNodeHealth(now, health.leader).liveTime < 3*replication.DefaultPeerTimeout {
 			return fmt.Errorf("group %d still counts on it; repeat the command in a few seconds", next.getGroupID(index))
 		}
 	}
