@@ -14,8 +14,8 @@ const (
 	PolicyBackoff Policy = "backoff" // plain rejection with a growing, random delay
 )
 
-// Config holds the tuning of the rebase queue. journal/contention.md has the
-// measurements behind the defaults.
+// Config holds the tuning of the rebase queue. journal/contention.md and
+// journal/queue-policy.md have the measurements behind the defaults.
 type Config struct {
 	Policy Policy
 	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
