@@ -74,7 +74,7 @@ func newConnection(ctx context.Context, attempt *failover.Attempt) *connection {
 	return c
 }
 
-func (c *connection) dial(endpoint *endpoint) error {
+func (c *connection) dial(endpoint *endpoint, header http.Header) error {
 	transport := endpoint.newTransport()
 	defer transport.CloseIdleConnections()
 	dial := transport.DialContext
@@ -88,7 +88,7 @@ func (c *connection) dial(endpoint *endpoint) error {
 	}
 	//nolint:bodyclose // websocket.Dial owns the body.
 	socket, response, err := websocket.Dial(c.ctx, c.attempt.URL+wire.Path, &websocket.DialOptions{
-		HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{wire.Subprotocol},
+		HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header, Subprotocols: []string{wire.Subprotocol},
 	})
 	if err != nil {
 		return convertHandshakeError(response, err)

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -92,16 +94,20 @@ func (s *Store) runCandidate(candidate *connection) error {
 	if err != nil {
 		return err
 	}
-	s.updatePlanner(func(now time.Time) { s.planner.RecordDial(now, candidate.attempt) })
-	if err := candidate.dial(s.endpoint); err != nil {
+	var header http.Header
+	s.updatePlanner(func(now time.Time) {
+		// During a move the cursor advances meanwhile. A password in the URL needs the token's header.
+		if s.planner.RecordDial(now, candidate.attempt); !s.planner.IsMoving() && !strings.Contains(candidate.attempt.URL, "@") {
+			candidate.hello = s.newHello(candidate.attempt, token)
+			header = earlyhello.Encode(candidate.hello)
+		}
+	})
+	if err := candidate.dial(s.endpoint, header); err != nil {
 		return err
 	}
 	s.updatePlanner(func(now time.Time) {
-		s.planner.RecordOpen(now, candidate.attempt)
-		candidate.hello = s.machine.NewHello(token)
-		s.planner.CompleteHello(candidate.attempt, candidate.hello)
-		if s.reducerErr != nil {
-			candidate.hello.Report = s.newReport()
+		if s.planner.RecordOpen(now, candidate.attempt); candidate.hello == nil {
+			candidate.hello = s.newHello(candidate.attempt, token)
 		}
 	})
 	candidate.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: candidate.hello}})
@@ -122,6 +128,14 @@ func (s *Store) runCandidate(candidate *connection) error {
 		}
 	})
 	return nil
+}
+
+func (s *Store) newHello(attempt *failover.Attempt, token string) *wire.Hello {
+	hello := s.machine.NewHello(token)
+	if s.planner.CompleteHello(attempt, hello); s.reducerErr != nil {
+		hello.Report = s.newReport()
+	}
+	return hello
 }
 
 func (s *Store) updatePlanner(update func(now time.Time)) {

@@ -1,14 +1,20 @@
 package client_test
 
 import (
+	"context"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -63,4 +69,34 @@ func TestFirstConnectionWorksDuringMove(t *testing.T) {
 	})
 	confirm(t, store, newEvent("note", "after"))
 	require.Len(t, checkConvergence(t, client.Server{URLs: cluster.URLs()}, store), 5)
+}
+
+func TestNodeAnswersEarlyHello(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}), newContext(t)
+	//nolint:bodyclose // websocket.Dial owns the body.
+	conn, _, err := websocket.Dial(ctx, cluster.URLs()[0]+wire.Path, &websocket.DialOptions{
+		Subprotocols: []string{wire.Subprotocol}, HTTPHeader: earlyhello.Encode(&wire.Hello{StoreId: storeID, ClientId: "phone"}),
+	})
+	require.NoError(t, err)
+	defer closeSocket(conn)
+	envelope := new(wire.ServerEnvelope)
+	require.True(t, socket{ctx, conn}.receive(envelope))
+	require.NotNil(t, envelope.GetMessages()[0].GetWelcome())
+}
+
+func TestEarlyHelloNeedsItsOwnToken(t *testing.T) {
+	t.Parallel()
+	target, err := url.Parse(testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}).URLs()[0])
+	require.NoError(t, err)
+	tokens := make(chan string, 100)
+	proxy := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		tokens <- earlyhello.Decode(request.Header).GetToken()
+		request.Header.Set("Authorization", "Bearer proxy")
+		tokens <- earlyhello.Decode(request.Header).GetToken()
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	server := client.Server{Token: func(context.Context) (string, error) { return "device", nil }}
+	confirm(t, openStore(t, []string{proxy}, client.Options{Server: server}), newEvent("note", 1))
+	require.Equal(t, []string{"device", ""}, []string{<-tokens, <-tokens})
 }

@@ -111,6 +111,9 @@ func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (has
 	return true
 }
 
+// IsMoving reports whether the primary has asked for its replacement, and so still delivers.
+func (p *Planner) IsMoving() bool { return p.remainingMoveCount > 0 }
+
 func (p *Planner) setHeartbeatInterval(intervalMs uint32) {
 	p.heartbeatInterval = cmp.Or(time.Duration(intervalMs)*time.Millisecond, p.heartbeatInterval, replyInterval)
 }

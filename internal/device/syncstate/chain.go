@@ -26,7 +26,7 @@ const (
 	// A push applies the chain and the queue again after any other author's event. So the
 	// next waits 1 ms for each stepsPerMillisecond of them, and carries more events.
 	stepsPerMillisecond = 64
-	maxPushInterval = 100 * time.Millisecond
+	maxPushInterval     = 100 * time.Millisecond
 )
 
 const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"

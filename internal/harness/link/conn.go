@@ -83,7 +83,9 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 				c.updateTimer(now)
 			}
 			if size > 0 {
-				c.readCount++
+				if c.readCount++; c.readCount == 1 && hasDataAfterHeaders(buffer[:size]) {
+					c.readCount++ // The first message came with the response to the upgrade.
+				}
 				c.link.trace.recordRead(now, c.down.entryTime, c.readCount)
 			}
 			return size, err

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/workload"
@@ -53,6 +54,11 @@ func (t *trace) recordDial(now time.Duration) {
 	if !t.isDialing {
 		t.dialTime, t.isDialing = now, true
 	}
+}
+
+func hasDataAfterHeaders(response []byte) bool {
+	_, data, _ := bytes.Cut(response, []byte("\r\n\r\n"))
+	return len(data) > 0
 }
 
 // recordRead takes the number of reads that the connection has had, including this one.

@@ -32,6 +32,7 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -161,7 +162,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.removeConnection(accepted)
 		return
 	}
-	go accepted.runHandshake()
+	go accepted.runHandshake(earlyhello.Decode(request.Header))
 }
 
 func isUpgrade(request *http.Request) bool {

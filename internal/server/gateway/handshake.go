@@ -27,21 +27,36 @@ var (
 )
 
 // runHandshake hands over to a new goroutine, whose stack has not grown.
-func (c *connection) runHandshake() {
-	err := c.readEnvelope(maxHelloSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
-		if c.feed != nil {
-			return c.handleMessage(message, size)
-		}
-		return c.handleHello(message.GetHello())
-	})
-	if err == nil && c.feed == nil {
-		err = errNoHello
-	}
-	if err != nil {
+func (c *connection) runHandshake(earlyHello *wire.Hello) {
+	if err := c.readHello(earlyHello); err != nil {
 		c.finish(err)
 		return
 	}
 	go c.runReader()
+}
+
+// readHello skips the Hello on the socket if the upgrade request had earlyHello.
+func (c *connection) readHello(earlyHello *wire.Hello) error {
+	hasHello, maxSize := false, maxHelloSize
+	if earlyHello != nil {
+		if err := c.handleHello(earlyHello); err != nil {
+			return err
+		}
+		maxSize = wire.MaxClientEnvelopeSize // A push may share the envelope.
+	}
+	err := c.readEnvelope(maxSize, helloTimeout, func(message *wire.ClientMessage, size int) error {
+		if hasHello {
+			return c.handleMessage(message, size)
+		}
+		if hasHello = true; earlyHello != nil && message.GetHello() != nil {
+			return nil
+		}
+		return c.handleHello(message.GetHello())
+	})
+	if err == nil && !hasHello {
+		return errNoHello
+	}
+	return err
 }
 
 // handleHello does its checks in the order of their cost.
