@@ -216,6 +216,7 @@ export class Syncer {
       }
       this.#session = new Session(this.#planner, this.endpoint, sessionHost, this.stopSignal);
       await this.#session.run();
+      this.#detachConnection();
       if (version === this.#wakeup.version) await this.#waitForRetry(version);
       if (version !== this.#wakeup.version) this.#planner.redialer.resetBackoff();
     }
