@@ -29,7 +29,7 @@ func (s *Store) deliverEffects() {
 }
 
 func (s *Store) runCallbacks(effects *syncstate.Effects) {
-	if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 {
+	if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 && !s.isCallbackBehind() {
 		s.repeatCallback("OnConfirmed", func() { s.options.OnConfirmed(effects.Confirmed) })
 	}
 	if s.options.OnOutcome != nil && effects.Checkpoint != nil {
@@ -61,6 +61,8 @@ func (s *Store) repeatCallback(name string, callback func()) {
 func (s *Store) callUnlocked(name string, callback func()) (err error) {
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
+	s.callbackMutex.Lock()
+	defer s.callbackMutex.Unlock()
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %s panicked: %v\n%s", ErrCallback, name, cause, debug.Stack())

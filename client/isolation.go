@@ -16,6 +16,9 @@ import (
 // an event before it is pushed. See journal/sdk-parity.md.
 
 func init() {
+	instrument.ObserveView = func(options any, observeSnapshot func(Cursor, []keyvalue.Entry)) {
+		options.(*Options).observeSnapshot = observeSnapshot
+	}
 	instrument.ShareEvents = func(options any, cache *decoding.Cache) {
 		o := options.(*Options)
 		o.sharesEvents, o.decodeCache = true, cache

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/device/decoding"
+	"github.com/wistera/lineal/internal/device/keyvalue"
 )
 
 const (
@@ -61,7 +62,8 @@ type Options struct {
 
 	// OnConfirmed receives each batch of confirmed events, in log order, once the
 	// view includes it. The slice is valid until it returns. After a crash, the
-	// events since the last checkpoint arrive again.
+	// events since the last checkpoint arrive again. After a published snapshot it
+	// lags behind the view and OnOutcome; see Status.CallbackLag.
 	OnConfirmed func(records []Record)
 	// OnOutcome receives the outcome of every commit, in commit order, including
 	// commits from before a restart. An outcome is forgotten only after OnOutcome
@@ -88,9 +90,14 @@ type Options struct {
 	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
+	// MinSnapshotBacklog is the number of missing events from which the Store asks for a published
+	// snapshot, which it takes if that is the smaller download; see Cluster.RunSnapshotWorker.
+	// The default is 10,000. With a negative value, it always reads the log.
+	MinSnapshotBacklog int
 	// Only package instrument sets these.
-	sharesEvents bool
-	decodeCache  *decoding.Cache
+	observeSnapshot func(at Cursor, view []keyvalue.Entry)
+	sharesEvents    bool
+	decodeCache     *decoding.Cache
 }
 
 // Snapshot is a state from which a Store can start without reading the log up to it.

@@ -8,6 +8,7 @@ import (
 // The names in the table properties, whose values are JSON.
 const (
 	discardedProperty = "discarded_own_events"
+	manifestProperty  = "manifest"
 	viewProperty      = "view"
 	identityProperty  = "identity"
 	recoveryProperty  = "recovery"

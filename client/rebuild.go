@@ -89,8 +89,8 @@ func (s *Store) rebuildFromRetained() {
 // rebuildFromServer also returns how long it ran, or 0 if it made no progress.
 func (s *Store) rebuildFromServer(ctx context.Context) (uptime time.Duration, err error) {
 	start, target, startTime := s.header.RebuildCursor, s.Status().Cursor, time.Now()
-	// The first read is empty. It reports another history before the download instead of after it.
-	if err = s.downloadEvents(ctx, target, target.Seq); err == nil {
+	// Another history is reported before the download instead of after it.
+	if err = s.endpoint.verifyCursor(ctx, target); err == nil {
 		err = s.downloadEvents(ctx, start, target.Seq)
 	}
 	if s.isRebuilding {
@@ -134,8 +134,14 @@ func (s *Store) endRebuild(err error) error {
 		return fmt.Errorf("rebuild the view for ReducerVersion %d: %w", s.options.ReducerVersion, err)
 	}
 	s.machine.ReplaceView(s.rebuildView)
-	s.header, s.rebuildView = viewHeader{progress: s.header.progress, ReducerVersion: s.options.ReducerVersion}, nil
-	s.openCheckpoint().rebuild.isComplete = true
+	s.completeRebuild()
 	s.saveCheckpointIfDisconnected()
 	return nil
+}
+
+// completeRebuild makes the stored view of the rebuild the current one, whose unsaved changes are obsolete.
+func (s *Store) completeRebuild() {
+	s.header.ReducerVersion, s.header.RebuildVersion, s.header.RebuildCursor, s.rebuildView = s.options.ReducerVersion, 0, Cursor{}, nil
+	checkpoint := s.openCheckpoint()
+	checkpoint.rebuild.isComplete, checkpoint.summedChanges = true, summedChanges{}
 }

@@ -23,7 +23,8 @@ type summedCheckpoint struct {
 	syncstate.Checkpoint
 	summedChanges
 	// rebuild precedes the changes to the view.
-	rebuild rebuildChange
+	rebuild  rebuildChange
+	download tableChange
 }
 
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {

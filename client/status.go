@@ -66,6 +66,10 @@ type Status struct {
 	// IsViewOutdated reports that another ReducerVersion built the view. Nothing is
 	// pushed until the rebuild has replaced it.
 	IsViewOutdated bool
+	// IsLoadingSnapshot reports the download of a published snapshot, which CatchUpProgress then describes.
+	IsLoadingSnapshot bool
+	// CallbackLag is the number of events by which OnConfirmed is behind Cursor after such a snapshot.
+	CallbackLag uint64
 	// PendingCount is the number of commits without an outcome.
 	PendingCount int
 	// UnrecoverableCount is the number of this client's confirmed events that the server
@@ -90,9 +94,14 @@ func (s *Store) getStatus() Status {
 		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents),
-		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError),
+		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
 	}
-	if status.IsViewOutdated {
+	if s.isCallbackBehind() {
+		status.CallbackLag = core.Cursor.Seq - s.header.CallbackCursor.Seq
+	}
+	if status.IsLoadingSnapshot = s.isLoadingSnapshot; s.isLoadingSnapshot {
+		status.CatchUpProgress = s.computeDownloadShare()
+	} else if status.IsViewOutdated {
 		status.CatchUpProgress = progress.computeShare(s.header.RebuildCursor.Seq)
 	} else if !core.IsLive {
 		status.CatchUpProgress = progress.computeShare(core.Cursor.Seq)
@@ -107,7 +116,7 @@ func (s *Store) getStatus() Status {
 		status.State = StateOffline
 	case !core.IsWelcomed && isAuthenticationError(s.connectionErr):
 		status.State = StateUnauthenticated
-	case !core.IsWelcomed && !s.isRebuilding:
+	case !core.IsWelcomed && !s.isRebuilding && !s.isLoadingSnapshot:
 		status.State = StateConnecting
 	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
 		status.State = StateForbidden

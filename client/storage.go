@@ -45,7 +45,8 @@ type storedState struct {
 	reducerVersion int
 	syncstate.State
 	header viewHeader
-	// rebuildView and initialView are loaded only if a rebuild for reducerVersion needs them.
+	// These views are loaded only if reducerVersion needs them.
+	downloadView   *keyvalue.Table
 	rebuildView    *keyvalue.Table
 	initialView    []keyvalue.Entry
 	own            ownLog

@@ -24,6 +24,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/failover"
+	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
@@ -43,6 +44,8 @@ type Store struct {
 	syncer    sync.WaitGroup
 	saver     sync.WaitGroup
 	closeOnce func() error
+	// callbackMutex makes the callbacks run one at a time.
+	callbackMutex sync.Mutex
 
 	mutex    sync.Mutex
 	machine  *syncstate.Machine
@@ -73,6 +76,7 @@ type Store struct {
 	fetched retainedLog
 
 	rebuildState
+	snapshotState
 	markState
 	reportState
 	saveState
@@ -112,6 +116,7 @@ func openStore(options Options) (*Store, error) {
 	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)
 	options.RecoverySize = cmp.Or(options.RecoverySize, max(defaultRecoverySize, options.RetainedSize))
+	options.MinSnapshotBacklog = cmp.Or(options.MinSnapshotBacklog, snapshotsync.DefaultMinBacklog)
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{
@@ -147,6 +152,10 @@ func openStore(options Options) (*Store, error) {
 	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.
 	defer s.mutex.Unlock()
 	s.prepareRebuild(state, initial, start)
+	if s.downloadView = state.downloadView; s.downloadView == nil && s.header.manifest != nil {
+		s.resetDownload(nil)
+	}
+	s.resumeSkippedEvents()
 	// Stored outcomes may be ready for OnOutcome without a connection.
 	s.flush()
 	s.syncer.Go(s.runSync)

@@ -153,6 +153,9 @@ func (s *Store) prepareSession(ctx context.Context) error {
 	if s.reducerErr != nil {
 		return nil
 	}
+	if err := s.loadSnapshot(ctx); err != nil {
+		return err
+	}
 	if s.rebuildView != nil {
 		if uptime, err := s.rebuildFromServer(ctx); err != nil {
 			s.updatePlanner(func(time.Time) { s.planner.ResetBackoffIfStable(uptime) })
@@ -215,6 +218,7 @@ func (s *Store) handleMessages(connection *connection, messages []*wire.ServerMe
 	s.flush()
 	s.advancePlanner(now)
 	s.deliverEffects()
+	s.considerSnapshot(now)
 	return err
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
 // initialViewTable keeps the view before the first event, which the log cannot supply again.
@@ -15,23 +16,38 @@ type viewHeader struct {
 	// RebuildVersion is that of the incomplete view at RebuildCursor, or 0 if there is none.
 	RebuildVersion int    `json:"rebuild_version,omitzero"`
 	RebuildCursor  Cursor `json:"rebuild_cursor,omitzero"`
+	// manifest, a property of its own, is the snapshot of which PartCount parts are downloaded, or nil.
+	manifest  *viewsnapshot.Manifest
+	PartCount int `json:"part_count,omitzero"`
+	// CallbackCursor is the position of OnConfirmed while a snapshot has left it behind the view.
+	CallbackCursor Cursor `json:"callback_cursor,omitzero"`
 }
 
-// rebuildChange is a checkpoint's change to the incomplete view, in the order of its fields.
-type rebuildChange struct {
+// tableChange is a checkpoint's change to an incomplete view, in the order of its fields.
+type tableChange struct {
 	isCleared bool
 	summedChanges
 	size int
+}
+
+// rebuildChange is a checkpoint's change to the view of a rebuild, in the order of its fields.
+type rebuildChange struct {
+	// download, if not nil, completes a download, which then replaces that view.
+	download *tableChange
+	tableChange
 	// isComplete makes it the view.
 	isComplete bool
 }
 
-// viewTables stores the view, and beside it the incomplete one of a rebuild.
+// viewTables stores the view, and beside it the incomplete ones of a rebuild and of a download.
 // The tables other than view are created on first use.
-type viewTables struct{ current, rebuild viewLog }
+type viewTables struct {
+	current, rebuild, download viewLog
+	savedManifest              *viewsnapshot.Manifest
+}
 
 func newViewTables() viewTables {
-	return viewTables{current: viewLog{table: "view"}, rebuild: viewLog{table: "rebuild"}}
+	return viewTables{current: viewLog{table: "view"}, rebuild: viewLog{table: "rebuild"}, download: viewLog{table: "download"}}
 }
 
 func (v *viewTables) createViews(t *sqliteTransaction, initial *storedState) {
@@ -50,6 +66,10 @@ func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version
 	state.header = viewHeader{progress: progress{seq, seq, seq > 0}, ReducerVersion: defaultReducerVersion}
 	t.loadProperty(viewProperty, &state.header)
 	state.View = v.current.loadView(t)
+	t.loadProperty(manifestProperty, &v.savedManifest)
+	if state.header.manifest = v.savedManifest; v.savedManifest != nil && v.savedManifest.ReducerVersion == version {
+		state.downloadView = v.download.loadView(t)
+	}
 	if version == state.header.RebuildVersion {
 		state.rebuildView = v.rebuild.loadView(t)
 	} else if version != state.header.ReducerVersion {
@@ -61,19 +81,36 @@ func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version
 
 func (v *viewTables) saveViews(t *sqliteTransaction, checkpoint *summedCheckpoint, header viewHeader) {
 	t.saveProperty(viewProperty, header)
-	rebuild := &checkpoint.rebuild
-	if rebuild.isCleared {
-		t.execute(`DROP TABLE IF EXISTS rebuild`)
-		v.rebuild.createTable(t)
-		v.rebuild.viewIndex = viewIndex{}
+	if header.manifest != v.savedManifest {
+		t.saveProperty(manifestProperty, header.manifest)
+		v.savedManifest = header.manifest
 	}
-	v.rebuild.saveChanges(t, rebuild.viewChanges, rebuild.size)
+	rebuild := &checkpoint.rebuild
+	if rebuild.download != nil {
+		v.download.saveTableChange(t, rebuild.download)
+		v.rebuild.replaceTable(t, &v.download)
+	}
+	v.rebuild.saveTableChange(t, &rebuild.tableChange)
 	if rebuild.isComplete {
-		// Renaming takes no time in proportion to the new view, so commits hardly wait for the switch.
-		t.execute(`DROP TABLE view; ALTER TABLE rebuild RENAME TO view`)
-		v.current.viewIndex, v.rebuild.viewIndex = v.rebuild.viewIndex, viewIndex{}
+		v.current.replaceTable(t, &v.rebuild)
 	}
 	v.current.saveChanges(t, checkpoint.viewChanges, checkpoint.ViewSize)
+	v.download.saveTableChange(t, &checkpoint.download)
+}
+
+func (l *viewLog) saveTableChange(t *sqliteTransaction, change *tableChange) {
+	if change.isCleared {
+		t.execute(`DROP TABLE IF EXISTS ` + l.table)
+		l.createTable(t)
+		l.viewIndex = viewIndex{}
+	}
+	l.saveChanges(t, change.viewChanges, change.size)
+}
+
+// replaceTable renames source. That takes no time in proportion to its size, so commits hardly wait.
+func (l *viewLog) replaceTable(t *sqliteTransaction, source *viewLog) {
+	t.execute(`DROP TABLE IF EXISTS ` + l.table + `; ALTER TABLE ` + source.table + ` RENAME TO ` + l.table)
+	l.viewIndex, source.viewIndex = source.viewIndex, viewIndex{}
 }
 
 // summedChanges is the sum of consecutive changes to a view.

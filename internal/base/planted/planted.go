@@ -29,5 +29,6 @@ const (
 	SkipDroppedDuplicate         Bug = "skip_dropped_duplicate"
 	TrustLastWriter              Bug = "trust_last_writer"
 	TrustLogReplay               Bug = "trust_log_replay"
+	IgnoreSkippedOutcomes        Bug = "ignore_skipped_outcomes"
 	SplitAtomicGroup             Bug = "split_atomic_group"
 )

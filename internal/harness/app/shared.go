@@ -73,7 +73,8 @@ type SharedDevice struct {
 	view   layeredView
 	// ownJobs holds the jobs that the device's events have read. Their confirmed changes also go
 	// into the client's own view, because the client repeats a local replay only after such a change.
-	ownJobs map[string]struct{}
+	ownJobs     map[string]struct{}
+	hasFullView bool
 }
 
 // layeredView is a client's view on top of the shared state.
@@ -136,6 +137,9 @@ func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog
 			return d.device.reduceRevision(&d.view, event)
 		}
 		return d.device.reduce(&d.view, event)
+	}
+	if d.hasFullView {
+		return d.device.store.ReduceFullView(transaction, event)
 	}
 	if len(d.ownJobs) > 0 && !event.ConflictKeys.IsEmpty() && d.device.store.GetPolicy(event.Type) != workload.Unconditional {
 		if _, isOwn := d.ownJobs[string(findUUID(event.Data, jobKey))]; isOwn {

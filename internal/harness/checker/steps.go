@@ -33,6 +33,8 @@ func (c *storeCheck) checkSteps(actor *history.Actor) {
 			state.applyPending(at, step)
 		case step.Kind == history.StepRollback && actor.IsReader:
 			state.applyRollback(at, step)
+		case step.Kind == history.StepSnapshot && !actor.IsReader:
+			state.applySnapshot(at, step)
 		case step.Kind == history.StepRestart && !actor.IsReader:
 			if step.LastSeq > state.seq {
 				c.report(P2, at, "the device restarted at seq %d but had received only seq %d", step.LastSeq, state.seq)
@@ -84,6 +86,23 @@ func (c *consumer) applyConfirmed(at observation, step history.Step) {
 		c.pending = c.pending[1:]
 		delete(c.isShown, shown.IDs[0])
 	}
+}
+
+func (c *consumer) applySnapshot(at observation, step history.Step) {
+	c.countChecks(P2, 1)
+	if step.LastSeq <= c.seq {
+		c.report(P2, at, "a snapshot moved the device from seq %d back to seq %d", c.seq, step.LastSeq)
+	}
+	c.seq, at.seq = step.LastSeq, step.LastSeq
+	for _, log := range c.store.Logs {
+		if expected, isKnown := log.ViewDigests[step.LastSeq]; isKnown {
+			if step.Digest != expected {
+				c.report(P2, at, "the installed view at seq %d differs from a full replay of the log", step.LastSeq)
+			}
+			return
+		}
+	}
+	c.report(P2, at, "a view was installed at seq %d, which no replay of a final log has reached", step.LastSeq)
 }
 
 func (c *consumer) applyPending(at observation, step history.Step) {

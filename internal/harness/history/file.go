@@ -16,7 +16,7 @@ import (
 const (
 	formatName    = "lineal-history"
 	formatVersion = 2
-	// oldestFormatVersion lacks only the fields for atomic commits.
+	// oldestFormatVersion lacks only the fields for atomic commits and snapshots.
 	oldestFormatVersion = 1
 )
 

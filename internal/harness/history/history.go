@@ -123,6 +123,8 @@ const (
 	StepRollback = "rollback"
 	// StepRestart means that a device reopened its storage, with its cursor at LastSeq.
 	StepRestart = "restart"
+	// StepSnapshot means that a device skipped to LastSeq, with a view whose sum of DigestEntry is Digest.
+	StepSnapshot = "snapshot"
 )
 
 // Step is one message, or one run of consecutive events, that an actor received.
@@ -144,6 +146,8 @@ type Log struct {
 	// PrefixDigests holds that sum for the end of the preload and for each position
 	// within the preload at which a recorded run of deliveries starts or ends.
 	PrefixDigests map[uint64]Digest `json:"prefix_digests,omitempty"`
+	// ViewDigests holds the digest of a full replay's view, for the position of each StepSnapshot.
+	ViewDigests map[uint64]Digest `json:"view_digests,omitempty"`
 	// Entries lists the events after the preload. It is omitted if an earlier Log
 	// has the same HeadSeq and Digest.
 	Entries []Entry `json:"entries,omitempty"`

@@ -51,6 +51,9 @@ func (r *Recorder) Stores() iter.Seq2[*Store, error] {
 
 // StoreRecorder collects the history of one store.
 type StoreRecorder struct {
+	// Reduce builds the view that snapshots hold. It must be set before BeginLog if devices install any.
+	Reduce func(transaction Transaction, event *eventlog.Event) error
+
 	id      string
 	preload Preload
 	mutex   sync.Mutex
@@ -101,6 +104,7 @@ type LogRecorder struct {
 	marks []uint64
 	// hasDiverged is set once log.Entries is no longer a prefix of the store's entries.
 	hasDiverged bool
+	replay      viewReplay
 }
 
 // BeginLog starts the record of a replica's log. Call it after the store's actors
@@ -109,8 +113,12 @@ type LogRecorder struct {
 func (s *StoreRecorder) BeginLog(replica string, skipsPreload bool) *LogRecorder {
 	preloadCount := s.preload.EventCount
 	marks := []uint64{preloadCount}
+	var snapshotSeqs []uint64
 	for _, actor := range s.Snapshot().Actors {
 		for _, step := range actor.Steps {
+			if step.Kind == StepSnapshot {
+				snapshotSeqs = append(snapshotSeqs, step.LastSeq)
+			}
 			if step.Kind == StepConfirmed && step.FirstSeq <= preloadCount {
 				marks = append(marks, step.FirstSeq-1, min(step.LastSeq, preloadCount))
 			}
@@ -118,7 +126,9 @@ func (s *StoreRecorder) BeginLog(replica string, skipsPreload bool) *LogRecorder
 	}
 	slices.Sort(marks)
 	recorder := &LogRecorder{store: s, log: Log{Replica: replica, PrefixDigests: map[uint64]Digest{}}, marks: slices.Compact(marks)}
-	if skipsPreload && len(recorder.marks) == 1 {
+	slices.Sort(snapshotSeqs)
+	recorder.replay.seqs = slices.Compact(snapshotSeqs)
+	if skipsPreload && len(recorder.marks) == 1 && len(snapshotSeqs) == 0 {
 		recorder.log.HeadSeq, recorder.log.Digest = preloadCount, s.preload.Digest
 	}
 	recorder.recordMark()
@@ -139,6 +149,7 @@ func (l *LogRecorder) Add(event *eventlog.Event) {
 	if log.HeadSeq > l.store.preload.EventCount {
 		l.addEntry(event)
 	}
+	l.replayEvent(event)
 	l.recordMark()
 }
 

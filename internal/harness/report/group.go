@@ -87,6 +87,9 @@ type Group struct {
 	// SteadyExcessMs covers the windows without a fault and without catch-up in any group.
 	SteadyExcessMs Distribution `json:"steady_excess_ms"`
 
+	// SnapshotCount is the number of snapshots that devices installed.
+	SnapshotCount int `json:"snapshot_count,omitempty"`
+
 	StarvedWriterCount int     `json:"starved_writer_count"`
 	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
 	// AckGaps lists the longest gaps of the group's store 0, by start.
@@ -149,6 +152,7 @@ func (g *Group) GetNetworkPair(writerNetwork, receiverNetwork string) *Latencies
 
 // Merge adds the statistics of other stores of the group.
 func (g *Group) Merge(other *Group) {
+	g.SnapshotCount += other.SnapshotCount
 	g.StarvedWriterCount += other.StarvedWriterCount
 	g.LongestAckGapMs = max(g.LongestAckGapMs, other.LongestAckGapMs)
 	g.AckGaps = append(g.AckGaps, other.AckGaps...)

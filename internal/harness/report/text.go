@@ -70,6 +70,9 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 		name, g.ScheduledPerS, g.ConfirmedPerS, g.ResolvedPerS, g.DroppedCount, g.RewrittenCount)
 	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, %.0f B per delivery\n",
 		g.StarvedWriterCount, g.LongestAckGapMs, g.BytesPerDelivery)
+	if g.SnapshotCount > 0 {
+		fmt.Fprintf(text, "  devices installed %d snapshots\n", g.SnapshotCount)
+	}
 	if worst := g.WorstWindow; worst.ExcessP99Ms > 0 {
 		fmt.Fprintf(text, "  worst window: excess p99 %.1f ms from %.0f s, where the generator's lag reached %.1f ms (p99 %.1f ms in the run)\n",
 			worst.ExcessP99Ms, worst.StartS, worst.MaxLagMs, g.LagMs.Quantile(0.99))

@@ -18,6 +18,7 @@ type Config struct {
 	ReportNetworks     []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
 	HistoryPath        string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
+	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`
 	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
 
 	Overrides    `embed:"" group:"Overrides of the workload"`

@@ -39,6 +39,7 @@ type device struct {
 	unresolvedTimes []time.Duration
 	deliveredSeq    uint64
 	deliveryCount   int64
+	snapshotCount   int
 	floors          link.FloorCache
 	catchUps        []catchUp
 	// firstWaitTime is when the first event of the measured interval could reach the cluster.
@@ -80,6 +81,7 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 		RecoverySize: -1,
 	}
 	instrument.ShareEvents(&options, d.store.decodeCache)
+	instrument.ObserveView(&options, d.recordSnapshot)
 	if !hasReader {
 		options.RetainedSize = -1
 	}

@@ -49,6 +49,8 @@ type generator struct {
 	statistics []*groupStatistics
 	stores     []*storeRun
 	ballast    []byte
+	// stopWorker is nil without a snapshot worker.
+	stopWorker func()
 	// schedulers end with the load, and tasks after the drain.
 	schedulers, tasks sync.WaitGroup
 
@@ -79,6 +81,11 @@ func (g *generator) prepare(ctx context.Context) error {
 		return err
 	}
 	g.endpoint.httpClient.CloseIdleConnections()
+	if g.config.HasSnapshots {
+		if err := g.startSnapshotWorker(ctx); err != nil {
+			return err
+		}
+	}
 
 	startTime := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -275,5 +282,8 @@ func (g *generator) writeHistory() (err error) {
 
 // close stops the devices and readers. It may be called repeatedly.
 func (g *generator) close() {
+	if g.stopWorker != nil {
+		g.stopWorker()
+	}
 	g.forEachStore(maxConnectingCount, func(_ int, s *storeRun) { s.close() })
 }

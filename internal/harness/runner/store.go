@@ -66,6 +66,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
 	}
+	s.recorder.Reduce = store.ReduceFullView
 	s.timeline.splitWriterTime = s.splitWriterTime
 	if source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders {
 		s.batchDigests = new(history.BatchDigests)
@@ -177,7 +178,7 @@ func (s *storeRun) addTraffic(group *report.Group, sign int64) {
 // addResults requires that the devices have stopped.
 func (s *storeRun) addResults(group *report.Group) {
 	for _, d := range s.devices {
-		if d.isStarved() {
+		if group.SnapshotCount += d.snapshotCount; d.isStarved() {
 			group.StarvedWriterCount++
 			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)
 		}

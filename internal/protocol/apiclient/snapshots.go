@@ -84,3 +84,12 @@ func (c *Client) FindOutcomes(ctx context.Context, storeID string, cursor eventl
 	err := c.postJSON(ctx, FormatStorePath(storeID, "outcomes?cursor="+cursor.String()), events, &result, func() bool { return result.Outcomes != nil })
 	return result.Outcomes, err
 }
+
+// ListMarks returns the sequence numbers of the events that an operator has marked.
+func (c *Client) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
+	var marks apiwire.Marks
+	err := c.fetchJSON(ctx, call{
+		method: http.MethodGet, path: FormatStorePath(storeID, "marks"), checkResult: requireMember(func() bool { return marks.Seqs != nil }),
+	}, &marks)
+	return marks.Seqs, err
+}

@@ -37,3 +37,8 @@ type LoggedEvent struct {
 	ID  string `json:"id"`
 	Seq uint64 `json:"seq"`
 }
+
+// Marks lists the events that an operator has marked. Seqs is never nil.
+type Marks struct {
+	Seqs []uint64 `json:"seqs"`
+}

@@ -36,6 +36,8 @@ type Snapshots interface {
 	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
 	// FindOutcomes returns those of the events that are in the log up to the confirmed event maxSeq.
 	FindOutcomes(ctx context.Context, storeID string, maxSeq uint64, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+	// ListMarks returns the marked events, which a worker's reducer may fail on.
+	ListMarks(ctx context.Context, storeID string) ([]uint64, error)
 }
 
 func (e *exchange) parseReducerVersion() (int, error) {
@@ -207,6 +209,14 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, current.storeID, read.start.Seq, events)
 	if err == nil {
 		WriteJSON(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)})
+	}
+	return err
+}
+
+func (s *Server) serveMarks(ctx context.Context, current *exchange) error {
+	seqs, err := s.config.Snapshots.ListMarks(ctx, current.storeID)
+	if err == nil {
+		WriteJSON(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)})
 	}
 	return err
 }

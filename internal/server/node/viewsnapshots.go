@@ -202,3 +202,7 @@ func (v *viewSnapshots) runCleanups() {
 		v.removeUnusedFiles()
 	}
 }
+
+func (v *viewSnapshots) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
+	return v.node.readMarks(ctx, storeID, true)
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"time"
+)
+
+// isCallbackBehind reports whether OnConfirmed gets its events from deliverSkippedEvents.
+func (s *Store) isCallbackBehind() bool { return s.header.CallbackCursor != Cursor{} }
+
+// resumeSkippedEvents continues after Open. A crash may have left the view behind the callback.
+func (s *Store) resumeSkippedEvents() {
+	if s.options.OnConfirmed == nil || s.header.CallbackCursor.Seq >= s.machineStatus.Cursor.Seq {
+		s.header.CallbackCursor = Cursor{}
+	} else if s.isCallbackBehind() {
+		s.syncer.Go(s.deliverSkippedEvents)
+	}
+}
+
+// deliverSkippedEvents gives OnConfirmed the events that a snapshot has skipped, and the later ones
+// until it reaches the view. It reads one batch at a time, and only while the view is at the head.
+func (s *Store) deliverSkippedEvents() {
+	backlog := s.openBacklog(true)
+	defer s.closeBacklog(backlog)
+	for failureCount := 0; s.ctx.Err() == nil; {
+		s.mutex.Lock()
+		after, status, changed := s.header.CallbackCursor, s.getStatus(), s.getChangeSignal()
+		isDone := after == status.Cursor && len(s.undelivered) == 0
+		if isDone {
+			s.setCallbackCursor(Cursor{})
+		}
+		s.mutex.Unlock()
+		switch {
+		case isDone:
+			return
+		case after == status.Cursor || !status.State.isAtHead():
+			s.waitForRetry(nil, changed)
+		case s.deliverSkippedBatch(after, status, backlog) == nil:
+			failureCount = 0
+		default:
+			failureCount++
+			s.waitForRetry(time.After(getBackoff(failureCount)), nil)
+		}
+	}
+}
+
+func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retainedLog) error {
+	records, err := s.readConfirmed(s.ctx, after, storeSnapshot{Status: status}, batchEventCount, backlog)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		err = s.callUnlocked("OnConfirmed", func() { s.options.OnConfirmed(records) })
+	}
+	if s.skippedEventsErr = exposeServerError(err); err == nil {
+		for index := range records {
+			after = after.Advance(records[index].Bytes, 1)
+		}
+		backlog.discardThrough(after.Seq)
+	}
+	s.setCallbackCursor(after)
+	return err
+}
+
+func (s *Store) setCallbackCursor(cursor Cursor) {
+	s.header.CallbackCursor = cursor
+	// A checkpoint must not pass undelivered effects. Their own will include the cursor.
+	if len(s.undelivered) == 0 {
+		s.openCheckpoint()
+	}
+	s.notifyChange()
+}

@@ -1,0 +1,60 @@
+package syncstate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// CanSkipEvents is false during a recovery, which compares each event with the lost history.
+func (m *Machine) CanSkipEvents() bool {
+	r := m.recovery
+	return r == nil || (r.HasReachedHead && r.Anchor == nil && len(r.Awaited) == 0)
+}
+
+// CopyConfirmedEntries returns the view of the last checkpoint. The values must not be modified.
+func (m *Machine) CopyConfirmedEntries() []keyvalue.Entry {
+	return slices.Clone(m.confirmed.stored.Entries())
+}
+
+// ListUnresolvedIDs returns the IDs of the pending events that have no outcome.
+func (m *Machine) ListUnresolvedIDs() (ids []string) {
+	for _, pending := range m.pending.events {
+		if pending.outcome == nil {
+			ids = append(ids, pending.original.ID)
+		}
+	}
+	return ids
+}
+
+// InstallSnapshot skips to cursor, and takes ownership of view as the state there. The
+// Machine must be disconnected and flushed. After an error it is unchanged.
+//
+// logged holds the log's events up to cursor, in order, for the result of a call of ListUnresolvedIDs
+// that followed the snapshot's publication. Later commits cannot precede cursor.
+//
+// The checkpoint must be stored atomically with view. The next Flush reports its deferred outcomes.
+func (m *Machine) InstallSnapshot(view *keyvalue.Table, cursor eventlog.Cursor, logged []eventlog.Event) (*Checkpoint, error) {
+	if cursor.Seq <= m.cursor.Seq || !m.CanSkipEvents() {
+		return nil, fmt.Errorf("the device cannot skip from seq %d to seq %d: %w", m.cursor.Seq, cursor.Seq, eventlog.ErrInvalid)
+	}
+	if len(logged) > 0 && m.hasSuccessor(&logged[len(logged)-1]) {
+		return nil, fmt.Errorf("the snapshot at seq %d ends inside an atomic commit: %w", cursor.Seq, eventlog.ErrInvalid)
+	}
+	for index := range logged {
+		if own := m.findUnresolved(logged[index].ClientID, logged[index].ID); own != nil && !planted.IsActive(planted.IgnoreSkippedOutcomes) {
+			m.resolveConfirmed(own, &logged[index])
+		}
+	}
+	m.ReplaceView(view)
+	m.cursor, m.checkpointCursor, m.headSeq = cursor, cursor, max(m.headSeq, cursor.Seq)
+	checkpoint := &Checkpoint{Cursor: cursor, ViewSize: view.Size(), OwnEvents: m.ownEvents}
+	for _, resolved := range m.pending.newlyResolved {
+		checkpoint.DeferredOutcomes = append(checkpoint.DeferredOutcomes, *resolved.outcome)
+	}
+	m.ownEvents, m.pending.newlyResolved = nil, nil
+	return checkpoint, nil
+}
