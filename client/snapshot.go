@@ -30,7 +30,7 @@ type snapshotState struct {
 	isSearching, isLoadingSnapshot bool
 	nextSearchTime                 time.Time
 	snapshotFailureCount           int
-	// unusableSeq is the position of the latest snapshot that failed for good.
+	// unusableSeq is the position of the latest snapshot that failed for good. Only the sync goroutine changes it.
 	unusableSeq uint64
 	// skippedEventsErr is the latest failure of deliverSkippedEvents, until it is overcome.
 	skippedEventsErr error
@@ -104,13 +104,36 @@ func (s *Store) resetDownload(manifest *viewsnapshot.Manifest) {
 
 // loadSnapshot precedes a session. It returns nil if that may go on, with or without a snapshot.
 func (s *Store) loadSnapshot(ctx context.Context) error {
+	for {
+		if err := s.searchForRebuild(ctx); err != nil {
+			return err
+		}
+		// A rebuild has no connection that would start the search for a later snapshot.
+		previousSeq := s.unusableSeq
+		if err := s.loadSelectedSnapshot(ctx); err != nil || s.unusableSeq == previousSeq {
+			return err
+		}
+	}
+}
+
+func (s *Store) searchForRebuild(ctx context.Context) error {
+	s.mutex.Lock()
+	isNeeded, cursor := s.rebuildView != nil && s.localParts == nil && s.hasLongBacklog(), s.machineStatus.Cursor
+	s.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	// A failed search leads to the whole log, so the network must be known to work.
+	if err := s.endpoint.verifyCursor(ctx, cursor); err != nil {
+		return s.endRebuild(exposeServerError(err))
+	}
+	s.searchSnapshot(ctx)
+	return nil
+}
+
+func (s *Store) loadSelectedSnapshot(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.rebuildView != nil && s.localParts == nil && s.hasLongBacklog() {
-		s.mutex.Unlock()
-		s.searchSnapshot(ctx)
-		s.mutex.Lock()
-	}
 	manifest, local := s.selectedManifest, s.localParts
 	if local == nil || ctx.Err() != nil {
 		return nil

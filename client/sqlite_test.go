@@ -33,8 +33,13 @@ func TestMain(m *testing.M) {
 
 // runChild commits until it fails or is killed, and prints commits and outcomes.
 func runChild(mode, path string, urls []string) error {
-	if mode == "rebuild" {
+	switch mode {
+	case "rebuild":
 		return runRebuildChild(path, urls)
+	case "snapshot":
+		return runSnapshotChild(path, urls)
+	case "worker":
+		return runWorkerChild(urls)
 	}
 	store, err := client.Open(client.Options{
 		StoreID: storeID, Storage: client.SQLite(path), Server: client.Server{URLs: urls}, Reduce: reduce, Rebase: rebase,

@@ -45,10 +45,7 @@ func (d *device) advancePlanner() {
 	if d.planner.IsIdle() && !d.isRedialing {
 		d.isRedialing = true
 		retryAfter, backoff := d.planner.GetRetryDelays(d.readClock())
-		d.schedule(retryAfter+backoff, func() {
-			d.isRedialing = false
-			d.dialNode(d.planner.Begin())
-		})
+		d.schedule(retryAfter+backoff, d.beginSession)
 	}
 	d.plannerTimer.setDeadline(actions.Deadline)
 }

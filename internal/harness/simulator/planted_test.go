@@ -38,6 +38,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.SkipDroppedDuplicate:         {checker.P6},
 		planted.TrustLastWriter:              {checker.P6},
 		planted.TrustLogReplay:               {checker.P6},
+		planted.IgnoreSkippedOutcomes:        {checker.P4, checker.P6},
 		planted.SplitAtomicGroup:             {checker.Atomicity},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

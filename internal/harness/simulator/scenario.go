@@ -28,6 +28,8 @@ type scenario struct {
 	scopeKinds                                 []scopeKind
 	jobCount, maxPaddingSize                   int
 	conditionalShare, streamShare, importShare float64
+	// snapshotShare is the share of the devices' sessions for which a snapshot of the view exists.
+	snapshotShare float64
 	// isReducerStrict makes the reducer fail on an event whose condition does not hold.
 	// Only a queued version that is still to be replayed can be such an event.
 	isReducerStrict bool
@@ -85,7 +87,7 @@ func (w *world) drawScenario() scenario {
 	if slices.Max(s.roundTrips) < 100*ms && w.drawChance(0.3) {
 		s.sequencer.MaxLagEventCount = 5
 	}
-	s.isReducerStrict = w.drawChance(0.3)
+	s.isReducerStrict, s.snapshotShare = w.drawChance(0.3), drawItem(random, 0, 0, 0, 0.3, 1)
 	// Some runs have dense commits, for long queues, and the others span more faults.
 	switch s.hasMoves = s.replicaCount > 1 && w.drawChance(0.15); {
 	case s.hasMoves:

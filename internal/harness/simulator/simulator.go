@@ -134,6 +134,7 @@ func (w *world) setUp() {
 	for index := range w.scenario.storeCount {
 		id := fmt.Sprintf("store%d", index)
 		w.stores = append(w.stores, &store{id: id, partition: w.newestMap.FindPartition(id), recorder: recorder.OpenStore(id, history.Preload{})})
+		w.stores[index].recorder.Reduce = replayEvent
 	}
 	for index := range w.scenario.deviceCount {
 		store := w.drawStore()

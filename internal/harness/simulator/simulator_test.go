@@ -30,6 +30,7 @@ func TestFixedSeeds(t *testing.T) {
 		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
 		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
 		"device: switch of connections", "device: connections overlap", "device: ping after a push",
+		"device: snapshot installed", "device: snapshot holds a pending event",
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
 	} {
 		require.Contains(t, summary.PathCounts, path)
