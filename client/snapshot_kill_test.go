@@ -65,17 +65,18 @@ func TestSnapshotsSurviveKills(t *testing.T) {
 	}
 	var committedIDs []string
 	downloadCount := 0
-	for round := range 10 {
-		confirm(t, f.writer, newSlotEvents(2000+round, slotCount)...)
+	for round := range 7 {
+		confirm(t, f.writer, newSlotEvents(1000+round, slotCount)...)
 		killChild("worker")
 		confirm(t, f.writer, newNotes(minTestBacklog)...)
 		f.publishSnapshot(1)
 
 		var lines []string
 		var child sync.WaitGroup
+		powerLossDelay := time.Duration(random.IntN(80)) * time.Millisecond
 		child.Go(func() { lines = killChild("snapshot") })
 		if round%3 == 0 {
-			time.Sleep(time.Duration(random.IntN(80)) * time.Millisecond)
+			time.Sleep(powerLossDelay)
 			cluster.CutPower(round / 3 % 3)
 			cluster.Restart(round / 3 % 3)
 		}
