@@ -37,12 +37,20 @@ func (d *device) commit() {
 	d.isReading = false
 	events := make([]eventlog.Event, eventCount)
 	for index := range events {
-		d.idCount++
-		events[index], _ = w.drawEvent(view, d.clientID, fmt.Sprintf("%s.%d", d.idPrefix, d.idCount), deviceTypes)
+		events[index], _ = w.drawEvent(view, d.clientID, d.newEventID(), deviceTypes)
 		reduce(view, &events[index])
 	}
-	metadata := syncstate.Metadata{BaseSeq: new(d.machine.Status().Cursor.Seq)}
-	if eventCount > 1 {
+	d.commitEvents(events...)
+}
+
+func (d *device) newEventID() string {
+	d.idCount++
+	return fmt.Sprintf("%s.%d", d.idPrefix, d.idCount)
+}
+
+func (d *device) commitEvents(events ...eventlog.Event) {
+	w, metadata := d.world, syncstate.Metadata{BaseSeq: new(d.machine.Status().Cursor.Seq)}
+	if len(events) > 1 {
 		metadata.GroupID = events[0].ID
 	}
 	for _, event := range events {

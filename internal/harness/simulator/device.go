@@ -116,9 +116,9 @@ func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event
 
 func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
 	result := d.world.scenario.rebase(view, event)
-	if result != nil && result.Type != event.Type {
+	if result != event && event.Type == history.OnConflictRetry {
 		// Like a timestamp, this gives the retry after a crash other content than the log has.
-		result.Data = fmt.Appendf(nil, "[%s,%q]", result.Data, d.idPrefix)
+		result.Data = fmt.Appendf(nil, `%s,"process":%q}`, result.Data[:len(result.Data)-1], d.idPrefix)
 	}
 	if !d.isReading {
 		d.recorder.RecordReplay(view, event, result)
@@ -184,7 +184,7 @@ func (d *device) flush() {
 	if effects.Checkpoint != nil {
 		d.checkGroups()
 		d.unstored = append(d.unstored, effects.Checkpoint)
-		d.schedule(w.drawDuration(0, w.scenario.maxCheckpointDelay), d.storeCheckpoint)
+		d.schedule(d.drawCheckpointDelay(), d.storeCheckpoint)
 	}
 	if len(effects.Messages) > 0 && d.connection != nil {
 		if d.planner.RecordSent(d.readClock(), effects.Messages) {
