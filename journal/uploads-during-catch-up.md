@@ -42,6 +42,8 @@ One run each, on a shared machine with leased cores; every run passed the checke
 | Acknowledgements, log offers, duplicates | 114 | 8.0 s (1.7) | 0.76 s | 1,055 ms |
 | Also the structured encoding, the second connection, the new queue policy and a first window of 64 KiB | 63 | 1.9 s (1.2) | 0.42 s | 190 ms |
 
+With seed 2, the last version missed the target of 3 s: poor writers had 3.8 s (limit 2.1), and all devices 0.83 s (limit 0.65).
+
 The middle row is far from the limit, probably because of real conflicts: by estimate, a quarter of the conditional events conflict after 10 s offline, so most backlogs need much of the download. Only a faster download helps those.
 
 The first window of 64 KiB instead of 16, with compressed uploads, took poor writers in store scope from 9.0 to 7.2 s in `bench/contention`.
