@@ -16,6 +16,10 @@ const (
 	snapshotSearchInterval = time.Minute
 	// maxSnapshotFailureCount is the number of attempts without progress after which a Store returns to the log.
 	maxSnapshotFailureCount = 3
+	// After maxUnusableCount snapshots in a row, as on a link too slow to get the parts before
+	// they are deleted, a Store reads the log for unusableSearchInterval.
+	maxUnusableCount       = 2
+	unusableSearchInterval = time.Hour
 )
 
 // snapshotState replaces a long backlog with a published snapshot. The search runs beside the
@@ -30,8 +34,10 @@ type snapshotState struct {
 	isSearching, isLoadingSnapshot bool
 	nextSearchTime                 time.Time
 	snapshotFailureCount           int
-	// unusableSeq is the position of the latest snapshot that failed for good. Only the sync goroutine changes it.
-	unusableSeq uint64
+	// unusableSeq is the position of the latest of unusableCount snapshots that failed
+	// for good. Only the sync goroutine changes both.
+	unusableSeq   uint64
+	unusableCount int
 	// skippedEventsErr is the latest failure of deliverSkippedEvents, until it is overcome.
 	skippedEventsErr error
 }
@@ -110,7 +116,7 @@ func (s *Store) loadSnapshot(ctx context.Context) error {
 		}
 		// A rebuild has no connection that would start the search for a later snapshot.
 		previousSeq := s.unusableSeq
-		if err := s.loadSelectedSnapshot(ctx); err != nil || s.unusableSeq == previousSeq {
+		if err := s.loadSelectedSnapshot(ctx); err != nil || s.unusableSeq == previousSeq || s.unusableCount >= maxUnusableCount {
 			return err
 		}
 	}
@@ -154,11 +160,16 @@ func (s *Store) loadSelectedSnapshot(ctx context.Context) error {
 	}
 	switch {
 	case err == nil:
+		// A link that is slower than the log needs time between two downloads to push.
+		s.unusableCount, s.nextSearchTime = 0, time.Now().Add(snapshotSearchInterval)
 	case ctx.Err() != nil:
 		return err
 	case s.endpoint.isSnapshotUnusable(err):
 		// The session reports a cause that affects the log too, such as another history.
 		s.unusableSeq = manifest.Cursor.Seq
+		if s.unusableCount++; s.unusableCount >= maxUnusableCount {
+			s.nextSearchTime = time.Now().Add(unusableSearchInterval)
+		}
 		s.reportError(fmt.Errorf("load the snapshot at seq %d: %w", manifest.Cursor.Seq, err))
 	default:
 		if s.snapshotFailureCount++; s.snapshotFailureCount < maxSnapshotFailureCount {

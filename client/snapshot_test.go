@@ -121,46 +121,49 @@ func TestConsumersGetTheEventsThatASnapshotSkips(t *testing.T) {
 	f := newSnapshotFixture(t)
 	confirm(t, f.writer, newNotes(10)...)
 	var delivered []client.Event
+	var isFailing atomic.Bool
 	options := client.Options{OnConfirmed: func(records []client.Record) {
+		if isFailing.Load() && len(delivered) > 1000 {
+			panic("bug")
+		}
 		for _, record := range records {
 			delivered = append(delivered, record.Event)
 		}
 	}}
 	device := f.openDevice(options)
 	f.checkView(device)
+	var streamed timeline
+	streamResult := make(chan error, 1)
+	go func() {
+		for message, err := range device.Stream(newContext(t), client.StreamOptions{IsLive: true, IncludePending: true}) {
+			if err = errors.Join(err, streamed.apply(message)); err != nil || len(streamed.confirmed) == 3612 {
+				streamResult <- err
+				return
+			}
+		}
+	}()
 	device.GoOffline()
 	confirm(t, f.writer, append(newSlotEvents(600, slotCount), newNotes(3000)...)...)
 	f.publishSnapshot(1)
 
-	// Only the empty reads that verify a cursor succeed.
-	f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
-		var start client.Cursor
-		query := request.URL.Query()
-		isRefused := path.Base(request.URL.Path) == "blocks" && start.UnmarshalText([]byte(query.Get("cursor"))) == nil && start.Seq == 11 && query.Get("until_seq") != "11"
-		if isRefused {
-			http.NotFound(writer, request)
-		}
-		return isRefused
-	})
+	isFailing.Store(true)
 	f.withholdsLog.Store(true)
 	device.GoOnline()
 	f.checkView(device)
-	require.EqualValues(t, 3601, device.Status().CallbackLag)
+	status := waitForStatus(t, device, func(status client.Status) bool { return errors.Is(status.LastError, client.ErrCallback) })
+	require.NoError(t, receiveValue(t, streamResult))
 	require.NoError(t, device.Close())
+	require.EqualValues(t, 3612-len(delivered), status.CallbackLag)
 
-	f.setIntercept(nil)
+	isFailing.Store(false)
 	device = f.openDevice(options)
 	waitForStatus(t, device, func(status client.Status) bool { return status.CallbackLag == 0 })
 	f.checkView(device)
 	waitForStatus(t, device, func(status client.Status) bool { return status.CallbackLag == 0 })
-	var streamed timeline
-	for message, err := range device.Stream(newContext(t), client.StreamOptions{IncludePending: true}) {
-		require.NoError(t, errors.Join(err, streamed.apply(message)))
-	}
 	require.NoError(t, device.Close())
 	log := readLog(t, f.server)
 	require.Equal(t, log, delivered)
-	require.Equal(t, log, streamed.confirmed)
+	require.Equal(t, log[:3612], streamed.confirmed)
 }
 
 func TestSnapshotDownloadResumesAfterARestart(t *testing.T) {
@@ -227,6 +230,28 @@ func TestDeviceReadsTheLogWithoutAUsableSnapshot(t *testing.T) {
 			require.EqualValues(t, 601, reducedCount.Load())
 		})
 	}
+}
+
+func TestSnapshotDoesNotHideAnotherHistory(t *testing.T) {
+	f := newSnapshotFixture(t)
+	lostURLs := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}).URLs()
+	old := openStore(t, lostURLs, client.Options{Storage: client.SQLite(f.path), RetainedSize: -1})
+	confirm(t, old, newNotes(minTestBacklog)...)
+	require.NoError(t, old.Close())
+	confirm(t, f.writer, newSlotEvents(600, slotCount)...)
+	f.publishSnapshot(2)
+
+	// The cluster is restored between the device's first request and its search.
+	f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		f.setIntercept(nil)
+		http.Redirect(writer, request, lostURLs[0]+request.URL.RequestURI(), http.StatusFound)
+		return true
+	})
+	device := f.openDevice(client.Options{ReducerVersion: 2})
+	status := waitForState(t, device, client.StateStopped)
+	require.NotEmpty(t, f.takeRequests("/snapshot-parts/"))
+	require.ErrorIs(t, status.LastError, client.ErrHistoryMismatch)
+	require.Equal(t, old.Status().Cursor, status.Cursor)
 }
 
 func TestRebuildStartsFromASnapshot(t *testing.T) {
