@@ -4,8 +4,11 @@ import { encodeText } from "../src/eventlog/bytes.js";
 import { hashBytes } from "../src/eventlog/cursor.js";
 
 /** The fields that the apps read in the payloads of the harness and of bench/interfaces. */
-type Events = Record<string, { id: string; job_id?: string; expected_revision?: string | null; entity?: string }>;
-type Values = Record<string, unknown>;
+export type Events = Record<
+  string,
+  { id: string; job_id?: string; expected_revision?: string | null; entity?: string }
+>;
+export type Values = Record<string, unknown>;
 
 export const REDUCERS = {
   /** The harness's app: a revision for each job. */
@@ -22,6 +25,8 @@ export const REDUCERS = {
       lastId: data.id,
     });
   },
+  /** Up to 18 payloads of each job, which gives a depot a view of over 30 MB compressed. */
+  recent: (transaction, { seq, data }) => transaction.set(`job/${data.job_id}/${seq % 18}`, data),
   /** The worst case: each payload under its own key. */
   rows: (transaction, { data }) => transaction.set(data.id, data),
   /** The app of bench/interfaces: the last payload of each entity. */
@@ -76,8 +81,11 @@ export async function measureCatchUp(options: DeviceOptions, storage: StorageBac
   const { urls, storeId, reducer } = options;
   const stopWatching = watchEventLoop();
   const startTime = performance.now();
-  const store = await openStore<Events, Values>({ storeId, storage, server: { urls }, reduce: REDUCERS[reducer] });
+  // With a token, each new URL costs a CORS preflight.
+  const server = { urls, getToken: () => "bench" };
+  const store = await openStore<Events, Values>({ storeId, storage, server, reduce: REDUCERS[reducer] });
   await store.waitUntilSynced();
+  const liveMs = performance.now() - startTime;
   await store.close();
   const [endTime, longestGapMs] = [performance.now(), stopWatching()];
   const reopened = await openStore<Events, Values>({ storeId, storage });
@@ -88,6 +96,7 @@ export async function measureCatchUp(options: DeviceOptions, storage: StorageBac
   if (viewChecksum !== hashView(store)) throw new Error("the stored view differs from the one in memory");
   return {
     eventsPerSecond: Math.round((1000 * seq) / (endTime - startTime)),
+    liveMs,
     durationMs: endTime - startTime,
     reducerMs: await estimateParseMs(options, seq),
     longestGapMs,

@@ -4,11 +4,20 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
 import { createReader, HEAD } from "@lineal/client";
-import { sqliteFileStorage } from "@lineal/client/node";
+import { runSnapshotWorker, sqliteFileStorage } from "@lineal/client/node";
 import type { Page } from "playwright-core";
 import { launchChromium, servePage } from "../test/support/browser.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/server.js";
-import { type DeviceOptions, getQuantile, measureCatchUp, measureCommits } from "./device.js";
+import {
+  type DeviceOptions,
+  type Events,
+  getQuantile,
+  measureCatchUp,
+  measureCommits,
+  REDUCERS,
+  type Values,
+} from "./device.js";
+import { SlowLink } from "./link.js";
 import { runJob } from "./plain-chromium.js";
 
 const PAGE_PATH = join(REPOSITORY_DIRECTORY, "sdk/client/bench/page.ts");
@@ -20,6 +29,8 @@ const { values: flags, positionals } = parseArgs({
     store: { type: "string", default: "depot-0" },
     reducer: { type: "string", default: "jobs" },
     sqlite: { type: "boolean", default: false },
+    "mbit-s": { type: "string" },
+    "round-trip-ms": { type: "string", default: "60" },
     file: { type: "string", default: "" },
     "event-count": { type: "string", default: "10000" },
     "single-count": { type: "string", default: "100" },
@@ -46,12 +57,31 @@ async function runInChromium<Result>(measure: (page: Page) => Promise<Result>): 
 }
 
 async function runCatchUp() {
+  const link = flags["mbit-s"] ? new SlowLink(Number(flags["mbit-s"]), Number(flags["round-trip-ms"])) : undefined;
+  const options = { ...device, urls: await Promise.all(device.urls.map((url) => link?.startProxy(url) ?? url)) };
   const { cursor, ...result } = await (flags.sqlite
-    ? measureCatchUp(device, sqliteFileStorage(join(directory, "store.db")))
-    : runJob(PAGE_PATH, directory, { name: "measureCatchUp", options: device }));
+    ? measureCatchUp(options, sqliteFileStorage(join(directory, "store.db")))
+    : runJob(PAGE_PATH, directory, { name: "measureCatchUp", options }));
   const { messages } = await reader.readPage({ before: HEAD, limit: 1 });
   if (cursor !== messages[0]?.cursor) throw new Error(`the stored cursor ${cursor} is not the server's head`);
-  return result;
+  return { ...result, downloadedSize: link?.downstreamSize };
+}
+
+/** Runs a worker until it has published a snapshot, from which a later catch-up starts. */
+async function runPublication() {
+  const [controller, startTime] = [new AbortController(), performance.now()];
+  await runSnapshotWorker<Events, Values>({
+    server: device,
+    prefix: device.storeId,
+    reduce: REDUCERS[device.reducer],
+    onPublished: (snapshot) => controller.abort(snapshot),
+    signal: controller.signal,
+  });
+  return {
+    ...controller.signal.reason,
+    durationMs: performance.now() - startTime,
+    maxRssKiB: process.resourceUsage().maxRSS,
+  };
 }
 
 async function runCommits() {
@@ -111,8 +141,13 @@ async function runLive(page: Page) {
 }
 
 try {
-  const run = { "catch-up": runCatchUp, commit: runCommits, live: () => runInChromium(runLive) }[positionals[0] ?? ""];
-  if (!run) throw new Error("the first argument must be catch-up, commit or live");
+  const run = {
+    "catch-up": runCatchUp,
+    snapshot: runPublication,
+    commit: runCommits,
+    live: () => runInChromium(runLive),
+  }[positionals[0] ?? ""];
+  if (!run) throw new Error("the first argument must be catch-up, snapshot, commit or live");
   console.log(JSON.stringify(await run()));
 } finally {
   rmSync(directory, { recursive: true, force: true });

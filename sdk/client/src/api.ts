@@ -47,7 +47,15 @@ export interface Server {
   /** Opens a WebSocket. The default is the platform's, and the package `ws` on Node.js. */
   readonly createSocket?: (url: string, subprotocol: string) => Socket;
   /** Reads over HTTP, with streamed response bodies. The default is the platform's. */
-  readonly fetch?: (url: string, init: { headers: Record<string, string>; signal: AbortSignal }) => Promise<Response>;
+  readonly fetch?: (url: string, init: FetchOptions) => Promise<Response>;
+}
+
+/** The part of the standard's RequestInit that the SDK uses. */
+export interface FetchOptions {
+  headers: Record<string, string>;
+  signal: AbortSignal;
+  method?: string;
+  body?: string | Uint8Array<ArrayBuffer>;
 }
 
 /** The part of the WebSocket standard that the SDK uses. */
@@ -81,6 +89,7 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    * the events since the last checkpoint arrive again. Among tabs, it runs only in the owner.
    * A returned promise is awaited before the next call of either callback. A call that throws or
    * rejects is repeated with backoff, and `lastError` has the code `callback` meanwhile.
+   * After a snapshot it lags behind the view, until it has received the events that the view skipped.
    */
   readonly onConfirmed?: ((events: LogEvent<Events>[]) => unknown) | undefined;
   /**
@@ -91,6 +100,8 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
 
   /** The initial state of a new storage. An existing one uses it only for a rebuild, or to continue a recovery. */
   readonly start?: Snapshot<Events> | undefined;
+  /** The number of missing events from which the device looks for a snapshot. The default is 10,000, and Infinity means never. */
+  readonly minSnapshotBacklog?: number | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
   readonly startOffline?: boolean | undefined;
   /** How many bytes of the latest confirmed events to keep for offline streams. The default is 1 MiB. */

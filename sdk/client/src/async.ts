@@ -52,6 +52,24 @@ export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   return raceSignal(elapsed, signal).finally(() => clearTimeout(timer));
 }
 
+/** Runs up to concurrency tasks at a time. It aborts controller at the first failure or the end, and leaves no task running. */
+export async function runConcurrently<Input>(
+  inputs: Iterable<Input>,
+  concurrency: number,
+  controller: AbortController,
+  runTask: (input: Input, index: number) => Promise<void>,
+): Promise<void> {
+  const iterator = inputs[Symbol.iterator]();
+  let index = 0;
+  const runTasks = async () => {
+    for (let next = iterator.next(); !next.done && !controller.signal.aborted; next = iterator.next())
+      await runTask(next.value, index++);
+  };
+  await Promise.all(Array.from({ length: concurrency }, () => runTasks().catch((error) => controller.abort(error))));
+  throwIfAborted(controller.signal);
+  controller.abort();
+}
+
 /** How long the SDK works before it lets the page handle input and render. */
 export const TIME_SLICE_MS = 8;
 

@@ -1,5 +1,6 @@
 // The TypeScript SDK of Lineal. docs/typescript-sdk.md is its manual.
 export * from "./api.js";
+export { type Cluster, createCluster, type StoreHead, type StoreListOptions, type StorePage } from "./cluster.js";
 export { type ErrorCode, LinealError, ReducerError, ServerError } from "./errors.js";
 export type { StorageBackend } from "./storage/database.js";
 export { indexedDbStorage } from "./storage/indexeddb.js";

@@ -207,6 +207,10 @@ export interface Status {
   readonly hasSynced: boolean;
   /** Whether another `reducerVersion` built the view. Nothing is pushed until the rebuild has replaced it. */
   readonly isViewOutdated: boolean;
+  /** Whether a snapshot of the view is being downloaded. catchUpProgress is then the share of its bytes. */
+  readonly isLoadingSnapshot: boolean;
+  /** The number of events that onConfirmed still lacks after a snapshot. */
+  readonly callbackLag: number;
   /** The number of commits without an outcome. */
   readonly pendingCount: number;
   /** How many of this client's confirmed events both the server and the recovery snapshot lack. It is 0 until first live. */

@@ -1,9 +1,10 @@
 import { copyFileSync } from "node:fs";
 import { describe, expect, test } from "vitest";
-import type { Server, StorageBackend, Store, StoreOptions } from "../src/index.js";
+import type { Server, Store, StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import {
   createTemporaryPath,
+  failAfter,
   openDevice,
   readServerLog,
   shareNode,
@@ -24,19 +25,6 @@ const LONG_LOG_EVENT_COUNT = 6000;
 
 const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
 const getCount = (store: Store<Events, Values>) => store.query((view) => view.get("count"));
-
-/** Makes every transaction after the first allowedCount fail, which leaves what a crash would. */
-function failAfter(storage: StorageBackend, allowedCount: number): StorageBackend {
-  return {
-    async open(initialRows) {
-      const database = await storage.open(initialRows);
-      return {
-        runBatch: (batch) => (allowedCount-- > 0 ? database.runBatch(batch) : Promise.reject(new Error("crash"))),
-        close: () => database.close(),
-      };
-    },
-  };
-}
 
 /** Returns a store with noteCount notes and then a ticket, and a storage for it. */
 async function createFixture(noteCount: number, node = getNode()) {

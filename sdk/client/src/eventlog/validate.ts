@@ -78,3 +78,8 @@ function encodeData({ data, dataJson }: { type: string; data?: unknown; dataJson
   }
   return text;
 }
+
+export function validatePositiveInteger(name: string, value: number): number {
+  if (Number.isSafeInteger(value) && value > 0) return value;
+  throw new LinealError("invalid", `${name} is the ${typeof value} ${value}, expected a positive integer`);
+}

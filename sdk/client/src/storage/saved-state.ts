@@ -11,6 +11,7 @@
 //   drops      lists of Drops, for streams
 //   own        the confirmed events of this client (own-rows.ts)
 //   recovery   the latest Recovery, if the storage began with one
+//   download   an incomplete snapshot (download-rows.ts), which is no part of the state
 //
 // A checkpoint thus costs a few rows however many keys it changes, and another tab
 // follows by reading the rows that it has not seen. journal/typescript-sdk.md gives the reasons.
@@ -63,6 +64,7 @@ interface CheckpointHeader {
   readonly reducerVersion?: number | undefined;
   readonly progress?: Progress;
   readonly isStoreDeleted?: boolean;
+  readonly callbackCursor?: string | undefined;
 }
 
 /** Describes the view in the rebuild log. */
@@ -102,6 +104,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   /** Is set if it has changed. */
   readonly recovery: Recovery | undefined;
   readonly isStoreDeleted: boolean;
+  readonly callbackCursor: Cursor | undefined;
 }
 
 export function listDrops(outcomes: readonly Resolution[]): Drop[] {
@@ -173,7 +176,8 @@ class LogIndex {
   }
 }
 
-type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "own">;
+type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "own" | "download">;
+const STATE_LOG_NAMES = LOG_NAMES.filter((name) => name !== "download");
 
 /** Reads and writes one store's state in a Database. After an error it must not be used again. */
 export class SavedState {
@@ -224,9 +228,9 @@ export class SavedState {
       batch.deleteThrough.versions = this.#indexes.versions.lastKey;
     }
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
-    for (const name of isOwner ? (["pending", "versions"] as const) : LOG_NAMES)
+    for (const name of isOwner ? (["pending", "versions"] as const) : STATE_LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
-    const lastKeys = Object.fromEntries(LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
+    const lastKeys = Object.fromEntries(STATE_LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
     const rows = await this.database.runBatch({ ...batch, lastKeys, isOwnLogEmpty: checkpoint?.own.size === 0 });
     return this.#decodeRows(rows).catch((cause) => {
       throw new Error(`a stored row is damaged: ${getMessage(cause)}`, { cause });
@@ -266,6 +270,7 @@ export class SavedState {
       reducerVersion,
       progress,
       isStoreDeleted: checkpoint.isStoreDeleted,
+      callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),
     };
     const [viewSize, rebuildSize = 0] = await Promise.all([
       this.#indexes.view.addUpdate(batch, checkpoint, header),

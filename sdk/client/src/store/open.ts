@@ -1,13 +1,12 @@
 import type { Store, StoreOptions } from "../api.js";
-import { LinealError, wrapError } from "../errors.js";
+import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
-import { createValidRecord, validateName } from "../eventlog/validate.js";
+import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
-import { checkKey } from "../syncstate/keys.js";
 import type { Commit } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
-import { normalizeValue } from "../syncstate/values.js";
+import { normalizeEntries } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
@@ -38,7 +37,9 @@ export async function openStore<Events = Untyped, Values = Untyped>(
 
 async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
   const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase } = options;
-  const reducerVersion = validateVersion("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
+  const reducerVersion = validatePositiveInteger("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
+  if (options.minSnapshotBacklog !== Infinity)
+    validatePositiveInteger("minSnapshotBacklog", options.minSnapshotBacklog ?? 1);
   const endpoint = new Endpoint(storeId, options.server);
   const { initialRows, start, recoveredCommits } = await parseStart(options, reducerVersion).catch((error) => {
     throw wrapError("invalid", "the option start", error);
@@ -77,11 +78,6 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     await database?.close();
     throw wrapError("storage", `open the storage of store "${storeId}"`, error);
   }
-}
-
-function validateVersion(name: string, version: number): number {
-  if (Number.isSafeInteger(version) && version > 0) return version;
-  throw new LinealError("invalid", `${name} is the ${typeof version} ${version}, expected a positive integer`);
 }
 
 /** The confirmed part of the option start. */
@@ -123,9 +119,9 @@ async function parseStart(
       metadata: groupId ? { groupId } : {},
     };
   });
-  const view = Array.from(start.view ?? [], ([key, value]) => [checkKey(key), normalizeValue(value)] as const);
+  const view = normalizeEntries(start.view);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
-  const viewVersion = validateVersion("start.reducerVersion", start.reducerVersion ?? reducerVersion);
+  const viewVersion = validatePositiveInteger("start.reducerVersion", start.reducerVersion ?? reducerVersion);
   const identity = { storeId, clientId, isChosen: clientId === chosenClientId, formerClientId };
   const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
   if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];

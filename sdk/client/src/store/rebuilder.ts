@@ -77,8 +77,8 @@ export class Rebuilder {
   }
 
   async *#download(start: Cursor, target: Cursor, signal: AbortSignal): AsyncGenerator<RecordBatch> {
-    // This read is empty. It reports another history before the download instead of after it.
-    await this.remoteLog.readBatches(target, target.seq, signal).next();
+    // This reports another history before the download instead of after it.
+    await this.remoteLog.verifyCursor(target, signal);
     yield* this.remoteLog.readBatches(start, target.seq, signal);
   }
 }

@@ -45,6 +45,8 @@ export class Replica {
   progress: Progress = { headSeq: 0, startSeq: 0, hasSynced: false };
   /** The incomplete view of reducerVersion, while the machine's is outdated. */
   rebuild: Rebuild | undefined;
+  /** The position of onConfirmed, while a snapshot has taken the view past it. */
+  callbackCursor: Cursor | undefined;
 
   /** The version of the reducer that built the view. */
   #viewVersion = DEFAULT_REDUCER_VERSION;
@@ -75,6 +77,11 @@ export class Replica {
 
   get isViewOutdated(): boolean {
     return this.#viewVersion !== this.reducerVersion;
+  }
+
+  /** The confirmed view as of the last flush. */
+  get viewValues(): ReadonlyMap<string, Json> {
+    return this.#view.values;
   }
 
   get hasUnsavedChanges(): boolean {
@@ -121,6 +128,7 @@ export class Replica {
     this.#savedRecovery = rows.recovery ?? this.#savedRecovery;
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
     this.#savedSeq = cursor.seq;
+    this.callbackCursor = header.callbackCursor ? parseCursor(header.callbackCursor) : undefined;
 
     const outcomeById = new Map([...header.deferred, ...rows.outcomes].map((outcome) => [outcome.id, outcome]));
     const findResolution = (record: LogRecord) => {
@@ -176,6 +184,18 @@ export class Replica {
   /** Switches to the view of reducerVersion at the machine's cursor. One checkpoint stores all of it. */
   replaceView(view: StoredView): void {
     this.machine.replaceView(view);
+    this.#adoptView(view);
+  }
+
+  /** Is like replaceView for a later cursor. The machine must be flushed in the same task. */
+  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
+    this.callbackCursor ??= this.machine.cursor;
+    this.retained.clear();
+    this.machine.installSnapshot(cursor, view, records);
+    this.#adoptView(view);
+  }
+
+  #adoptView(view: StoredView): void {
     this.#view = view;
     this.#viewVersion = this.reducerVersion;
     this.#isViewReplaced = true;
@@ -275,6 +295,7 @@ export class Replica {
       own: this.own,
       recovery: hasRecoveryChanged ? recovery : undefined,
       isStoreDeleted: this.isStoreDeleted,
+      callbackCursor: this.callbackCursor,
     };
   }
 

@@ -1,14 +1,19 @@
 import type { StoreOptions } from "../api.js";
 import { awaitWithTimeout, deriveController, Notifier, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
+import type { RecordBatch } from "../eventlog/batch.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
+import { canDecodeParts } from "../snapshot/part.js";
+import { RemoteSnapshots } from "../snapshot/remote.js";
+import { DownloadRows } from "../storage/download-rows.js";
 import type { LoadedRows, SavedState } from "../storage/saved-state.js";
 import type { Effects } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
+import { Backfill } from "./backfill.js";
 import { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
@@ -16,7 +21,8 @@ import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 import { measureRecords } from "./retained.js";
 import { Saver } from "./saver.js";
-import { type LinkState, Syncer } from "./syncer.js";
+import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
+import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
 import { Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
@@ -148,12 +154,25 @@ export class DeviceRuntime {
       this.#publishStatus(false);
     });
     this.#callbacks = callbacks;
-    const host = {
+    const backfill = new Backfill(this.replica, new RemoteLog(this.endpoint), this.notifier, signal, {
+      flush: () => syncer.flush(),
+      deliverBatch: (batch) => {
+        this.#queueConfirmed(batch, callbacks);
+        this.#publishStatus(false);
+        return callbacks.waitUntilIdle(signal);
+      },
+    });
+    const host: SyncerHost = {
+      snapshots: this.#createSnapshotLoader(),
       callbacks,
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
       prepareConnection: (attemptSignal: AbortSignal) => this.#delayFormerEvents(attemptSignal),
-      onEffects: (effects: Effects) => term.signal.aborted || this.#handleEffects(effects, callbacks),
+      onEffects: (effects: Effects) => {
+        if (term.signal.aborted) return;
+        this.#handleEffects(effects, callbacks);
+        backfill.startIfNeeded();
+      },
       onFatalError: (error: LinealError) => {
         if (error.code === "store_deleted") this.replica.setStoreDeleted(true);
         this.#stop(error);
@@ -180,6 +199,13 @@ export class DeviceRuntime {
     await reloaded;
   }
 
+  #createSnapshotLoader(): SnapshotLoader {
+    const { reduce, minSnapshotBacklog = DEFAULT_MIN_SNAPSHOT_BACKLOG } = this.options;
+    const rows = new DownloadRows((task) => this.saver.runExclusively(task));
+    const minBacklog = reduce && canDecodeParts() ? minSnapshotBacklog : Infinity;
+    return new SnapshotLoader(this.replica, this.rebuilder, new RemoteSnapshots(this.endpoint), rows, minBacklog);
+  }
+
   /** The server would not recognize these events as duplicates, so they wait for a head that is certain to be current. */
   async #delayFormerEvents(signal: AbortSignal): Promise<void> {
     const { machine, hasFormerEvents } = this.replica;
@@ -202,8 +228,9 @@ export class DeviceRuntime {
     const hasStatusChanged = this.#updateStatus();
     const isCatchingUp = this.#status.state === "catching_up";
     // The checkpoint that forgets these outcomes is taken in a later task, after the callbacks.
-    for (const { records } of onConfirmed ? effects.confirmed : [])
-      callbacks.add("onConfirmed", measureRecords(records), () => onConfirmed?.(records.map((record) => record.event)));
+    if (!onConfirmed) this.replica.callbackCursor = undefined;
+    else if (!this.replica.callbackCursor)
+      for (const batch of effects.confirmed) this.#queueConfirmed(batch, callbacks);
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
       this.#resolveReceipt(resolution.record.id, resolution);
       if (onOutcome) callbacks.add("onOutcome", resolution.record.bytes.length, () => onOutcome(toOutcome(resolution)));
@@ -218,6 +245,11 @@ export class DeviceRuntime {
     this.#shareLinkState(false);
     if (hasStatusChanged || effects.checkpoint) this.notifier.notify();
     this.#yieldAfterReducerError();
+  }
+
+  #queueConfirmed({ records }: RecordBatch, callbacks: CallbackQueue): void {
+    const { onConfirmed } = this.options;
+    callbacks.add("onConfirmed", measureRecords(records), () => onConfirmed?.(records.map((record) => record.event)));
   }
 
   /** Another tab may have a reducer that accepts the event. */
@@ -310,6 +342,7 @@ export class DeviceRuntime {
     else if (state === "offline") state = "connecting";
     else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
     const reducedSeq = isViewOutdated ? (rebuild?.cursor.seq ?? 0) : cursor.seq;
+    const snapshotProgress = state === "catching_up" ? link.snapshotProgress : undefined;
     const lag = headSeq - cursor.seq;
     return {
       state: state === "live" ? getStateAtHead(link.error?.code) : state,
@@ -318,9 +351,12 @@ export class DeviceRuntime {
       seq: cursor.seq,
       headSeq,
       lag,
-      catchUpProgress: state === "live" ? 1 : computeCatchUpProgress({ ...progress, headSeq }, reducedSeq),
+      catchUpProgress:
+        state === "live" ? 1 : (snapshotProgress ?? computeCatchUpProgress({ ...progress, headSeq }, reducedSeq)),
       hasSynced: progress.hasSynced || state === "live",
       isViewOutdated,
+      isLoadingSnapshot: snapshotProgress !== undefined,
+      callbackLag: cursor.seq - (this.replica.callbackCursor ?? cursor).seq,
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       passedEvents: link.passedEvents,

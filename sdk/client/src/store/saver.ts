@@ -1,6 +1,6 @@
 import type { Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
-import { OwnershipLostError } from "../storage/database.js";
+import { type Database, OwnershipLostError } from "../storage/database.js";
 import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import type { Replica } from "./replica.js";
@@ -104,6 +104,15 @@ export class Saver {
   /** Starts the checkpoint that has waited for canSaveCheckpoint, if there is one. */
   resumeCheckpoint(): void {
     if (this.#isCheckpointDue) this.refresh();
+  }
+
+  /** Runs task between two transactions, unless the storage has failed. It never rejects, and a full quota is no failure. */
+  runExclusively(task: (database: Database) => Promise<unknown>): Promise<unknown> {
+    const { database } = this.state;
+    this.#last = this.#last
+      .then(() => this.error ?? task(database))
+      .catch((cause) => cause === database.quotaError || cause instanceof OwnershipLostError || this.fail(cause));
+    return this.#last;
   }
 
   #requestTransaction(): Promise<void> {

@@ -21,6 +21,7 @@ import type { ConnectionState, PassedEvent } from "../types.js";
 import type { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
 import type { Rebuilder } from "./rebuilder.js";
+import type { SnapshotLoader } from "./snapshot-loader.js";
 
 /** The silence up to which a connection survives notifyNetworkAvailable. */
 const ACTIVE_SILENCE_MS = 2000;
@@ -37,6 +38,8 @@ export interface LinkState {
   readonly headSeq: number;
   /** The cursor at which the connection became live. */
   readonly liveSeq: number;
+  /** Is set while a snapshot is downloaded. */
+  readonly snapshotProgress?: number | undefined;
   readonly passedEvents: readonly PassedEvent[];
   readonly error?: LinealError | undefined;
 }
@@ -44,6 +47,7 @@ export interface LinkState {
 export interface SyncerHost {
   readonly callbacks: CallbackQueue;
   readonly marks: EventMarks;
+  readonly snapshots: SnapshotLoader;
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
   /** Runs before each dial. A failure counts as that of the connection. */
   prepareConnection(signal: AbortSignal): Promise<void>;
@@ -91,10 +95,11 @@ export class Syncer {
 
   getLinkState(): LinkState {
     const { machine } = this;
+    const snapshotProgress = this.host.snapshots.progress;
     let state: ConnectionState = this.#isStale ? "stale" : "catching_up";
     if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
     else if (this.#isOffline) state = "offline";
-    else if (!machine.isWelcomed && !this.rebuilder.isReading)
+    else if (!machine.isWelcomed && !this.rebuilder.isReading && snapshotProgress === undefined)
       state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
     else if (machine.isLive) state = "live";
     return {
@@ -102,6 +107,7 @@ export class Syncer {
       url: this.#connection?.attempt.url,
       headSeq: machine.headSeq,
       liveSeq: this.#liveSeq ?? 0,
+      snapshotProgress,
       passedEvents: this.host.marks.passedEvents,
       error: this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
     };
@@ -247,18 +253,29 @@ export class Syncer {
   }
 
   async #prepareSession(signal: AbortSignal): Promise<void> {
-    if (this.rebuilder.isNeeded && !this.#reducerError) {
-      const startTime = performance.now();
-      await this.rebuilder.run(signal, () => {
+    const startTime = performance.now();
+    const reportProgress = (hasReceivedData: boolean) => {
+      if (hasReceivedData) {
         this.#error = undefined;
         // Progress resets the backoff, as a lasting connection does.
         this.#planner.redialer.resetBackoffIfStable(performance.now() - startTime);
-        this.flush();
+      }
+      this.flush();
+    };
+    if (!this.#reducerError) await this.host.snapshots.load(signal, reportProgress);
+    if (this.rebuilder.isNeeded && !this.#reducerError) {
+      await this.rebuilder.run(signal, () => {
+        reportProgress(true);
+        this.#checkBacklog(signal);
       });
     }
     const { callbacks } = this.host;
     if (callbacks.isFull) await callbacks.waitUntilIdle(signal);
     await this.host.prepareConnection(signal);
+  }
+
+  #checkBacklog(signal: AbortSignal): void {
+    this.host.snapshots.checkBacklog(signal, () => this.stopSignal.aborted || this.#interrupt());
   }
 
   async #readPrimary(connection: Connection, hello: Hello): Promise<never> {
@@ -275,6 +292,7 @@ export class Syncer {
         if (performance.now() - now >= TIME_SLICE_MS) break;
       }
       this.flush();
+      this.#checkBacklog(connection.signal);
       if (this.host.callbacks.isFull) await this.#waitForCallbacks(connection);
       await connection.waitForMessages();
       // This lets the page render, and the messages that have arrived share one flush.

@@ -6,6 +6,7 @@ import type { LinkState } from "./syncer.js";
 const POLL_INTERVAL_MS = 2000;
 /** Each poll pings the owner. Pings are counted, not timed, because this tab may be suspended too. */
 const MAX_UNANSWERED_PING_COUNT = 2;
+const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress"] as const;
 
 // Messages carry no events and losing one loses nothing: all data passes through the storage.
 type TabMessage =
@@ -57,8 +58,8 @@ export class Tabs {
   /** Sends the owner's link state if it has changed. A new head alone is sent only if isForced. */
   shareLinkState(link: LinkState, isForced: boolean): void {
     const sent = this.#sentLink;
-    if (!this.#group || (!isForced && sent?.state === link.state && sent.url === link.url && sent.error === link.error))
-      return;
+    const hasChanged = ANNOUNCED_FIELDS.some((name) => sent?.[name] !== link[name]);
+    if (!this.#group || !(isForced || hasChanged)) return;
     this.#sentLink = link;
     const { error, ...rest } = link;
     this.send({ kind: "link", link: rest, error: error && { code: error.code, message: error.message } });

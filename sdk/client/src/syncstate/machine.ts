@@ -147,6 +147,22 @@ export class Machine {
     this.#connection = this.#createConnectionState();
   }
 
+  /** Is like replaceView for the view at a later cursor. records are the logged versions of the pending events in it, in order. */
+  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
+    for (const record of records) {
+      const own = this.#pending.findUnresolved(record.id, record.clientId);
+      if (own) this.#resolveConfirmed(own, record);
+    }
+    this.cursor = cursor;
+    this.#raiseHead(cursor.seq);
+    this.replaceView(view);
+  }
+
+  /** Reports whether record is an unresolved event of an atomic group, other than its last. */
+  hasSuccessor(record: LogRecord): boolean {
+    return this.#pending.hasSuccessor(record);
+  }
+
   #createConnectionState(): ConnectionState {
     const queue = new TentativeQueue();
     const chain = new Chain({

@@ -88,6 +88,12 @@ export class RecoveryProgress {
     return this.state.hasReachedHead ? this.state.discarded.eventCount : 0;
   }
 
+  /** Whether the recovery still compares each confirmed event, so that a snapshot must not skip any. */
+  get needsEvents(): boolean {
+    const { hasReachedHead, anchor, awaited } = this.state;
+    return !hasReachedHead || anchor !== undefined || awaited.length > 0;
+  }
+
   /** Receives each confirmed event that is not pending. */
   observeConfirmed({ clientId, id, seq }: LogRecord): void {
     const index = this.#awaitedIndexes.get(clientId)?.get(id) ?? -1;

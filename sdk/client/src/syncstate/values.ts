@@ -1,5 +1,6 @@
 // A view holds each value as the storage would return it, so a restart changes nothing.
 import type { Json } from "../types.js";
+import { checkKey } from "./keys.js";
 
 /** JSON.stringify overflows the stack at a few thousand levels, which would fail every checkpoint. */
 const MAX_VALUE_DEPTH = 1000;
@@ -58,6 +59,13 @@ export function normalizeValue(value: unknown, parentCount = 0): Json {
     }
   }
   return Object.freeze(new NormalizedMark(copy, memberDepth + 1)) as unknown as Json;
+}
+
+/** Checks and copies a view that the app supplies. */
+export function normalizeEntries(
+  entries: Iterable<readonly [string, unknown]> | undefined,
+): (readonly [string, Json])[] {
+  return Array.from(entries ?? [], ([key, value]) => [checkKey(key), normalizeValue(value)] as const);
 }
 
 function normalizePrimitive(value: unknown): Json {

@@ -9,7 +9,7 @@ const TOKEN_TIMEOUT_MS = 30_000;
 export class Endpoint {
   /** In random order, which spreads devices over the nodes. */
   readonly urls: string[] = [];
-  #token: string | undefined;
+  #token: { value?: string | undefined } = {};
 
   constructor(
     readonly storeId: string,
@@ -23,17 +23,24 @@ export class Endpoint {
     }
   }
 
+  /** Returns the Endpoint of another store, which shares the token. */
+  withStoreId(storeId: string): Endpoint {
+    const endpoint = new Endpoint(storeId, this.server);
+    endpoint.#token = this.#token;
+    return endpoint;
+  }
+
   /** Returns the last token, unless a node has rejected it. */
   async getToken(signal: AbortSignal | undefined): Promise<string> {
-    return this.#token ?? this.fetchToken(signal);
+    return this.#token.value ?? this.fetchToken(signal);
   }
 
   async fetchToken(signal: AbortSignal | undefined): Promise<string> {
     const controller = deriveController(signal);
     try {
       const token = Promise.resolve(this.server.getToken?.(controller.signal) ?? "");
-      this.#token = await awaitWithTimeout(token, controller, TOKEN_TIMEOUT_MS, () => new Error("it timed out"));
-      return this.#token;
+      this.#token.value = await awaitWithTimeout(token, controller, TOKEN_TIMEOUT_MS, () => new Error("it timed out"));
+      return this.#token.value;
     } catch (cause) {
       throwIfAborted(signal);
       throw new LinealError("unauthenticated", `getToken failed: ${getMessage(cause)}`, { cause });
@@ -46,7 +53,7 @@ export class Endpoint {
   recordError(error: unknown): void {
     // A proxy may check tokens too.
     const hasRejectionStatus = error instanceof ServerError && (error.status === 401 || error.status === 403);
-    if (hasRejectionStatus || isAuthenticationError(error)) this.#token = undefined;
+    if (hasRejectionStatus || isAuthenticationError(error)) this.#token.value = undefined;
   }
 }
 

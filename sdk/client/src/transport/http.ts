@@ -1,5 +1,6 @@
 import { awaitWithTimeout, deriveController, sleep, throwIfAborted } from "../async.js";
 import { getMessage, hasCode, LinealError, ServerError, wrapError } from "../errors.js";
+import { concatenateBytes } from "../eventlog/bytes.js";
 import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { Endpoint } from "./endpoint.js";
 import { getBackoffMs } from "./redial.js";
@@ -10,6 +11,16 @@ const RETRY_TIMEOUT_MS = 5000;
 const SILENCE_TIMEOUT_MS = 12_000;
 
 export type Parameters = readonly (readonly [name: string, value: string | number])[];
+
+export interface HttpRequest {
+  /** A path below the store's, unless it starts with a slash. */
+  readonly resource: string;
+  readonly parameters?: Parameters;
+  /** The default is GET. The request must be idempotent. */
+  readonly method?: "POST" | "PUT";
+  readonly body?: string | Uint8Array | undefined;
+  readonly signal: AbortSignal | undefined;
+}
 
 export interface HttpResponse {
   readonly headers: Headers;
@@ -28,7 +39,7 @@ function isRefusal(error: unknown): error is ServerError {
   );
 }
 
-/** Sends the GET requests of one store, and moves to the next address after a failure. */
+/** Sends the requests of one store, and moves to the next address after a failure. */
 export class HttpClient {
   #urlIndex = 0;
 
@@ -46,20 +57,37 @@ export class HttpClient {
 
   /** Returns the first successful response. It throws after a refusal or RETRY_TIMEOUT_MS. */
   request(resource: string, parameters: Parameters, signal: AbortSignal | undefined): Promise<HttpResponse> {
-    return this.#retry(() => this.#send(resource, parameters, signal, "Lineal-Head-Seq"), signal);
+    return this.#retry(() => this.#send({ resource, parameters, signal }, "Lineal-Head-Seq"), signal);
   }
 
-  /** Is like request for a JSON body with a cursor. It retries any other body, such as a proxy's or a cut one. */
-  requestJson(resource: string, parameters: Parameters, signal: AbortSignal | undefined) {
-    return this.#retry(async (): Promise<{ text: string; cursor: Cursor }> => {
-      const text = await readText((await this.#send(resource, parameters, signal)).body);
+  /** Is like request for a whole body, and retries a cut one. */
+  requestBytes(request: HttpRequest): Promise<Uint8Array> {
+    return this.#retry(async () => {
+      const chunks: Uint8Array[] = [];
+      for await (const chunk of (await this.#send(request)).body) chunks.push(chunk);
+      return concatenateBytes(chunks);
+    }, request.signal);
+  }
+
+  /** Is like request for a body that parseText accepts. It retries any other body, such as a proxy's or a cut one. */
+  requestValue<Value>(request: HttpRequest, parseText: (text: string) => Value): Promise<Value> {
+    return this.#retry(async () => {
+      const text = await readText((await this.#send(request)).body);
       try {
-        return { text, cursor: parseCursor(JSON.parse(text).cursor) };
+        return parseText(text);
       } catch (cause) {
-        const message = `the response to ${resource} is truncated or not from a node: ${getMessage(cause)}`;
+        const message = `the response to ${request.resource} is truncated or not from a node: ${getMessage(cause)}`;
         throw new LinealError("corrupt", message, { cause });
       }
-    }, signal);
+    }, request.signal);
+  }
+
+  /** Is like requestValue for a JSON body with a cursor. */
+  requestJson(resource: string, parameters: Parameters, signal: AbortSignal | undefined) {
+    return this.requestValue({ resource, parameters, signal }, (text): { text: string; cursor: Cursor } => ({
+      text,
+      cursor: parseCursor(JSON.parse(text).cursor),
+    }));
   }
 
   async #retry<Result>(attempt: () => Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
@@ -88,15 +116,17 @@ export class HttpClient {
   }
 
   async #send(
-    resource: string,
-    parameters: Parameters,
-    signal: AbortSignal | undefined,
+    { resource, parameters = [], method, body, signal }: HttpRequest,
     requiredHeader?: string,
   ): Promise<HttpResponse> {
     const { storeId, urls, server } = this.endpoint;
     // fetch would remove these path segments.
     const isDotSegment = storeId === "." || storeId === "..";
     const storeParameters = isDotSegment ? [["store_id", storeId] as const] : [];
+    const storePath = `/v1/stores/${isDotSegment ? "-" : encodeURIComponent(storeId)}/`;
+    const [path, subject] = resource.startsWith("/")
+      ? [resource, resource]
+      : [storePath + resource, `${resource} of store "${storeId}"`];
     const baseUrl = urls[this.#urlIndex % urls.length];
     const query = [...storeParameters, ...parameters]
       .map(([name, value]) => `${name}=${encodeURIComponent(value)}`)
@@ -112,16 +142,18 @@ export class HttpClient {
       ).catch((error) => {
         controller.abort();
         throwIfAborted(signal);
-        throw wrapError("network", `read ${resource} of store "${storeId}" from ${baseUrl}`, error);
+        throw wrapError(
+          "network",
+          method ? `${method} ${subject} to ${baseUrl}` : `read ${subject} from ${baseUrl}`,
+          error,
+        );
       });
     const response = await awaitNetwork(
-      (server.fetch ?? fetch)(
-        `${baseUrl}/v1/stores/${isDotSegment ? "-" : encodeURIComponent(storeId)}/${resource}?${query}`,
-        {
-          headers: token ? { Authorization: `Bearer ${token}` } : {},
-          signal: controller.signal,
-        },
-      ),
+      (server.fetch ?? fetch)(`${baseUrl}${path}?${query}`, {
+        headers: token ? { Authorization: `Bearer ${token}` } : {},
+        signal: controller.signal,
+        ...(method && { method, body: body as string | Uint8Array<ArrayBuffer> }),
+      }),
     );
     async function* readBody(): AsyncGenerator<Uint8Array, void> {
       try {

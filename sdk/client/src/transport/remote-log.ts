@@ -7,7 +7,7 @@ import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js"
 import { concatenateBytes } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
-import { createRecord } from "../eventlog/record.js";
+import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
 import { Block } from "../generated/lineal/v1/sync_pb.js";
 import type { Filter, LogEvent, Page } from "../types.js";
@@ -25,6 +25,11 @@ export class RemoteLog extends HttpClient {
   /** Returns a position that includes every event acknowledged before the call. */
   async readHead(signal: AbortSignal | undefined): Promise<Cursor> {
     return (await this.requestJson("head", [], signal)).cursor;
+  }
+
+  /** Throws `history_mismatch` unless the log passes through cursor. It reads no events. */
+  async verifyCursor(cursor: Cursor, signal: AbortSignal | undefined): Promise<void> {
+    await this.readBatches(cursor, cursor.seq, signal).next();
   }
 
   async readPage(
@@ -47,7 +52,7 @@ export class RemoteLog extends HttpClient {
         .map(splitMembers)
         .map((event) => ({
           kind: "confirmed" as const,
-          event: decodeEvent(event),
+          event: decodeJsonRecord(event).event,
           cursor: parseMember(event, "cursor"),
         }));
       return { messages, cursor: parseMember(members, "cursor"), isEnd: !parseMember(members, "has_more") };
@@ -94,7 +99,7 @@ export class RemoteLog extends HttpClient {
     filter: Filter | undefined,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RemoteMessage, void> {
-    const parseEvent = (json: string) => decodeEvent(splitMembers(json));
+    const parseEvent = (json: string) => decodeJsonRecord(splitMembers(json)).event;
     for await (const messages of this.readMessageGroups(cursor, isLive, filter, parseEvent, signal)) yield* messages;
   }
 
@@ -152,11 +157,11 @@ function parseMember(members: Map<string, string>, name: string) {
   return JSON.parse(members.get(name) ?? "null");
 }
 
-function decodeEvent(members: Map<string, string>): LogEvent {
+export function decodeJsonRecord(members: Map<string, string>): LogRecord {
   const parse = (name: string) => parseMember(members, name);
   const identity = { clientId: parse("client_id"), id: parse("id"), type: parse("type") };
   const dataJson = parse("data_text") ?? members.get("data");
-  return createRecord({ ...identity, conflictKeys: parse("conflict_keys"), dataJson }, parse("seq")).event;
+  return createRecord({ ...identity, conflictKeys: parse("conflict_keys"), dataJson }, parse("seq"));
 }
 
 /** Returns undefined for a comment or a message without a position. */

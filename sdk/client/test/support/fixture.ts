@@ -1,7 +1,7 @@
 import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, onTestFinished } from "vitest";
-import { createReader, memoryStorage, openStore, type StoreOptions } from "../../src/index.js";
+import { createReader, memoryStorage, openStore, type StorageBackend, type StoreOptions } from "../../src/index.js";
 import { collect, type Events, jobsApp, listEvents, type Values } from "./jobs.js";
 import { createTemporaryDirectory, LinkProxy, TestNode } from "./server.js";
 
@@ -48,4 +48,17 @@ export async function openDevice(
 
 export async function readServerLog(storeId: string, url: string) {
   return listEvents(await collect(createReader<Events>(storeId, { urls: [url] }).stream()));
+}
+
+/** Makes every transaction after the first allowedCount fail, which leaves what a crash would. */
+export function failAfter(storage: StorageBackend, allowedCount: number): StorageBackend {
+  return {
+    async open(initialRows) {
+      const database = await storage.open(initialRows);
+      return {
+        runBatch: (batch) => (allowedCount-- > 0 ? database.runBatch(batch) : Promise.reject(new Error("crash"))),
+        close: () => database.close(),
+      };
+    },
+  };
 }

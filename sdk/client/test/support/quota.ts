@@ -9,17 +9,21 @@ import { createTemporaryDirectory } from "./server.js";
 const QUOTA_SIZE = 8 << 20;
 
 /** Returns the function that opens a tab. WebKit has no setting for the quota. */
-export async function limitQuota({ browserName, loadPage }: BrowserFixture): Promise<() => Promise<TestPage>> {
+export async function limitQuota(
+  { browserName, loadPage }: BrowserFixture,
+  entryPath = PAGE_PATH,
+  quotaSize = QUOTA_SIZE,
+): Promise<() => Promise<TestPage>> {
   // Chromium caches the free space of an origin that has written, so each test has its own.
-  const site = await servePage(PAGE_PATH);
+  const site = await servePage(entryPath);
   onTestFinished(site.close);
   if (browserName === "chromium") {
     const session = await openDebugSession(await loadPage(site.url));
-    await session.send("Storage.overrideQuotaForOrigin", { origin: site.url, quotaSize: QUOTA_SIZE });
+    await session.send("Storage.overrideQuotaForOrigin", { origin: site.url, quotaSize });
     return () => loadPage(site.url);
   }
   const directory = createTemporaryDirectory();
-  const browser = await launchFirefox(directory, { "dom.quotaManager.temporaryStorage.fixedLimit": QUOTA_SIZE >> 10 });
+  const browser = await launchFirefox(directory, { "dom.quotaManager.temporaryStorage.fixedLimit": quotaSize >> 10 });
   onTestFinished(async () => {
     await browser.close();
     rmSync(directory, { recursive: true, force: true, maxRetries: 5 });

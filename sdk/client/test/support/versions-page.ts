@@ -6,6 +6,7 @@ import { createApp } from "./versioned-app.js";
 class VersionedTab {
   store!: Store<Events, Values>;
   readonly confirmedSeqs: number[] = [];
+  readonly observedViews = new Set<string>();
 
   async open(storeId: string, url: string, reducerVersion: number, failedSeq: number): Promise<void> {
     const app = createApp(reducerVersion);
@@ -22,6 +23,15 @@ class VersionedTab {
       retainedSize: 0,
       onConfirmed: (events) => void this.confirmedSeqs.push(...events.map((event) => event.seq)),
     });
+    this.#observeView();
+    this.store.subscribe(() => this.#observeView());
+  }
+
+  #observeView(): void {
+    const content = this.store.queryConfirmed(
+      (view) => `count ${view.get("count")}, ${view.scan("note/").length} notes`,
+    );
+    this.observedViews.add(`seq ${this.store.getStatus().seq}, ${content}`);
   }
 
   getSummary() {

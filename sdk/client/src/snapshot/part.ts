@@ -1,0 +1,112 @@
+// The parts of a snapshot (docs/snapshot-format.md); a port of Go's internal/protocol/viewsnapshot.
+import { LinealError, wrapError } from "../errors.js";
+import { areBytesEqual, concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
+import { hashBytes } from "../eventlog/cursor.js";
+import { parseJson } from "../eventlog/json.js";
+import { ByteReader, ByteWriter } from "../structure/buffers.js";
+import { sortKeys } from "../syncstate/keys.js";
+import type { Json } from "../types.js";
+
+const MAX_PART_SIZE = 4 << 20;
+const FULL_PART_SIZE = 1 << 20;
+const MEAN_PART_SIZE = 256 << 10;
+const NON_ASCII_PATTERN = /[\u0080-\uffff]/;
+const LONE_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
+
+export type Entry = readonly [key: string, value: Json];
+
+export interface Part {
+  readonly bytes: Uint8Array;
+  readonly entries: readonly Entry[];
+}
+
+/** A page without https and React Native lack these APIs. */
+export function canDecodeParts(): boolean {
+  return Boolean(globalThis.DecompressionStream && globalThis.crypto?.subtle);
+}
+
+/** Returns the size of text in UTF-8. */
+function writeString(writer: ByteWriter, text: string): number {
+  if (!NON_ASCII_PATTERN.test(text)) {
+    writer.writeUvarint(text.length);
+    writer.writeLatin1(text);
+    return text.length;
+  }
+  if (LONE_SURROGATE_PATTERN.test(text))
+    throw new LinealError(
+      "invalid",
+      `view key ${JSON.stringify(text)} has a lone surrogate, which UTF-8 cannot encode`,
+    );
+  const bytes = encodeText(text);
+  writer.writeUvarint(bytes.length);
+  writer.writeRange(bytes, 0, bytes.length);
+  return bytes.length;
+}
+
+function readString(reader: ByteReader): string {
+  const offset = reader.skipBytes(reader.readOperand());
+  const text = decodeText(reader.bytes, offset, reader.offset);
+  if (text.includes("\ufffd") && !areBytesEqual(encodeText(text), reader.bytes.subarray(offset, reader.offset)))
+    throw new Error(`the string at byte ${offset} is not UTF-8`);
+  return text;
+}
+
+/** Yields the parts of view in key order. view must not change meanwhile. */
+export function* splitView(view: ReadonlyMap<string, Json>): Generator<Part, void> {
+  let [writer, entries] = [new ByteWriter(), [] as Entry[]];
+  const keys = sortKeys(view.keys());
+  for (const [index, key] of keys.entries()) {
+    const [value, startOffset] = [view.get(key) as Json, writer.size];
+    const keySize = writeString(writer, key);
+    const crc = hashBytes(writer.bytes.subarray(writer.size - keySize, writer.size)).low;
+    const valueSize = writeString(writer, JSON.stringify(value));
+    entries.push([key, value]);
+    const { bytes, size } = writer;
+    if (size > MAX_PART_SIZE)
+      throw new LinealError("too_large", `view key "${key}" has a value of ${valueSize} bytes, maximum 3 MiB`);
+    if (
+      size >= FULL_PART_SIZE ||
+      crc < (size - startOffset) * (2 ** 32 / MEAN_PART_SIZE) ||
+      index === keys.length - 1
+    ) {
+      yield { bytes: bytes.subarray(0, size), entries };
+      [writer, entries] = [new ByteWriter(), []];
+    }
+  }
+}
+
+export async function computePartId(bytes: Uint8Array): Promise<string> {
+  const digest = await crypto.subtle.digest("SHA-256", bytes as Uint8Array<ArrayBuffer>);
+  return Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+async function decompressPart(data: Uint8Array): Promise<Uint8Array> {
+  const { readable, writable } = new DecompressionStream("gzip");
+  const [reader, writer] = [readable.getReader(), writable.getWriter()];
+  // The reader gets the same error.
+  Promise.all([writer.write(data as Uint8Array<ArrayBuffer>), writer.close()]).catch(() => {});
+  const chunks: Uint8Array[] = [];
+  for (let size = 0; size <= MAX_PART_SIZE;) {
+    const { value } = await reader.read();
+    if (!value) return concatenateBytes(chunks);
+    chunks.push(value);
+    size += value.length;
+  }
+  await reader.cancel();
+  throw new Error(`it has more than ${MAX_PART_SIZE} bytes of entries`);
+}
+
+/** Returns the entries in the gzip data of part id. A damaged part or a value that is not JSON gives the code `invalid`. */
+export async function decodePart(id: string, data: Uint8Array): Promise<Entry[]> {
+  try {
+    const bytes = await decompressPart(data);
+    const actualId = await computePartId(bytes);
+    if (actualId !== id) throw new Error(`its SHA-256 is ${actualId}`);
+    const entries: Entry[] = [];
+    for (const reader = new ByteReader(bytes); !reader.isAtEnd;)
+      entries.push([readString(reader), parseJson(readString(reader))]);
+    return entries;
+  } catch (error) {
+    throw wrapError("invalid", `decode snapshot part ${id}`, error);
+  }
+}

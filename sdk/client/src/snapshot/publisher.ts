@@ -1,0 +1,135 @@
+import { promisify } from "node:util";
+import { gzip } from "node:zlib";
+import { deriveController, runConcurrently, throwIfAborted } from "../async.js";
+import { LinealError, ReducerError } from "../errors.js";
+import { concatenateBytes } from "../eventlog/bytes.js";
+import { formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { RetainedLog } from "../store/retained.js";
+import { Rebuild } from "../syncstate/rebuild.js";
+import type { AppFunctions } from "../syncstate/replay.js";
+import { StoredView } from "../syncstate/stored-view.js";
+import { normalizeEntries } from "../syncstate/values.js";
+import type { Snapshot } from "../types.js";
+import { computePartId, decodePart, splitView } from "./part.js";
+import {
+  assembleView,
+  type Manifest,
+  PART_CONCURRENCY,
+  type PartInfo,
+  type RemoteSnapshots,
+  SNAPSHOT_FORMAT_VERSION,
+} from "./remote.js";
+
+/** The bytes of the latest events from which event_size is estimated. */
+const SAMPLE_SIZE = 256 << 10;
+/** A replica that returns during an upload lacks the earlier parts. */
+const MAX_UPLOAD_ROUND_COUNT = 4;
+
+const compress = promisify(gzip);
+
+export interface PublisherConfig extends AppFunctions {
+  readonly reducerVersion: number;
+  readonly initialView: ((storeId: string) => Snapshot["view"]) | undefined;
+}
+
+/** Builds and publishes one snapshot of one store. */
+export class Publisher {
+  #markedSeqs = new Set<number>();
+  readonly #app: AppFunctions;
+
+  constructor(
+    readonly remote: RemoteSnapshots,
+    readonly config: PublisherConfig,
+    readonly signal: AbortSignal,
+  ) {
+    this.#app = {
+      reduce: config.reduce,
+      skipEvent: (event, error) => config.skipEvent?.(event, error) || this.#markedSeqs.has(event.seq),
+    };
+  }
+
+  /** Continues previous to the head, and returns the new manifest. */
+  async publishSnapshot(previous: Manifest | undefined): Promise<Manifest> {
+    const rebuild = await this.#loadView(previous);
+    const eventSize = (await this.#readLog(rebuild)) ?? previous?.event_size ?? 1;
+    const sizeById = new Map(previous?.parts.map(({ id, size }) => [id, size]));
+    // An unchanged part is compressed only if a replica has lost it.
+    const contentById = new Map<string, { bytes: Uint8Array; isCompressed: boolean }>();
+    const parts: PartInfo[] = [];
+    await this.#runTasks(splitView(rebuild.view.values), async ({ bytes }, index) => {
+      const id = await computePartId(bytes);
+      const data = sizeById.has(id) ? undefined : await compress(bytes);
+      parts[index] = { id, size: data?.length ?? (sizeById.get(id) as number) };
+      contentById.set(id, { bytes: data ?? bytes, isCompressed: data !== undefined });
+    });
+    const manifest: Manifest = {
+      format: SNAPSHOT_FORMAT_VERSION,
+      reducer_version: this.config.reducerVersion,
+      cursor: formatCursor(rebuild.cursor),
+      event_size: eventSize,
+      parts,
+    };
+    for (let roundCount = 0; ; roundCount++) {
+      const missingIds = await this.#postManifest(manifest);
+      if (missingIds.length === 0) return manifest;
+      if (roundCount === MAX_UPLOAD_ROUND_COUNT)
+        throw new LinealError("network", `${missingIds.length} parts are missing after ${roundCount} uploads`);
+      await this.#runTasks(missingIds, async (id) => {
+        const content = contentById.get(id);
+        if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
+        const body = content.isCompressed ? content.bytes : await compress(content.bytes);
+        await this.remote.requestBytes({ resource: `snapshot-parts/${id}`, method: "PUT", body, signal: this.signal });
+      });
+    }
+  }
+
+  #runTasks<Input>(inputs: Iterable<Input>, runTask: (input: Input, index: number) => Promise<void>): Promise<void> {
+    return runConcurrently(inputs, PART_CONCURRENCY, deriveController(this.signal), runTask);
+  }
+
+  #postManifest(manifest: Manifest): Promise<string[]> {
+    const [resource, body] = [`snapshots/${manifest.reducer_version}`, JSON.stringify(manifest)];
+    const parseMissing = (text: string): string[] => [...JSON.parse(text).missing];
+    return this.remote.requestValue({ resource, method: "POST", body, signal: this.signal }, parseMissing);
+  }
+
+  /** Starts from the initial view if previous is unusable. */
+  async #loadView(previous: Manifest | undefined): Promise<Rebuild> {
+    const { remote, signal } = this;
+    const loadPart = async ({ id }: PartInfo, partSignal: AbortSignal) =>
+      decodePart(id, await remote.readPart(id, partSignal));
+    try {
+      if (previous)
+        return new Rebuild(
+          this.#app,
+          parseCursor(previous.cursor),
+          await assembleView(previous, loadPart, signal),
+          false,
+        );
+    } catch (error) {
+      throwIfAborted(signal);
+      if (!remote.isPermanent(error)) throw error;
+    }
+    const view = new StoredView(new Map(normalizeEntries(this.config.initialView?.(remote.endpoint.storeId))));
+    return new Rebuild(this.#app, getStartCursor(remote.endpoint.storeId), view, false);
+  }
+
+  /** Brings rebuild to the head, and returns the compressed size of an event if it has read any. */
+  async #readLog(rebuild: Rebuild): Promise<number | undefined> {
+    const sample = new RetainedLog();
+    for await (const batch of this.remote.readBatches(rebuild.cursor, undefined, this.signal)) {
+      try {
+        rebuild.applyBatch(batch);
+      } catch (error) {
+        if (!(error instanceof ReducerError)) throw error;
+        const request = { resource: "marks", signal: this.signal };
+        this.#markedSeqs = await this.remote.requestValue(request, (text) => new Set<number>(JSON.parse(text).seqs));
+        rebuild.applyBatch(batch);
+      }
+      sample.add(batch, SAMPLE_SIZE);
+    }
+    const records = sample.select(0)?.records ?? [];
+    if (records.length === 0) return undefined;
+    return Math.ceil((await compress(concatenateBytes(records.map(({ bytes }) => bytes)))).length / records.length);
+  }
+}

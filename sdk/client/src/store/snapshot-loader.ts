@@ -1,0 +1,229 @@
+import { throwIfAborted } from "../async.js";
+import { LinealError } from "../errors.js";
+import { type Cursor, parseCursor } from "../eventlog/cursor.js";
+import type { LogRecord } from "../eventlog/record.js";
+import { computePartId, decodePart, type Entry, splitView } from "../snapshot/part.js";
+import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
+import type { DownloadRows } from "../storage/download-rows.js";
+import type { Rebuilder } from "./rebuilder.js";
+import type { Replica } from "./replica.js";
+
+export const DEFAULT_MIN_SNAPSHOT_BACKLOG = 10_000;
+const CHECK_INTERVAL_MS = 60_000;
+/** What the requests and the new connection of a switch cost, in bytes. */
+const SWITCH_COST = 64 << 10;
+/** Hashing and storing a view whose snapshot exceeds the backlog by this factor takes longer than reading the backlog. */
+const MAX_SIZE_RATIO = 8;
+
+/**
+ * Replaces a long backlog with a snapshot of the view, if that is cheaper; see docs/snapshots.md. It belongs to
+ * one term of the owner. The choice runs beside a connection, and the download between two connections.
+ */
+export class SnapshotLoader {
+  /** The share of the parts' bytes that the running download has. */
+  progress: number | undefined;
+  /** The snapshot that is chosen or partly downloaded. */
+  #manifest: Manifest | undefined;
+  /** Whether the download precedes the next connection. */
+  #isChosen = false;
+  /** The parts of the device's view, and those that were downloaded. */
+  readonly #entriesById = new Map<string, readonly Entry[]>();
+  /** The parts that an earlier term downloaded. */
+  #storedDataById: Map<string, Uint8Array> | undefined;
+  #hasHashedView = false;
+  #rejectedCursor: string | undefined;
+  #nextCheckTime = 0;
+  #checking: Promise<unknown> | undefined;
+
+  constructor(
+    readonly replica: Replica,
+    readonly rebuilder: Rebuilder,
+    readonly remote: RemoteSnapshots,
+    readonly rows: DownloadRows,
+    readonly minBacklog: number,
+  ) {}
+
+  /** The position from which the current reducer would read the log. */
+  get #reducedSeq(): number {
+    const { machine, rebuild, isViewOutdated } = this.replica;
+    return (isViewOutdated ? (rebuild ?? this.rebuilder.start) : machine).cursor.seq;
+  }
+
+  get #isEnabled(): boolean {
+    return this.minBacklog < Infinity && !this.replica.machine.recovery?.needsEvents;
+  }
+
+  /** Reports whether the backlog is worth a request now, and if so starts the next interval. */
+  #claimCheck(): boolean {
+    const backlog = this.replica.machine.headSeq - this.#reducedSeq;
+    if (backlog < this.minBacklog || !this.#isEnabled || performance.now() < this.#nextCheckTime) return false;
+    this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
+    return true;
+  }
+
+  /** Runs after each batch of a connection or a rebuild. onChosen must end that, so that load runs. */
+  checkBacklog(signal: AbortSignal, onChosen: () => void): void {
+    if (this.#checking) return;
+    if (this.replica.machine.isLive) {
+      this.#nextCheckTime = 0;
+      if (this.#manifest) this.#discardDownload();
+    } else if (this.#claimCheck()) {
+      this.#checking = this.#chooseSnapshot(signal).then(() => {
+        this.#checking = undefined;
+        if (this.#isChosen) onChosen();
+      });
+    }
+  }
+
+  /** Reports whether a node has answered, and never rejects. Without an answer, the device reads the log. */
+  async #chooseSnapshot(signal: AbortSignal): Promise<boolean> {
+    try {
+      if (!this.#manifest || !(await this.#isCheaperThanLog(this.#manifest, signal))) {
+        const latest = await this.remote.readManifest(this.replica.reducerVersion, signal);
+        if (!latest || latest.cursor === this.#rejectedCursor || !(await this.#isCheaperThanLog(latest, signal))) {
+          this.#discardDownload();
+          return true;
+        }
+        this.#manifest = latest;
+        void this.rows.saveManifest(latest);
+      }
+      this.#isChosen = true;
+      return true;
+    } catch (error) {
+      if (signal.aborted) this.#nextCheckTime = 0;
+      if (!this.#manifest) this.#discardDownload();
+      return this.remote.isPermanent(error);
+    }
+  }
+
+  async #isCheaperThanLog({ cursor, event_size, parts }: Manifest, signal: AbortSignal): Promise<boolean> {
+    const getLogCost = () => (parseCursor(cursor).seq - this.#reducedSeq) * event_size - SWITCH_COST;
+    const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
+    const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getLogCost();
+    if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getLogCost()) await this.#hashView(signal);
+    return isCheaper();
+  }
+
+  async #hashView(signal: AbortSignal): Promise<void> {
+    if (this.#hasHashedView) return;
+    try {
+      for (const { bytes, entries } of splitView(new Map(this.replica.viewValues))) {
+        if (signal.aborted) break;
+        this.#entriesById.set(await computePartId(bytes), entries);
+      }
+    } catch {
+      // The view has an entry that no part can hold, so the remaining parts are downloaded.
+    }
+    throwIfAborted(signal);
+    this.#hasHashedView = true;
+  }
+
+  #discardDownload(): void {
+    this.#manifest = undefined;
+    this.#isChosen = this.#hasHashedView = false;
+    this.#entriesById.clear();
+    this.#storedDataById?.clear();
+    void this.rows.deleteRows();
+  }
+
+  async #restoreDownload(): Promise<void> {
+    const { manifest, dataById } = await this.rows.load();
+    [this.#manifest, this.#storedDataById, this.#isChosen] = [manifest, dataById, true];
+    if (manifest?.reducer_version !== this.replica.reducerVersion || !this.#isEnabled) this.#discardDownload();
+  }
+
+  /**
+   * Installs the chosen snapshot, or one that shortens a rebuild. The machine must be disconnected, and
+   * onProgress must flush it. After an error, the next call resumes.
+   */
+  async load(signal: AbortSignal, onProgress: (isDownload: boolean) => void): Promise<void> {
+    await this.#checking;
+    if (!this.#storedDataById) await this.#restoreDownload();
+    if (!this.#isChosen && this.replica.isViewOutdated && this.#claimCheck()) {
+      // If the network returns in time for the rebuild, its first batch repeats the check.
+      if (!(await this.#chooseSnapshot(signal))) this.#nextCheckTime = 0;
+    }
+    for (let attemptCount = 1; this.#isChosen && this.#manifest; attemptCount++) {
+      const manifest = this.#manifest;
+      let hasDownloaded = false;
+      try {
+        await this.#installSnapshot(manifest, signal, (isDownload) => {
+          hasDownloaded ||= isDownload;
+          onProgress(isDownload);
+        });
+      } catch (error) {
+        throwIfAborted(signal);
+        const isPermanent = this.remote.isPermanent(error);
+        if (hasDownloaded && !isPermanent) throw error;
+        // A connection may work although these requests do not. Its checkBacklog resumes the download.
+        this.#isChosen = false;
+        if (!isPermanent) return;
+        [this.#rejectedCursor, this.#manifest] = [manifest.cursor, undefined];
+        if (attemptCount === 1) await this.#chooseSnapshot(signal);
+        else this.#discardDownload();
+      } finally {
+        this.progress = undefined;
+      }
+    }
+  }
+
+  async #installSnapshot(manifest: Manifest, signal: AbortSignal, onProgress: (isDownload: boolean) => void) {
+    const { replica } = this;
+    const cursor = parseCursor(manifest.cursor);
+    if (cursor.seq <= this.#reducedSeq) return this.#discardDownload();
+    const totalSize = sumPartSizes(manifest.parts);
+    let loadedSize = 0;
+    this.progress = 0;
+    onProgress(false);
+    await this.#hashView(signal);
+    const loadPart = async ({ id, size }: PartInfo, partSignal: AbortSignal) => {
+      const local = await this.#findLocalPart(id);
+      const entries = local ?? (await this.#downloadPart(id, partSignal));
+      this.#entriesById.set(id, entries);
+      throwIfAborted(partSignal);
+      loadedSize += size;
+      this.progress = loadedSize / totalSize;
+      onProgress(!local);
+      return entries;
+    };
+    const view = await assembleView(manifest, loadPart, signal);
+    const isAhead = cursor.seq > replica.machine.cursor.seq;
+    // The history may have changed since the manifest or the last connection.
+    await Promise.all([replica.machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
+    const records = isAhead ? await this.#readLoggedCommits(cursor, signal) : [];
+    throwIfAborted(signal);
+    // This frees the quota for the checkpoint.
+    this.#discardDownload();
+    if (isAhead) replica.installSnapshot(cursor, view, records);
+    else replica.startRebuild(cursor, view);
+    this.progress = undefined;
+    onProgress(false);
+  }
+
+  async #findLocalPart(id: string): Promise<readonly Entry[] | undefined> {
+    const data = this.#storedDataById?.get(id);
+    this.#storedDataById?.delete(id);
+    return this.#entriesById.get(id) ?? (data && decodePart(id, data).catch(() => undefined));
+  }
+
+  async #downloadPart(id: string, signal: AbortSignal): Promise<readonly Entry[]> {
+    const data = await this.remote.readPart(id, signal);
+    const entries = await decodePart(id, data);
+    this.#nextCheckTime = 0;
+    await this.rows.savePart(id, data);
+    return entries;
+  }
+
+  /** Returns the pending events that the view at cursor includes, in log order. A later commit cannot be among them. */
+  async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
+    const { config, pending } = this.replica;
+    const ids = pending.map(({ record }) => record.id);
+    let records: LogRecord[] = [];
+    for (const clientId of [config.clientId, config.formerClientId])
+      if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
+    const last = records.sort((first, second) => first.seq - second.seq).at(-1);
+    if (last?.seq === cursor.seq && this.replica.machine.hasSuccessor(last))
+      throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);
+    return records;
+  }
+}

@@ -1,0 +1,120 @@
+import { expect, onTestFinished, test } from "vitest";
+import { createCluster, type LinealError } from "../src/index.js";
+import { runSnapshotWorker, type SnapshotWorkerOptions } from "../src/node.js";
+import { shareNode, startOwnNode } from "./support/fixture.js";
+import { collect } from "./support/jobs.js";
+import { createStoreId, mintToken } from "./support/server.js";
+import { publishSnapshot } from "./support/snapshots.js";
+
+const getNode = shareNode();
+
+function startWorker(url: string, options: Partial<SnapshotWorkerOptions>) {
+  const controller = new AbortController();
+  const observed = { seqs: {} as Record<string, number>, errors: [] as LinealError[], reducedCount: 0 };
+  const stopped = runSnapshotWorker({
+    server: { urls: [url] },
+    minEventCount: 10,
+    signal: controller.signal,
+    onPublished: ({ storeId, seq }) => (observed.seqs[storeId] = seq),
+    onError: (_, error) => observed.errors.push(error),
+    reduce(transaction, { type, seq }) {
+      if (type === "malformed") throw new Error("unknown type");
+      observed.reducedCount++;
+      transaction.set("seq", seq);
+    },
+    ...options,
+  });
+  onTestFinished(() => {
+    controller.abort();
+    return stopped;
+  });
+  return observed;
+}
+
+test("the list and the feed name the stores of a prefix, and the feed resumes across a restart", async () => {
+  const node = await startOwnNode();
+  for (const storeId of ["crew/1", "crew/2", "other"]) await node.seed(storeId, 2);
+  const cluster = createCluster({ urls: [node.url] });
+  const listIds = async () =>
+    (await collect(cluster.listStores({ prefix: "crew/" }))).flatMap(({ stores }) =>
+      stores.map(({ storeId }) => storeId),
+    );
+  await expect.poll(async () => (await listIds()).sort()).toEqual(["crew/1", "crew/2"]);
+  let after: string | undefined;
+  for await (const { cursor, hasMore } of cluster.watchStores({ prefix: "crew/" })) {
+    after = cursor;
+    if (!hasMore) break;
+  }
+  const findChange = async () => {
+    for await (const { stores } of cluster.watchStores({ prefix: "crew/", after }))
+      for (const store of stores) if (store.headSeq === 3) return store;
+  };
+  await node.kill();
+  const change = findChange();
+  await node.restart();
+  await node.seed("crew/2", 1);
+  expect(await change).toEqual({ storeId: "crew/2", headSeq: 3, isDeleted: false });
+  expect((await cluster.createReader("crew/2").readPage()).messages).toHaveLength(3);
+});
+
+test("the worker renews the snapshots that are due, each from the previous one", async () => {
+  const node = await startOwnNode();
+  const observed = startWorker(node.url, { concurrency: 2 });
+  for (const storeId of ["a", "b", "c"]) await node.seed(storeId, 10);
+  await node.seed("small", 9);
+  await expect.poll(() => observed.seqs).toEqual({ a: 10, b: 10, c: 10 });
+  await node.kill();
+  await node.restart();
+  await node.seed("a", 9);
+  await node.seed("b", 10);
+  await expect.poll(() => observed.seqs).toEqual({ a: 10, b: 20, c: 10 });
+  expect(observed.reducedCount).toBe(40);
+});
+
+test("each store can have its own reducer and initial view", async () => {
+  const [node, prefix] = [getNode(), createStoreId()];
+  for (const name of ["a", "b"]) await node.seed(prefix + name, 10);
+  const [selectedIds, initialValues] = [new Set<string>(), new Set<unknown>()];
+  const observed = startWorker(node.url, {
+    prefix,
+    reduce: undefined,
+    initialView: (storeId) => [["owner", storeId]],
+    selectReducer(storeId) {
+      selectedIds.add(storeId);
+      return storeId.endsWith("a") ? (view) => void initialValues.add(view.get("owner")) : undefined;
+    },
+  });
+  await expect.poll(() => [selectedIds.size, observed.seqs]).toEqual([2, { [`${prefix}a`]: 10 }]);
+  expect([...initialValues]).toEqual([`${prefix}a`]);
+});
+
+test("a malformed event delays only its store, until an operator marks it", async () => {
+  const [node, prefix] = [getNode(), createStoreId()];
+  await node.seed(`${prefix}/bad`, 1, undefined, "malformed");
+  for (const name of ["bad", "good"]) await node.seed(`${prefix}/${name}`, 10);
+  const observed = startWorker(node.url, { prefix, concurrency: 1 });
+  await expect.poll(() => observed.errors[0]).toMatchObject({ code: "reducer", seq: 1 });
+  await expect.poll(() => observed.seqs).toEqual({ [`${prefix}/good`]: 10 });
+  const body = JSON.stringify({ store_id: `${prefix}/bad`, seq: 1 });
+  expect((await fetch(`${node.url}/v1/admin/mark-event`, { method: "POST", body })).ok).toBe(true);
+  await expect.poll(() => observed.seqs[`${prefix}/bad`]).toBe(11);
+});
+
+test.each([
+  ["\ud800", "", "lone surrogate"],
+  ["large", "x".repeat(5 << 20), 'view key "large" has a value of'],
+])("the worker names the entry that no part can hold: %#", async (key, value, message) => {
+  const storeId = createStoreId();
+  await getNode().seed(storeId, 1);
+  const published = publishSnapshot(getNode().url, storeId, { reduce: (view) => view.set(key as "job/", value) });
+  await expect(published).rejects.toThrow(message);
+});
+
+test("the worker rejects invalid options, and a token that does not cover its prefix", async () => {
+  const secret = "0123456789abcdef0123456789abcdef";
+  const { url } = await startOwnNode(`--jwt-secret=${secret}`);
+  const token = mintToken(secret, "--store-prefix=crew/", "--publish-snapshots");
+  const options = { server: { urls: [url], getToken: () => token }, reduce() {} };
+  await expect(runSnapshotWorker({ ...options, concurrency: 0 })).rejects.toThrow("concurrency is the number 0");
+  await expect(runSnapshotWorker(options)).rejects.toMatchObject({ code: "forbidden" });
+});

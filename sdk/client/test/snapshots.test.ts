@@ -1,0 +1,368 @@
+import { createHash } from "node:crypto";
+import { gzipSync } from "node:zlib";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
+import { ClientEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
+import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
+import { sqliteFileStorage } from "../src/node.js";
+import { type Manifest, PART_CONCURRENCY, sumPartSizes } from "../src/snapshot/remote.js";
+import { createSocket } from "../src/transport/socket-node.js";
+import {
+  createTemporaryPath,
+  failAfter,
+  openDevice,
+  readServerLog,
+  shareNode,
+  startOwnNode,
+  startProxy,
+} from "./support/fixture.js";
+import { createNotes, type Events, jobsApp, listEvents, readThrough, type Values } from "./support/jobs.js";
+import { createStoreId } from "./support/server.js";
+import { publishSnapshot, seedNotes } from "./support/snapshots.js";
+import { createApp } from "./support/versioned-app.js";
+
+type Options = Partial<StoreOptions<Events, Values>>;
+type Interceptor = (resource: string, init: FetchOptions) => Response | undefined | Promise<Response | undefined>;
+
+const getNode = shareNode();
+const EVENT_COUNT = 900;
+const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
+const listSeqs = (count: number) => Array.from({ length: count }, (_, index) => index + 1);
+const createNotFound = () => Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404 });
+const waitForever = () => new Promise<never>(() => {});
+
+/** Returns a store whose log is three times as large as its view. Until allowBlocks, a connection gets only its first blocks. */
+async function createFixture(node = getNode()) {
+  const [storeId, path] = [createStoreId(), createTemporaryPath()];
+  const storeUrl = `${node.url}/v1/stores/${encodeURIComponent(storeId)}`;
+  const proxy = await startProxy(node.url);
+  const link = { resources: [] as string[], intercept: undefined as Interceptor | undefined };
+  let allowBlocks = () => {};
+  const gate = new Promise<void>((resolve) => (allowBlocks = resolve));
+  const server = {
+    urls: [proxy.url],
+    async fetch(url: string, init: FetchOptions) {
+      const resource = new URL(url).pathname.split("/")[4] as string;
+      link.resources.push(resource);
+      return (await link.intercept?.(resource, init)) ?? fetch(url.replace(proxy.url, node.url), init);
+    },
+    createSocket: createGatedSocket(gate),
+  };
+  const open = (options: Options = {}) =>
+    openDevice(storeId, undefined, {
+      storage: sqliteFileStorage(path),
+      server,
+      minSnapshotBacklog: 100,
+      ...createApp(options.reducerVersion ?? 1),
+      ...options,
+    });
+  const expectReplayedView = async (store: Store<Events, Values>, version = 1) => {
+    const reference = await openDevice(storeId, node.url, { ...createApp(version), minSnapshotBacklog: Infinity });
+    await store.waitUntilSynced();
+    await expect.poll(() => reference.getStatus().cursor).toBe(store.getStatus().cursor);
+    expect(scanView(store)).toEqual(scanView(reference));
+  };
+  await seedNotes(node, storeId, EVENT_COUNT);
+  return {
+    storeId,
+    storeUrl,
+    proxy,
+    link,
+    open,
+    expectReplayedView,
+    allowBlocks: () => allowBlocks(),
+    /** Leaves a storage with pending notes that are in the log, as after a lost acknowledgement. */
+    async commitWithoutOutcome(noteCount: number, method: "commitAll" | "commitAtomic") {
+      const store = await open({ startOffline: true });
+      await store[method](createNotes(noteCount).map((note) => ({ ...note, conflictKeys: [] })));
+      const events = store.getPendingEvents().map(({ id, type, data }) => ({ id, type, data, conflict_keys: [] }));
+      await store.close();
+      while (events.length > 0) {
+        const body = JSON.stringify({ client_id: store.clientId, base_seq: 0, events: events.splice(0, 1000) });
+        expect((await fetch(`${storeUrl}/events`, { method: "POST", body })).status).toBe(200);
+      }
+    },
+    seed: (eventCount: number, keyCount?: number) => seedNotes(node, storeId, eventCount, keyCount),
+    publish: (reducerVersion = 1) => publishSnapshot(node.url, storeId, { reducerVersion }),
+    readManifest: async (): Promise<Manifest> => (await (await fetch(`${storeUrl}/snapshots/1`)).json()).snapshot,
+    countParts: () => link.resources.filter((resource) => resource === "snapshot-parts").length,
+  };
+}
+
+/** Delays each Progress message until the gate opens. On loopback, the log would otherwise race the snapshot. */
+function createGatedSocket(gate: Promise<void>) {
+  return (url: string, subprotocol: string) => {
+    const socket = createSocket(url, subprotocol);
+    const send = socket.send.bind(socket);
+    socket.send = (data) => {
+      const hasProgress = ClientEnvelope.decode(data).messages.some(({ body }) => body?.$case === "progress");
+      if (hasProgress) gate.then(() => send(data));
+      else send(data);
+    };
+    return socket;
+  };
+}
+
+describe("a device", () => {
+  test("joins from a snapshot, and reduces only the events after it", async () => {
+    const { open, publish, seed, expectReplayedView } = await createFixture();
+    await publish();
+    await seed(2);
+    const reducedSeqs: number[] = [];
+    const store = await open({
+      reduce(transaction, event) {
+        reducedSeqs.push(event.seq);
+        createApp(1).reduce?.(transaction, event);
+      },
+    });
+    const shares: number[] = [];
+    store.subscribe(() => store.getStatus().isLoadingSnapshot && shares.push(store.getStatus().catchUpProgress));
+    await expectReplayedView(store);
+    expect(reducedSeqs.filter((seq) => seq > EVENT_COUNT / 2)).toEqual([EVENT_COUNT + 1, EVENT_COUNT + 2]);
+    expect([shares[0], shares.at(-1)]).toEqual([0, 1]);
+    await store.close();
+    expect(scanView(await open({ startOffline: true }))).toEqual(scanView(store));
+  });
+
+  test("makes no request for a short backlog, and downloads only the changed parts for a long one", async () => {
+    const { open, publish, seed, link, countParts, readManifest, expectReplayedView } = await createFixture();
+    await publish();
+    const store = await open();
+    const reconnectAfter = async (changeStore: () => Promise<void>) => {
+      await store.waitUntilSynced();
+      store.goOffline();
+      link.resources = [];
+      await changeStore();
+      store.goOnline();
+      await expectReplayedView(store);
+    };
+    await reconnectAfter(() => seed(2));
+    expect(link.resources).toEqual([]);
+    const previousIds = (await readManifest()).parts.map(({ id }) => id);
+    await reconnectAfter(() => seed(250, 1).then(() => publish()));
+    expect(previousIds.length).toBeGreaterThan(5);
+    expect(countParts()).toBe(1);
+  });
+
+  test("keeps the outcomes of events whose acknowledgements were lost in the skipped range", async () => {
+    const { storeId, proxy, open, publish, seed, expectReplayedView } = await createFixture();
+    await publish(2);
+    const outcomes: Outcome<Events>[] = [];
+    const store = await open({
+      reducerVersion: 2,
+      rebase: jobsApp.rebase,
+      onOutcome: (outcome) => outcomes.push(outcome),
+    });
+    await store.waitUntilSynced();
+    proxy.discardsDownstream = true;
+    await store.commitAll([
+      { type: "claim", data: { job: "1", by: "me" } },
+      { type: "ticket", data: { number: 9 } },
+    ]);
+    await expect.poll(async () => (await readServerLog(storeId, getNode().url)).length).toBe(EVENT_COUNT + 2);
+    store.goOffline();
+    proxy.heal();
+    await store.commitAll([
+      { type: "claim", data: { job: "2", by: "me" } },
+      { type: "ticket", data: { number: 2 } },
+    ]);
+    await seed(EVENT_COUNT);
+    await publish(3);
+    await store.close();
+    // A rebuild reads no block before the snapshot.
+    const upgraded = await open({ reducerVersion: 3, onOutcome: (outcome) => outcomes.push(outcome) });
+    await expectReplayedView(upgraded, 3);
+    expect(outcomes.map(({ kind, isReplaced, event }) => [kind, isReplaced, event.seq, event.data])).toEqual([
+      ["confirmed", false, EVENT_COUNT + 1, { job: "1", by: "me" }],
+      ["confirmed", true, EVENT_COUNT + 2, { number: 1 }],
+      ["dropped", false, 0, { job: "2", by: "me" }],
+      ["confirmed", false, 2 * EVENT_COUNT + 3, { number: 2 }],
+    ]);
+    expect(upgraded.getRecoverySnapshot().pending).toHaveLength(3);
+  });
+
+  test("never shows a pending event twice, also with more than one request for outcomes", async () => {
+    const { link, open, publish, commitWithoutOutcome } = await createFixture();
+    await commitWithoutOutcome(1500, "commitAll");
+    await publish();
+    const seqs: number[] = [];
+    const store = await open({ onOutcome: ({ event }) => seqs.push(event.seq - EVENT_COUNT) });
+    const counts: number[] = [];
+    store.subscribe(() => counts.push(store.query((view) => view.get("count") ?? 0)));
+    await store.waitUntilSynced();
+    expect(link.resources.filter((resource) => resource === "outcomes")).toHaveLength(2);
+    expect([Math.max(...counts), seqs]).toEqual([EVENT_COUNT + 1500, listSeqs(1500)]);
+  });
+
+  test("keeps its view if the snapshot belongs to another history", async () => {
+    const { storeId, open, allowBlocks } = await createFixture();
+    allowBlocks();
+    const old = await open();
+    await old.waitUntilSynced();
+    await old.close();
+    const other = await startOwnNode();
+    await seedNotes(other, storeId, EVENT_COUNT + 1);
+    await publishSnapshot(other.url, storeId, { reducerVersion: 2 });
+    const store = await open({ reducerVersion: 2, server: { urls: [other.url] } });
+    await expect(store.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+    expect(scanView(store)).toEqual(scanView(old));
+  });
+
+  test("is live before onConfirmed and streams get the skipped events, also across a restart", async () => {
+    const { link, open, publish, seed } = await createFixture();
+    await publish();
+    const seqs: number[] = [];
+    const onConfirmed: Options["onConfirmed"] = async (events) => seqs.push(...events.map(({ seq }) => seq));
+    link.intercept = (resource) =>
+      resource === "blocks" && store.getStatus().seq >= EVENT_COUNT ? waitForever() : undefined;
+    const store = await open({ onConfirmed });
+    await (await store.commit({ type: "note", data: { index: 0 } })).wait();
+    await store.close();
+    expect(seqs.length).toBeLessThan(EVENT_COUNT);
+    expect(store.getStatus().callbackLag).toBe(EVENT_COUNT + 1 - seqs.length);
+    link.intercept = undefined;
+    const reopened = await open({ onConfirmed });
+    const messages = await readThrough(reopened.stream({ isLive: true }), "caught_up");
+    expect(listEvents(messages).map(({ seq }) => seq)).toEqual(listSeqs(EVENT_COUNT + 1));
+    for (let eventCount = 0; eventCount < 20; eventCount++) await seed(1);
+    await expect.poll(() => seqs).toEqual(listSeqs(EVENT_COUNT + 21));
+    expect(reopened.getStatus().callbackLag).toBe(0);
+  });
+
+  test("rebuilds from a snapshot that precedes its cursor", async () => {
+    const { open, publish, seed, allowBlocks, countParts, expectReplayedView } = await createFixture();
+    await publish(2);
+    await seed(5);
+    allowBlocks();
+    const old = await open();
+    await old.waitUntilSynced();
+    await old.close();
+    const onConfirmed = vi.fn();
+    await expectReplayedView(await open({ reducerVersion: 2, onConfirmed }), 2);
+    expect(countParts()).toBeGreaterThan(0);
+    expect(onConfirmed).not.toHaveBeenCalled();
+  });
+
+  test("resumes a download after its own restart and that of the node", async () => {
+    const node = await startOwnNode();
+    const { link, open, publish, countParts, readManifest, expectReplayedView } = await createFixture(node);
+    await publish();
+    link.intercept = (resource) => (resource === "snapshot-parts" && countParts() > 2 ? waitForever() : undefined);
+    const store = await open();
+    // Each stored part starts another request.
+    await expect.poll(countParts).toBe(PART_CONCURRENCY + 2);
+    await store.close();
+    await node.kill();
+    await node.restart();
+    [link.resources, link.intercept] = [[], undefined];
+    await expectReplayedView(await open());
+    expect(countParts()).toBe((await readManifest()).parts.length - 2);
+  });
+
+  test("accepts commits during a download, and takes a newer snapshot once a part is gone", async () => {
+    const { link, open, publish, seed, countParts, readManifest, expectReplayedView } = await createFixture();
+    await publish();
+    link.intercept = (resource) => (resource === "snapshot-parts" && countParts() === 1 ? waitForever() : undefined);
+    const store = await open();
+    const { parts } = await readManifest();
+    await expect.poll(() => store.getStatus().catchUpProgress).toBe(sumPartSizes(parts.slice(1)) / sumPartSizes(parts));
+    const receipt = await store.commit({ type: "claim", data: { job: "1", by: "me" } });
+    store.goOffline();
+    await seed(250, 1).then(() => publish());
+    link.resources = [];
+    link.intercept = () => (link.resources.length === 1 ? createNotFound() : undefined);
+    store.goOnline();
+    await expectReplayedView(store);
+    expect([countParts(), (await receipt.wait()).kind]).toEqual([2, "confirmed"]);
+  });
+
+  test("has a view that matches its cursor, and loses no callback, after a crash at any transaction", async () => {
+    const { open, publish } = await createFixture();
+    await publish();
+    for (let [allowedCount, storedSeq] = [1, 0]; storedSeq < EVENT_COUNT; allowedCount++) {
+      const [path, seqs] = [createTemporaryPath(), new Set<number>()];
+      const onConfirmed: Options["onConfirmed"] = (events) => events.map(({ seq }) => seqs.add(seq));
+      const crashing = await open({ storage: failAfter(sqliteFileStorage(path), allowedCount), onConfirmed });
+      await crashing.waitUntilSynced().catch(() => {});
+      await crashing.close().catch(() => {});
+      const store = await open({ storage: sqliteFileStorage(path), onConfirmed });
+      storedSeq = store.getStatus().seq;
+      expect(store.query((view) => view.get("count") ?? 0)).toBe(storedSeq);
+      await expect.poll(() => seqs.size).toBe(EVENT_COUNT);
+      await store.close();
+    }
+  });
+});
+
+describe("a device reads the log", () => {
+  test.each<[string, string, () => Response]>([
+    ["from a node of the first release", "snapshots", createNotFound],
+    ["if a part has vanished", "snapshot-parts", createNotFound],
+    ["if a part is damaged", "snapshot-parts", () => new Response(gzipSync("\x01k\x011"))],
+    ["if a proxy answers for a part", "snapshot-parts", () => new Response("<html>")],
+    ["if a proxy blocks the parts", "snapshot-parts", () => new Response("", { status: 502 })],
+  ])("%s", async (_, failingResource, createResponse) => {
+    const { link, open, publish, allowBlocks, expectReplayedView } = await createFixture();
+    await publish();
+    link.intercept = (resource) => (resource === failingResource ? createResponse() : undefined);
+    const store = await open();
+    await expect.poll(() => link.resources).toContain(failingResource);
+    allowBlocks();
+    await expectReplayedView(store);
+  });
+
+  test("if a value is not JSON", async () => {
+    const { storeUrl, open, allowBlocks, countParts, expectReplayedView } = await createFixture();
+    const part = "\x01k\x01v";
+    const id = createHash("sha256").update(part).digest("hex");
+    const { cursor } = await (await fetch(`${storeUrl}/head`)).json();
+    await fetch(`${storeUrl}/snapshot-parts/${id}`, { method: "PUT", body: gzipSync(part) });
+    const body = JSON.stringify({ format: 1, reducer_version: 1, cursor, event_size: 4000, parts: [{ id, size: 24 }] });
+    await fetch(`${storeUrl}/snapshots/1`, { method: "POST", body });
+    const store = await open();
+    await expect.poll(countParts).toBe(1);
+    allowBlocks();
+    await expectReplayedView(store);
+    expect(countParts()).toBe(1);
+  });
+
+  test("if the snapshot has only a part of its atomic commit", async () => {
+    const { storeUrl, link, open, publish, readManifest, commitWithoutOutcome, allowBlocks, expectReplayedView } =
+      await createFixture();
+    await commitWithoutOutcome(2, "commitAtomic");
+    await publish();
+    const { cursor } = await (await fetch(`${storeUrl}/events?after_seq=${EVENT_COUNT}&limit=1`)).json();
+    const snapshot = { ...(await readManifest()), cursor };
+    link.intercept = (resource) => (resource === "snapshots" ? Response.json({ snapshot }) : undefined);
+    const store = await open();
+    await expect.poll(() => link.resources).toContain("outcomes");
+    allowBlocks();
+    await expectReplayedView(store);
+  });
+
+  test("if that is cheaper", async () => {
+    const { link, open, publish, readManifest, allowBlocks, countParts, expectReplayedView } = await createFixture();
+    await publish();
+    allowBlocks();
+    const old = await open({ reducerVersion: 2 });
+    await old.waitUntilSynced();
+    await old.close();
+    const snapshot = { ...(await readManifest()), event_size: 100 };
+    link.intercept = (resource) => (resource === "snapshots" ? Response.json({ snapshot }) : undefined);
+    link.resources = [];
+    await expectReplayedView(await open());
+    expect([link.resources[0], countParts()]).toEqual(["snapshots", 0]);
+  });
+
+  test.each([
+    ["DecompressionStream", undefined],
+    ["crypto", { getRandomValues: crypto.getRandomValues.bind(crypto) }],
+  ])("in a runtime without %s", async (name, replacement) => {
+    const { link, open, publish, allowBlocks, expectReplayedView } = await createFixture();
+    await publish();
+    vi.stubGlobal(name, replacement);
+    onTestFinished(() => void vi.unstubAllGlobals());
+    allowBlocks();
+    await expectReplayedView(await open({ storage: memoryStorage() }));
+    expect(link.resources).toEqual([]);
+  });
+});
