@@ -79,3 +79,22 @@ The fast p99 of `bad_links.json` doubles. Its narrow links probably enter while 
 ## Safety
 
 A demotion is an eviction without a timeout, which `spec/queue.pml` already allowed. The model now also has probes, and answers that arrive after their event has entered again, in a search without a leader change: both together passed 3 GB. The simulator catches the planted bugs `keep_replays_after_demotion` and `starve_slow_writer`.
+
+## Results
+
+In virtual time, five new seeds of 300 s give these medians, and maxima: all p99 2,544 (3,824), fast p50 442, fast p99 1,352 (1,592), poor writers p99 7,264 (8,160). Compressed uploads with a first push of 64 KiB are part of that: on seeds 11 to 13, they took the poor writers from 9,152 to 7,520. A head start for backlogs and a slower growth of the limit were within the noise.
+
+On real processes, one run each, on a shared machine. All passed the checker.
+
+| Run | Generator's lag p99 | All p99 | Outcome p99 | LTE p50, p99 | Slow writers p99 |
+|---|---|---|---|---|---|
+| `hot_keys.json`, key scope, `SlowWait` 0.8 s | 9 | 1,704 | 1,976 | 225, 932 | 2,008 |
+| The same in store scope | 4 | 2,288 | 2,512 | 676, 1,608 | 3,824 |
+| Depot, seed 11, 90 s, 121 bytes per delivery, `SlowWait` 0.8 s | 4 | 3,312 | 2,768 | 438, 1,368 | 15,552 |
+| Seed 31, 300 s, 71 bytes, first push of 16 KiB | 32 | 3,664 | 3,184 | 474, 1,592 | 13,632 |
+| Seed 32, 64 KiB | 129 | 3,600 | 3,536 | 532, 2,640 | 8,896 |
+| Seed 31 | 173 | 4,896 | 4,640 | 564, 2,960 | 16,512 |
+| Seed 33 | 358 | 7,072 | 7,072 | 628, 5,920 | 15,808 |
+| Seed 34 | 362 | 10,560 | 10,560 | 924, 6,112 | 40,192 |
+
+So no real depot run has reached 3 s. The machine was overloaded in the last four, and the latencies follow the generator's lag, but no quiet run has confirmed that cause. The policy may amplify such pauses: a common delay raises the threshold, which admits every poor link, and repeated timeouts lengthen the wait. The groups were not run under the same load.

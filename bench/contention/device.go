@@ -24,8 +24,10 @@ const (
 	maxResumeSize = 16 << 10
 	// preloadedEventSize is the plain size of a preloaded event.
 	preloadedEventSize = 385
+	// A push has fewer events than a frame, so it compresses less.
+	uploadCompressionRatio = 3
 	// The bounds of the unresolved bytes, as in syncstate.
-	minInFlightSize, maxInFlightSize = 16 << 10, 256 << 10
+	minInFlightSize, maxInFlightSize = 64 << 10, 256 << 10
 	// starvationTimeout is as in the harness's count of starved writers.
 	starvationTimeout = 5 * time.Second
 	// loopInterval batches the leader's input, as a busy node does.
@@ -140,7 +142,7 @@ func (d *device) send(message *wire.ClientMessage) {
 	d.spendCPU(len(d.snapshot.queue) / 2)
 	connection := d.origin
 	m.schedule(d.busyTime, func() {
-		d.transmit(&d.up, proto.Size(message), func() {
+		d.transmit(&d.up, directMessageSize+proto.Size(message)/uploadCompressionRatio, func() {
 			m.sequencer.Receive(m.getTime(), connection, d.clientID, d.link.GetRoundTrip(m.now), message)
 			m.scheduleDeadline(&m.wakeTime, m.getTime().Add(loopInterval), m.flushSequencer)
 		})
