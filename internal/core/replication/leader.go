@@ -237,15 +237,18 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 		return
 	}
 	if l.transferee != 0 && r.host.isDue(l.transferDeadline) {
+		// A transferee without contact is not chosen again, so it need not delay the next handover.
+		if r.host.peers.getPeer(l.transferee.nodeID()).isLive {
+			r.transferTime = r.host.now + transferBackoffFactor*r.host.tuning.PeerTimeout
+		}
 		// The caller has dropped its proposals' state, so the term cannot resume.
-		r.transferTime = r.host.now + transferBackoffFactor*r.host.tuning.PeerTimeout
 		r.election.restartTerm()
 		return
 	}
 	if shouldHandOver && l.transferee == 0 {
 		l.startTransfer(0)
 	}
-	if r.reconfiguration.findFollowerToExclude() != nil {
+	if r.reconfiguration.findFollowerToExclude() != nil || r.reconfiguration.hasSurplusVoter() {
 		r.markDirty()
 	}
 	if r.host.now >= l.checkpointTime {

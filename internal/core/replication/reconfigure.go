@@ -74,6 +74,12 @@ func (c *reconfiguration) reconcileMembers() {
 	}
 }
 
+// hasSurplusVoter reports whether a move awaits a handover or a demotion. A timer retries
+// those, because an idle group receives no message when a handover becomes possible.
+func (c *reconfiguration) hasSurplusVoter() bool {
+	return c.shouldReconcile && len(c.replica.members.voters) > len(c.target)
+}
+
 // canRemove reports whether a majority of the voters other than removed is up to date.
 func (r *replica) canRemove(removed *follower) bool {
 	healthyCount := 1

@@ -148,3 +148,27 @@ func runSwap(t *testing.T, random *rand.Rand) {
 	waitForTargets(t, c, targets)
 	commitEvents(t, c)
 }
+
+// Four voters cannot exclude the failed one, so every restart would wait for it until the move ends.
+func TestIdleMoveResumesAfterAFailedHandover(t *testing.T) {
+	for name, isDelayed := range map[string]bool{"another voter can lead": false, "no voter can lead at first": true} {
+		t.Run(name, func(t *testing.T) {
+			c, targets := startMovableCluster(t, 3)
+			leader := c.FindLeader(0)
+			failed, remaining := findFollowers(c, leader)
+			setAvoidance := func(shouldAvoid bool) {
+				for _, n := range []*replicationtest.Node{remaining, c.GetNode(4)} {
+					n.Host.SetAvoidLeadership(shouldAvoid)
+				}
+			}
+			setAvoidance(isDelayed)
+			c.Isolate(failed.ID, true, true)
+			targets[0] = []uint64{failed.ID, remaining.ID, 4}
+			stepUntil(t, c, func() bool { return leader.Host.Counters().TransferCount > 0 })
+			c.Run(3 * time.Second)
+			setAvoidance(false)
+			c.Run(2 * time.Second)
+			require.Equal(t, []uint64{remaining.ID, 4}, getGroupStatus(c.FindLeader(0), 0).Voters)
+		})
+	}
+}
