@@ -18,6 +18,8 @@ type cluster struct {
 	network network
 	// newestMap is the newest map that any node has had.
 	newestMap *placement.Map
+	// newestMemberships holds, for each group, the status with the newest membership that recordMemberships has seen.
+	newestMemberships []replication.GroupStatus
 	// processes lists every run of every node.
 	processes []*nodeProcess
 	// unmountedCount counts the nodes that run without their disk, which they will get back.
@@ -106,7 +108,24 @@ func (n *nodeProcess) setHandover(isLeaving bool) {
 	n.requestFlush()
 }
 
-// listExpectedGroups returns the groups that count on n, in the map or in a leader's membership.
+// recordMemberships updates world.newestMemberships from the replicas of n, if it runs.
+func (n *node) recordMemberships() {
+	if n.isStopped {
+		return
+	}
+	w := n.world
+	for _, group := range n.state.Host.Status().Groups {
+		index := slices.IndexFunc(w.newestMemberships, func(newest replication.GroupStatus) bool { return newest.Group == group.Group })
+		if index < 0 {
+			w.newestMemberships = append(w.newestMemberships, group)
+		} else if group.MembershipIndex > w.newestMemberships[index].MembershipIndex {
+			w.newestMemberships[index] = group
+		}
+	}
+}
+
+// listExpectedGroups returns the groups that count on n: in the map, in a leader's membership or in
+// the newest one. A cancelled move can leave a voter outside the map while the group has no leader.
 func (n *node) listExpectedGroups() (groupIDs []uint64) {
 	for _, group := range n.world.listGroups() {
 		if slices.Contains(group.Nodes, n.id) {
@@ -114,13 +133,18 @@ func (n *node) listExpectedGroups() (groupIDs []uint64) {
 		}
 	}
 	for _, peer := range n.world.nodes {
-		if peer.isStopped {
+		if peer.recordMemberships(); peer.isStopped {
 			continue
 		}
 		for _, group := range peer.state.Host.ListLeaderReports() {
 			if slices.Contains(group.Voters, n.id) || slices.Contains(group.Learners, n.id) {
 				groupIDs = append(groupIDs, group.Group)
 			}
+		}
+	}
+	for _, group := range n.world.newestMemberships {
+		if slices.Contains(group.Voters, n.id) {
+			groupIDs = append(groupIDs, group.Group)
 		}
 	}
 	return groupIDs

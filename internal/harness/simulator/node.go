@@ -135,6 +135,7 @@ func (n *nodeProcess) scrub() bool {
 func (n *node) stop() {
 	w := n.world
 	w.log("%s stops", n.name)
+	n.recordMemberships()
 	n.isStopped, n.refusesConnections = true, w.drawChance(0.6)
 	if n.hasFailedDisk {
 		n.engine = w.dropUnsyncedWrites(n.engine)

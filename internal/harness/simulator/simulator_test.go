@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 func TestFixedSeeds(t *testing.T) {
@@ -108,6 +109,23 @@ func TestDamageUnderAnUnsyncedWriteCountsAsALoss(t *testing.T) {
 	require.True(t, damaged.hasLostData, "the damage is visible again after a power loss")
 	w.runFor(5 * time.Second)
 	require.True(t, w.mayLoseData(other))
+}
+
+func TestLossOfAVoterOutsideTheMapCountsWithoutALeader(t *testing.T) {
+	w := newWorld(1, nil)
+	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
+	w.setUp()
+	w.runFor(5 * time.Second)
+	// As after a cancelled move, the map lacks a voter.
+	settings := w.nodes[0].settings
+	settings.InitialNodes, settings.ReplicaCount = settings.InitialNodes[:2], 2
+	var err error
+	w.newestMap, err = settings.BuildInitialMap()
+	require.NoError(t, err)
+
+	require.True(t, w.loseDisk(w.nodes[2], kv.NewMemory()))
+	w.cutAllPower()
+	require.False(t, w.mayLoseData(w.nodes[0]))
 }
 
 func BenchmarkSeed(b *testing.B) {
