@@ -171,7 +171,8 @@ func (d *device) receive(source *connection, data []byte) {
 
 func (d *device) flush() {
 	w := d.world
-	effects := d.machine.Flush(d.readClock())
+	// loseAnswer may set d.connection to nil.
+	flushedConnection, effects := d.connection, d.machine.Flush(d.readClock())
 	for index := range effects.Confirmed {
 		event := &effects.Confirmed[index].Event
 		if expectedSeq := uint64(len(d.log) + index + 1); event.Seq != expectedSeq {
@@ -195,7 +196,7 @@ func (d *device) flush() {
 	}
 	if err := effects.Err; errors.Is(err, os.ErrDeadlineExceeded) {
 		w.cover("device: delivery timeout")
-		d.disconnect(d.connection, err.Error())
+		d.disconnect(flushedConnection, err.Error())
 	} else {
 		w.require(err)
 	}
