@@ -228,6 +228,10 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
 			return nil
 		}
+		if err := c.feed.acquirePushWindow(c.id, push); err != nil {
+			c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
+			return nil
+		}
 	}
 	if c.writableTypes != nil {
 		wire.RefuseVersions(message, c.writableTypes.CheckType)

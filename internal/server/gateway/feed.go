@@ -46,6 +46,8 @@ type feed struct {
 		schedule   delivery.FlushSchedule
 		timer      *time.Timer
 		timerDue   time.Time
+
+		largePushes largePushList
 	}
 
 	mutex      sync.Mutex
@@ -106,6 +108,7 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
+	f.inbox.largePushes.recordUpdate(update)
 	if update.GetHeadSeq() != f.inbox.headSeq {
 		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
 	}
@@ -117,6 +120,9 @@ func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
 	f.inbox.input.Messages = append(f.inbox.input.Messages, delivery.Message{ConnectionID: connectionID, Message: message})
+	if message.GetRestart() != nil {
+		f.inbox.largePushes.recordRestart(connectionID)
+	}
 	f.scheduleFlush()
 }
 

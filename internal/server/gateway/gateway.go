@@ -67,6 +67,7 @@ type Gateway struct {
 	shedding shedding
 	// transcoder is nil without streams.
 	transcoder *transcoder
+	pushWindow admission.PushWindow
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
 const (
@@ -69,7 +71,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		return err
 	}
 	if !g.config.Tuning.DisableShedding {
-		if retryAfter := g.gate.Admit(time.Now()); retryAfter > 0 {
+		host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+		attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
+		if retryAfter := g.gate.Admit(time.Now(), attempt); retryAfter > 0 {
 			return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
 		}
 	}

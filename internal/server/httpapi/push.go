@@ -111,7 +111,12 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	for _, index := range push.newIndexes {
 		request.Records = append(request.Records, push.records[index]...)
 	}
+	release, err := s.config.Gateway.AcquirePushWindow(ctx, push.storeID, len(request.Records))
+	if err != nil {
+		return fmt.Errorf("push to store %q: %w", push.storeID, err)
+	}
 	result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
+	release()
 	if err != nil {
 		return fmt.Errorf("push to store %q: %w", push.storeID, err)
 	}

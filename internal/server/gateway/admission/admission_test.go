@@ -173,14 +173,41 @@ func TestMovesEqualizeLanes(t *testing.T) {
 func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {
 	gate, start := NewGate(1000, 100), time.Unix(1, 0)
 	var retryTimes []time.Time
-	for range 5000 {
-		if retryAfter := gate.Admit(start); retryAfter > 0 {
+	newAttempt := func(index int) Attempt {
+		return Attempt{StoreID: strconv.Itoa(index % 100), ClientID: strconv.Itoa(index)}
+	}
+	for index := range 5000 {
+		if retryAfter := gate.Admit(start, newAttempt(index)); retryAfter > 0 {
 			retryTimes = append(retryTimes, start.Add(retryAfter.Truncate(time.Millisecond)))
 		}
 	}
-	require.Len(t, retryTimes, 4900)
-	for _, retryTime := range retryTimes {
-		require.Zero(t, gate.Admit(retryTime))
+	require.InDelta(t, 4850, len(retryTimes), 50)
+	for index, retryTime := range retryTimes {
+		require.Zero(t, gate.Admit(retryTime, newAttempt(index)))
+	}
+}
+
+func TestGateAdmitsNewClientBesideReconnectLoops(t *testing.T) {
+	for name, newAttempt := range map[string]func(loopID, uniqueID string) Attempt{
+		"same store, token and host": func(loopID, _ string) Attempt { return Attempt{"store", loopID, "token", "proxy"} },
+		"changing client IDs":        func(_, uniqueID string) Attempt { return Attempt{"other", uniqueID, "token", "proxy"} },
+		"changing store IDs":         func(loopID, uniqueID string) Attempt { return Attempt{uniqueID, uniqueID, loopID, "proxy"} },
+		"changing tokens":            func(loopID, uniqueID string) Attempt { return Attempt{uniqueID, uniqueID, uniqueID, loopID} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			gate, now, admittedCount := NewGate(1000, 200), time.Unix(1, 0), 0
+			for index := range 50_000 {
+				now = now.Add(200 * time.Microsecond)
+				retryAfter := gate.Admit(now, newAttempt(strconv.Itoa(index%8), strconv.Itoa(index)))
+				if retryAfter == 0 {
+					admittedCount++
+				}
+				if index%10_000 == 9999 {
+					require.Zero(t, gate.Admit(now, Attempt{"store", "new", "token", "proxy"}))
+				}
+			}
+			require.InDelta(t, 10_300, admittedCount, 100, "the loops get the remaining capacity")
+		})
 	}
 }
 

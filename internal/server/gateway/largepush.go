@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
+)
+
+// pushWindowTimeout bounds how long a large push blocks its connection's reader.
+const pushWindowTimeout = 2 * time.Second
+
+// ErrPushWindowFull refuses a large push that has waited for too long behind others.
+var ErrPushWindowFull = errors.New("too many large pushes are waiting on this node")
+
+// AcquirePushWindow waits until a push with size bytes of events may go to its leader.
+// A small one never waits. release should follow once the push has its result.
+func (g *Gateway) AcquirePushWindow(ctx context.Context, storeID string, size int) (release func(), err error) {
+	if size < admission.MinLargePushSize {
+		return func() {}, nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, pushWindowTimeout, ErrPushWindowFull)
+	defer cancel()
+	if release, err = g.pushWindow.Acquire(ctx, storeID, size); err != nil {
+		g.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
+	}
+	return release, err
+}
+
+// acquirePushWindow holds the window for push until the store's updates have carried as many bytes.
+func (f *feed) acquirePushWindow(connectionID uint64, push *wire.Push) error {
+	size := 0
+	for _, version := range push.GetVersions() {
+		size += len(version.GetRecord())
+	}
+	if size < admission.MinLargePushSize {
+		return nil
+	}
+	release, err := f.gateway.AcquirePushWindow(context.Background(), f.storeID, size)
+	if err == nil {
+		f.inbox.mutex.Lock()
+		defer f.inbox.mutex.Unlock()
+		f.inbox.largePushes.addPush(largePush{connectionID: connectionID, remainingSize: size, expiry: time.Now().Add(admission.GetHoldTimeout(size)), release: release})
+	}
+	return err
+}
+
+type largePush struct {
+	connectionID  uint64
+	remainingSize int
+	expiry        time.Time
+	release       func()
+}
+
+// largePushList holds a store's pushes in the window, oldest first.
+type largePushList []largePush
+
+func (l *largePushList) addPush(added largePush) {
+	// A duplicate causes no update, and would consume those of its successors.
+	*l = append(slices.DeleteFunc(*l, func(push largePush) bool { return time.Now().After(push.expiry) }), added)
+}
+
+func (l *largePushList) recordRestart(connectionID uint64) {
+	*l = slices.DeleteFunc(*l, func(push largePush) bool {
+		if push.connectionID == connectionID {
+			push.release()
+		}
+		return push.connectionID == connectionID
+	})
+}
+
+func (l *largePushList) recordUpdate(update *wire.Update) {
+	if len(*l) == 0 {
+		return
+	}
+	for size := update.SizeVT(); len(*l) > 0; *l = slices.Delete(*l, 0, 1) {
+		oldest := &(*l)[0]
+		if oldest.remainingSize -= size; oldest.remainingSize > 0 {
+			return
+		}
+		size = -oldest.remainingSize
+		oldest.release()
+	}
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
+)
+
+func TestLargePushWaitsForWindowAndCommitReleasesIt(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, start := f.connect(startCursor, ""), time.Now()
+	_, err := f.gateway.AcquirePushWindow(f.ctx, "other", admission.PushWindowSize)
+	require.NoError(t, err)
+
+	device.send(newPush(f.backend.newRecords(2, admission.MinLargePushSize)...))
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 2 })
+	require.GreaterOrEqual(t, time.Since(start), admission.GetHoldTimeout(admission.PushWindowSize))
+	inbox := &f.backend.getListener().(*feed).inbox
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	require.Empty(t, inbox.largePushes)
+}
+
+func TestReconnectLoopLeavesAttemptsForOtherClients(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.gateway.gate = admission.NewGate(0.001, 64)
+	tryConnect := func(clientID string) bool {
+		device, hello := f.dial(), newHello(startCursor, "")
+		defer func() { _ = device.conn.CloseNow() }()
+		hello.GetHello().ClientId = clientID
+		device.send(hello)
+		return device.receive().GetWelcome() != nil
+	}
+	f.waitUntil(func() bool { return !tryConnect("looping") })
+	require.True(t, tryConnect("new"))
+}
