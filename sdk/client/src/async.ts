@@ -52,22 +52,27 @@ export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   return raceSignal(elapsed, signal).finally(() => clearTimeout(timer));
 }
 
-/** Runs up to concurrency tasks at a time. It aborts controller at the first failure or the end, and leaves no task running. */
+/** Runs up to concurrency tasks at a time. The first failure aborts the others, and no task outlives the call. */
 export async function runConcurrently<Input>(
   inputs: Iterable<Input>,
   concurrency: number,
-  controller: AbortController,
-  runTask: (input: Input, index: number) => Promise<void>,
+  signal: AbortSignal | undefined,
+  runTask: (input: Input, taskSignal: AbortSignal, index: number) => Promise<void>,
 ): Promise<void> {
-  const iterator = inputs[Symbol.iterator]();
+  const [iterator, group] = [inputs[Symbol.iterator](), deriveController(signal)];
+  // Node.js warns about a signal with more than 10 listeners.
+  const controllers = Array.from({ length: concurrency }, () => new AbortController());
+  group.signal.addEventListener("abort", () => {
+    for (const controller of controllers) controller.abort(group.signal.reason);
+  });
   let index = 0;
-  const runTasks = async () => {
-    for (let next = iterator.next(); !next.done && !controller.signal.aborted; next = iterator.next())
-      await runTask(next.value, index++);
+  const runTasks = async (controller: AbortController) => {
+    for (let next = iterator.next(); !next.done && !group.signal.aborted; next = iterator.next())
+      await runTask(next.value, controller.signal, index++);
   };
-  await Promise.all(Array.from({ length: concurrency }, () => runTasks().catch((error) => controller.abort(error))));
-  throwIfAborted(controller.signal);
-  controller.abort();
+  await Promise.all(controllers.map((controller) => runTasks(controller).catch((error) => group.abort(error))));
+  throwIfAborted(group.signal);
+  group.abort();
 }
 
 /** How long the SDK works before it lets the page handle input and render. */

@@ -4,7 +4,7 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { ClientEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
-import { type Manifest, PART_CONCURRENCY, sumPartSizes } from "../src/snapshot/remote.js";
+import { type Manifest, sumPartSizes } from "../src/snapshot/remote.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import {
   createTemporaryPath,
@@ -248,14 +248,16 @@ describe("a device", () => {
     await publish();
     link.intercept = (resource) => (resource === "snapshot-parts" && countParts() > 2 ? waitForever() : undefined);
     const store = await open();
-    // Each stored part starts another request.
-    await expect.poll(countParts).toBe(PART_CONCURRENCY + 2);
+    const { parts } = await readManifest();
+    await expect
+      .poll(() => store.getStatus().catchUpProgress)
+      .toBe(sumPartSizes(parts.slice(0, 2)) / sumPartSizes(parts));
     await store.close();
     await node.kill();
     await node.restart();
     [link.resources, link.intercept] = [[], undefined];
     await expectReplayedView(await open());
-    expect(countParts()).toBe((await readManifest()).parts.length - 2);
+    expect(countParts()).toBe(parts.length - 2);
   });
 
   test("accepts commits during a download, and takes a newer snapshot once a part is gone", async () => {

@@ -1,6 +1,6 @@
 import { promisify } from "node:util";
 import { gzip } from "node:zlib";
-import { deriveController, runConcurrently, throwIfAborted } from "../async.js";
+import { runConcurrently, throwIfAborted } from "../async.js";
 import { LinealError, ReducerError } from "../errors.js";
 import { concatenateBytes } from "../eventlog/bytes.js";
 import { formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
@@ -24,6 +24,7 @@ import {
 const SAMPLE_SIZE = 256 << 10;
 /** A replica that returns during an upload lacks the earlier parts. */
 const MAX_UPLOAD_ROUND_COUNT = 4;
+const UPLOAD_CONCURRENCY = 4;
 
 const compress = promisify(gzip);
 
@@ -56,12 +57,17 @@ export class Publisher {
     // An unchanged part is compressed only if a replica has lost it.
     const contentById = new Map<string, { bytes: Uint8Array; isCompressed: boolean }>();
     const parts: PartInfo[] = [];
-    await this.#runTasks(splitView(rebuild.view.values), async ({ bytes }, index) => {
-      const id = await computePartId(bytes);
-      const data = sizeById.has(id) ? undefined : await compress(bytes);
-      parts[index] = { id, size: data?.length ?? (sizeById.get(id) as number) };
-      contentById.set(id, { bytes: data ?? bytes, isCompressed: data !== undefined });
-    });
+    await runConcurrently(
+      splitView(rebuild.view.values),
+      PART_CONCURRENCY,
+      this.signal,
+      async ({ bytes }, _, index) => {
+        const id = await computePartId(bytes);
+        const data = sizeById.has(id) ? undefined : await compress(bytes);
+        parts[index] = { id, size: data?.length ?? (sizeById.get(id) as number) };
+        contentById.set(id, { bytes: data ?? bytes, isCompressed: data !== undefined });
+      },
+    );
     const manifest: Manifest = {
       format: SNAPSHOT_FORMAT_VERSION,
       reducer_version: this.config.reducerVersion,
@@ -74,17 +80,13 @@ export class Publisher {
       if (missingIds.length === 0) return manifest;
       if (roundCount === MAX_UPLOAD_ROUND_COUNT)
         throw new LinealError("network", `${missingIds.length} parts are missing after ${roundCount} uploads`);
-      await this.#runTasks(missingIds, async (id) => {
+      await runConcurrently(missingIds, UPLOAD_CONCURRENCY, this.signal, async (id, signal) => {
         const content = contentById.get(id);
         if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
         const body = content.isCompressed ? content.bytes : await compress(content.bytes);
-        await this.remote.requestBytes({ resource: `snapshot-parts/${id}`, method: "PUT", body, signal: this.signal });
+        await this.remote.requestBytes({ resource: `snapshot-parts/${id}`, method: "PUT", body, signal });
       });
     }
-  }
-
-  #runTasks<Input>(inputs: Iterable<Input>, runTask: (input: Input, index: number) => Promise<void>): Promise<void> {
-    return runConcurrently(inputs, PART_CONCURRENCY, deriveController(this.signal), runTask);
   }
 
   #postManifest(manifest: Manifest): Promise<string[]> {

@@ -1,18 +1,17 @@
 // The reads of docs/snapshot-format.md.
-import { deriveController, runConcurrently, throwIfAborted, yieldToEventLoop } from "../async.js";
+import { runConcurrently, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
 import { StoredView } from "../syncstate/stored-view.js";
-import type { Parameters } from "../transport/http.js";
+import { HttpClient, type Parameters } from "../transport/http.js";
 import { decodeJsonRecord, RemoteLog } from "../transport/remote-log.js";
 import type { Entry } from "./part.js";
 
 export const SNAPSHOT_FORMAT_VERSION = 1;
-/** A browser has six connections for each host over HTTP/1.1, and a queued request would time out on a slow link. */
-export const PART_CONCURRENCY = 6;
+export const PART_CONCURRENCY = 12;
 
 export interface PartInfo {
   readonly id: string;
@@ -40,18 +39,19 @@ export async function assembleView(
   signal: AbortSignal | undefined,
 ): Promise<StoredView> {
   const view = new StoredView();
-  const controller = deriveController(signal);
-  await runConcurrently(parts, PART_CONCURRENCY, controller, async (part) => {
-    const entries = await loadPart(part, controller.signal);
+  await runConcurrently(parts, PART_CONCURRENCY, signal, async (part, partSignal) => {
+    const entries = await loadPart(part, partSignal);
     await yieldToEventLoop();
     view.applyChanges(entries);
   });
-  throwIfAborted(signal);
   return view;
 }
 
 /** A store's log and snapshots on the server. */
 export class RemoteSnapshots extends RemoteLog {
+  readonly #idlePartClients: HttpClient[] = [];
+  #partClientCount = 0;
+
   /** Returns the latest snapshot, unless it has an unknown format. */
   readManifest(reducerVersion: number, signal: AbortSignal | undefined): Promise<Manifest | undefined> {
     return this.requestValue({ resource: `snapshots/${reducerVersion}`, signal }, (text) => {
@@ -63,8 +63,15 @@ export class RemoteSnapshots extends RemoteLog {
     });
   }
 
+  /**
+   * Concurrent calls start at different addresses, and each leaves a failed one by itself. In a browser
+   * every part costs a CORS preflight, and HTTP/1.1 allows only six requests to one host.
+   */
   readPart(id: string, signal: AbortSignal | undefined): Promise<Uint8Array> {
-    return this.requestBytes({ resource: `snapshot-parts/${id}`, signal });
+    const client = this.#idlePartClients.pop() ?? new HttpClient(this.endpoint, this.#partClientCount++);
+    return client
+      .requestBytes({ resource: `snapshot-parts/${id}`, signal })
+      .finally(() => this.#idlePartClients.push(client));
   }
 
   /** Returns the logged versions of those events of clientId that are at or before cursor. */

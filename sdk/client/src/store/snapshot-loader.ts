@@ -10,6 +10,8 @@ import type { Replica } from "./replica.js";
 
 export const DEFAULT_MIN_SNAPSHOT_BACKLOG = 10_000;
 const CHECK_INTERVAL_MS = 60_000;
+/** Follows two unusable snapshots. A download that outlasts the retention of parts would restart for ever. */
+const FAILURE_INTERVAL_MS = 3_600_000;
 /** What the requests and the new connection of a switch cost, in bytes. */
 const SWITCH_COST = 64 << 10;
 /** Hashing and storing a view whose snapshot exceeds the backlog by this factor takes longer than reading the backlog. */
@@ -159,6 +161,7 @@ export class SnapshotLoader {
         this.#isChosen = false;
         if (!isPermanent) return;
         [this.#rejectedCursor, this.#manifest] = [manifest.cursor, undefined];
+        this.#nextCheckTime = performance.now() + (attemptCount === 1 ? CHECK_INTERVAL_MS : FAILURE_INTERVAL_MS);
         if (attemptCount === 1) await this.#chooseSnapshot(signal);
         else this.#discardDownload();
       } finally {
@@ -192,6 +195,8 @@ export class SnapshotLoader {
     await Promise.all([replica.machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
     const records = isAhead ? await this.#readLoggedCommits(cursor, signal) : [];
     throwIfAborted(signal);
+    // On a link slower than the log, one download after another would leave no time for pushes.
+    this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
     // This frees the quota for the checkpoint.
     this.#discardDownload();
     if (isAhead) replica.installSnapshot(cursor, view, records);

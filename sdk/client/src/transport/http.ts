@@ -41,9 +41,14 @@ function isRefusal(error: unknown): error is ServerError {
 
 /** Sends the requests of one store, and moves to the next address after a failure. */
 export class HttpClient {
-  #urlIndex = 0;
+  #urlIndex: number;
 
-  constructor(readonly endpoint: Endpoint) {}
+  constructor(
+    readonly endpoint: Endpoint,
+    urlIndex = 0,
+  ) {
+    this.#urlIndex = urlIndex;
+  }
 
   /** Reports whether repeating a read that failed with error is pointless. */
   isPermanent(error: unknown): boolean {
