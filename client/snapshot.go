@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
@@ -183,14 +185,27 @@ func (s *Store) loadSelectedSnapshot(ctx context.Context) error {
 
 // downloadSnapshot completes downloadView, and returns the pending events that it includes.
 func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, local snapshotsync.LocalParts) (logged []Event, err error) {
-	for entries, err := range s.endpoint.readParts(ctx, manifest.Parts[s.header.PartCount:], local) {
-		if err != nil {
-			return nil, err
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() (err error) {
+		logged, err = s.findIncludedEvents(ctx, manifest.Cursor)
+		return err
+	})
+	tasks.Go(func() error {
+		for entries, err := range s.endpoint.readParts(ctx, manifest.Parts[s.header.PartCount:], local) {
+			if err != nil {
+				return err
+			}
+			s.addPart(entries)
 		}
-		s.addPart(entries)
-	}
+		return nil
+	})
+	err = tasks.Wait()
+	return logged, err
+}
+
+func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) ([]Event, error) {
 	// The cluster may have been restored since the device's or the snapshot's last event.
-	for _, cursor := range []Cursor{s.Status().Cursor, manifest.Cursor} {
+	for _, cursor := range []Cursor{s.Status().Cursor, snapshotCursor} {
 		if err := s.endpoint.verifyCursor(ctx, cursor); err != nil {
 			return nil, err
 		}
@@ -199,7 +214,7 @@ func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Man
 	ids := s.machine.ListUnresolvedIDs()
 	s.mutex.Unlock()
 	clientIDs := slices.DeleteFunc([]string{s.options.ClientID, s.formerClientID}, func(id string) bool { return id == "" })
-	return s.endpoint.readLoggedEvents(ctx, manifest.Cursor, clientIDs, ids)
+	return s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)
 }
 
 func (s *Store) addPart(entries []keyvalue.Entry) {

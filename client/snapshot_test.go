@@ -249,7 +249,7 @@ func TestSnapshotDoesNotHideAnotherHistory(t *testing.T) {
 	})
 	device := f.openDevice(client.Options{ReducerVersion: 2})
 	status := waitForState(t, device, client.StateStopped)
-	require.NotEmpty(t, f.takeRequests("/snapshot-parts/"))
+	require.NotEmpty(t, f.takeRequests("/snapshots/"))
 	require.ErrorIs(t, status.LastError, client.ErrHistoryMismatch)
 	require.Equal(t, old.Status().Cursor, status.Cursor)
 }

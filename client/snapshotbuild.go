@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/base/parallel"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/device/syncstate"
@@ -21,7 +22,7 @@ const (
 	maxEventSampleSize = 1 << 20
 	// maxUploadRoundCount allows for replicas that return or move during an upload.
 	maxUploadRoundCount = 3
-	uploadConcurrency   = 4
+	partConcurrency     = 4
 )
 
 // snapshotBuild is a worker's view of one store.
@@ -127,18 +128,35 @@ func (b *snapshotBuild) reduceLog(ctx context.Context, options *Options) error {
 	})
 }
 
+func (b *snapshotBuild) splitView(yield func(viewsnapshot.Part, error) bool) {
+	for part, entries := range snapshotsync.SplitView(slices.Clone(b.view.Entries())) {
+		var err error
+		if last := entries[len(entries)-1]; len(part) > viewsnapshot.MaxPartSize {
+			err = fmt.Errorf("the view's entry %.256q has %d bytes, expected less than 3 MiB: %w", last.Key, last.Size(), ErrTooLarge)
+		}
+		if !yield(part, err) {
+			return
+		}
+	}
+}
+
 // publishView sets manifest.Parts, and uploads those that a replica lacks.
 func (b *snapshotBuild) publishView(ctx context.Context, manifest *viewsnapshot.Manifest) (PublishedSnapshot, error) {
 	api, published := b.endpoint.getAPI(), PublishedSnapshot{StoreID: b.endpoint.storeID, Cursor: b.cursor}
 	compressed := map[viewsnapshot.PartID][]byte{}
 	manifest.Parts = []viewsnapshot.PartInfo{} // An empty view must not be null in JSON.
-	for part, entries := range snapshotsync.SplitView(slices.Clone(b.view.Entries())) {
-		if last := entries[len(entries)-1]; len(part) > viewsnapshot.MaxPartSize {
-			return published, fmt.Errorf("the view's entry %.256q has %d bytes, expected less than 3 MiB: %w", last.Key, last.Size(), ErrTooLarge)
+	type compressedPart struct {
+		id   viewsnapshot.PartID
+		data []byte
+	}
+	for part, err := range parallel.Map(ctx, b.splitView, partConcurrency, func(part viewsnapshot.Part) (compressedPart, error) {
+		return compressedPart{part.ComputeID(), part.Compress()}, nil
+	}) {
+		if err != nil {
+			return published, err
 		}
-		id, data := part.ComputeID(), part.Compress()
-		compressed[id], manifest.Parts = data, append(manifest.Parts, viewsnapshot.PartInfo{ID: id, Size: len(data)})
-		published.Size += int64(len(data))
+		compressed[part.id], manifest.Parts = part.data, append(manifest.Parts, viewsnapshot.PartInfo{ID: part.id, Size: len(part.data)})
+		published.Size += int64(len(part.data))
 	}
 	for roundCount := 0; ; roundCount++ {
 		missing, err := api.PublishSnapshot(ctx, published.StoreID, manifest)
@@ -149,7 +167,7 @@ func (b *snapshotBuild) publishView(ctx context.Context, manifest *viewsnapshot.
 			return published, fmt.Errorf("the replicas lack %d parts after %d uploads", len(missing), roundCount)
 		}
 		uploads, uploadCtx := errgroup.WithContext(ctx)
-		uploads.SetLimit(uploadConcurrency)
+		uploads.SetLimit(partConcurrency)
 		for _, id := range missing {
 			published.UploadedSize += int64(len(compressed[id]))
 			uploads.Go(func() error { return api.UploadSnapshotPart(uploadCtx, b.endpoint.storeID, id, compressed[id]) })

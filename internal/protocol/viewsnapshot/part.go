@@ -75,7 +75,8 @@ func (p Part) ComputeID() PartID { return sha256.Sum256(p) }
 // Compress returns p as it is stored and sent.
 func (p Part) Compress() []byte {
 	var data bytes.Buffer
-	writer := gzip.NewWriter(&data)
+	// A part is compressed once and downloaded many times. The level is valid.
+	writer, _ := gzip.NewWriterLevel(&data, gzip.BestCompression)
 	_, _ = writer.Write(p) // A bytes.Buffer accepts every write.
 	_ = writer.Close()
 	return data.Bytes()
