@@ -38,15 +38,18 @@ const (
 // reducing every event, which would take 300 times the work.
 type device struct {
 	model    *model
+	index    int
 	clientID string
 	link     *link.Model
 	up, down link.Queue
+	// arrivalTime is that of the connection's latest download.
+	arrivalTime time.Duration
 	// backlogCount is the number of preloaded events that it has yet to receive.
 	backlogCount int
 	// returnTime is the end of its offline period, until it has caught up at liveTime.
 	returnTime, liveTime  time.Duration
 	hasWaited, hasOutcome bool
-	// origin.NodeID is the device's index, and origin.ID counts its connections.
+	// origin.NodeID modulo the device count is index, and origin.ID counts its connections.
 	origin       sequencer.Origin
 	isSubscribed bool
 	isInStep     bool
@@ -68,7 +71,7 @@ type device struct {
 func newDevice(m *model, index int) *device {
 	description := m.store.GetDevice(index)
 	d := &device{
-		model: m, clientID: description.ID, snapshot: m.snapshot, isSubscribed: true, isInStep: true,
+		model: m, index: index, clientID: description.ID, snapshot: m.snapshot, isSubscribed: true, isInStep: true,
 		link: link.NewModel(m.store.Store, &description), origin: sequencer.Origin{NodeID: uint64(index)},
 	}
 	d.up, d.down = d.link.NewQueue(link.Up), d.link.NewQueue(link.Down)
@@ -91,7 +94,7 @@ func (d *device) startOutage(outage link.Outage) {
 	d.isSubscribed, d.isInStep = false, false
 	d.up.Clear()
 	d.down.Clear()
-	d.sentCount, d.resolvedSize, d.offer = 0, 0, nil
+	d.sentCount, d.resolvedSize, d.arrivalTime, d.offer = 0, 0, 0, nil
 	if outage.IsSilent {
 		// The node notices later than the device's next connection supersedes the chain.
 		noticeTime += silenceTimeout
@@ -129,7 +132,12 @@ func (d *device) catchUp(seq uint64) {
 // transmit runs receive when size bytes have crossed queue, unless the connection has ended.
 func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 	connection := d.origin
-	d.model.schedule(queue.Send(d.model.now, size), func() {
+	arrivalTime := queue.Send(d.model.now, size)
+	if queue == &d.down {
+		arrivalTime = max(arrivalTime+d.getFaultDelay(), d.arrivalTime)
+		d.arrivalTime = arrivalTime
+	}
+	d.model.schedule(arrivalTime, func() {
 		if d.origin == connection {
 			receive()
 		}
@@ -140,9 +148,12 @@ func (d *device) send(message *wire.ClientMessage) {
 	m := d.model
 	// About half of the queue differs from the previous replay.
 	d.spendCPU(len(d.snapshot.queue) / 2)
-	connection := d.origin
+	connection, term := d.origin, d.snapshot.term
 	m.schedule(d.busyTime, func() {
 		d.transmit(&d.up, directMessageSize+proto.Size(message)/uploadCompressionRatio, func() {
+			if !m.hasLeader || term != m.term {
+				return
+			}
 			m.sequencer.Receive(m.getTime(), connection, d.clientID, d.link.GetRoundTrip(m.now), message)
 			m.scheduleDeadline(&m.wakeTime, m.getTime().Add(loopInterval), m.flushSequencer)
 		})
@@ -157,7 +168,10 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 	m, delivered := d.model, d.model.snapshot
 	d.transmit(&d.down, size, func() {
 		d.recordLatencies(m.log[d.snapshot.headSeq:delivered.headSeq])
-		defer d.spendCPU(int(delivered.revision - d.snapshot.revision + delivered.headSeq - d.snapshot.headSeq))
+		if delivered.term != d.snapshot.term {
+			d.sentCount, d.offer = 0, nil
+		}
+		defer d.spendCPU(int(delivered.revision - min(d.snapshot.revision, delivered.revision) + delivered.headSeq - d.snapshot.headSeq))
 		d.snapshot, d.isInStep = delivered, true
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
@@ -222,7 +236,7 @@ func (d *device) flush() {
 }
 
 func (d *device) answerOffer() {
-	replay := &wire.Replay{Chain: d.chain, Term: 1, OfferNumber: d.offer.GetNumber(), BaseSeq: d.snapshot.headSeq, Revision: d.snapshot.revision}
+	replay := &wire.Replay{Chain: d.chain, Term: d.snapshot.term, OfferNumber: d.offer.GetNumber(), BaseSeq: d.snapshot.headSeq, Revision: d.snapshot.revision}
 	for _, sent := range d.pending[:d.sentCount] {
 		if previous := sent.version; sent.index >= d.offer.GetFirstIndex() && !bytes.Equal(d.replayEvent(sent), previous) {
 			replay.Versions = append(replay.Versions, &wire.Version{Index: sent.index, Record: sent.version})

@@ -9,9 +9,13 @@ import (
 // One fast device in receiverStride records latencies, with that weight. Every slow one does.
 const receiverStride = 10
 
+// lateMs is the latency above which a sample between fast links counts as late.
+const lateMs = 1500
+
 // latencies holds a run's samples in milliseconds. All but outcome are from commit to visible.
 type latencies struct {
 	all, fastLinks, slowWriters, outcome report.Distribution
+	fastCount, lateCount                 uint64
 }
 
 func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
@@ -28,7 +32,7 @@ func (d *device) wasLive(at time.Duration) bool {
 func (d *device) recordLatencies(confirmed []*event) {
 	m, weight := d.model, uint64(1)
 	if d.isFast() {
-		if weight = receiverStride; d.origin.NodeID%receiverStride != 0 {
+		if weight = receiverStride; d.index%receiverStride != 0 {
 			return
 		}
 	}
@@ -42,6 +46,9 @@ func (d *device) recordLatencies(confirmed []*event) {
 			m.latencies.slowWriters.AddRepeated(latency, weight)
 		} else if d.isFast() {
 			m.latencies.fastLinks.AddRepeated(latency, weight)
+			if m.latencies.fastCount++; latency > lateMs {
+				m.latencies.lateCount++
+			}
 		}
 	}
 }
@@ -59,6 +66,7 @@ func (m *model) listFigures() []figure {
 		{"outcome_p99_ms", l.outcome.Quantile(0.99)},
 		{"fast_p50_ms", l.fastLinks.Quantile(0.5)},
 		{"fast_p99_ms", l.fastLinks.Quantile(0.99)},
+		{"fast_late_per_1000", 1000 * float64(l.lateCount) / float64(max(l.fastCount, 1))},
 		{"slow_writer_p50_ms", l.slowWriters.Quantile(0.5)},
 		{"slow_writer_p99_ms", l.slowWriters.Quantile(0.99)},
 		{"catch_up_p99_s", m.catchUpTimes.Quantile(0.99)},

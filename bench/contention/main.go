@@ -32,6 +32,7 @@ type options struct {
 	Pause            time.Duration     `help:"Time for which all devices stop, every 10 s."`
 	FlushInterval    time.Duration     `default:"20ms" help:"Interval of the fan-out."`
 	CompressionRatio float64           `default:"5.2" help:"Plain bytes of records for each byte that a device downloads."`
+	faultOptions
 }
 
 func main() {

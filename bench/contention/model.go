@@ -51,6 +51,10 @@ type model struct {
 	sequencer *sequencer.Sequencer
 	applied   lookuptest.Log
 	wakeTime  time.Time
+	config    sequencer.Config
+	term      uint64
+
+	hasLeader, isDegraded bool
 
 	options  options
 	update   *wire.Update // not yet sent
@@ -79,7 +83,7 @@ func newModel(store *app.Store, config sequencer.Config, options options) *model
 		store: store, options: options, counters: config.Counters, queue: tentative.Queue{Term: 1, Head: head},
 		events: map[string]*event{}, revisions: map[string][]*event{},
 		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
-		snapshot: &snapshot{},
+		snapshot: &snapshot{term: 1}, config: config, term: 1, hasLeader: true,
 	}
 	m.app = store.NewDevice(store.PreloadCount, m.actor)
 	m.sequencer = sequencer.New(config, 1, head)
@@ -122,6 +126,7 @@ func (m *model) run() {
 	for _, event := range m.store.LiveEvents() {
 		m.schedule(event.Time, func() { m.devices[event.Writer].commit(m.app, &event) })
 	}
+	m.scheduleFaults()
 	m.flushGateway()
 	for m.now < w.Duration || (m.resolvedCount < m.scheduledCount && m.now < w.Duration+w.DrainTimeout) {
 		next := heap.Pop(&m.timers).(timer)
@@ -140,9 +145,15 @@ func (m *model) countStarvedWriters() (count int) {
 }
 
 func (m *model) flushSequencer() {
+	if !m.hasLeader {
+		return
+	}
 	effects := m.sequencer.Flush(m.getTime())
 	for _, proposed := range effects.Commits {
 		m.schedule(m.now+commitLatency, func() {
+			if !m.hasLeader {
+				return
+			}
 			must(0, m.applied.ApplyCommit(proposed))
 			m.sequencer.Confirm()
 			m.flushSequencer()
@@ -160,7 +171,7 @@ func (m *model) flushSequencer() {
 		m.update = update
 	}
 	for _, message := range effects.Messages {
-		if d := m.devices[message.To.NodeID]; d.origin == message.To {
+		if d := m.devices[message.To.NodeID%uint64(len(m.devices))]; d.origin == message.To {
 			d.outbox = append(d.outbox, message.Message)
 		}
 	}

@@ -52,6 +52,7 @@ func (m *model) findEffect(version *eventlog.Event) (result effect) {
 
 // snapshot is the log's head and the queue after one frame.
 type snapshot struct {
+	term              uint64
 	headSeq, revision uint64
 	queue             []tentative.Entry
 	// positions and effects index the conditional events of queue.
@@ -88,7 +89,7 @@ func (m *model) takeSnapshot(confirmed []eventlog.Record) {
 		m.log, m.logSize = append(m.log, e), m.logSize+len(record.Bytes)
 		m.revisions[e.confirmedEffect.key] = append(m.revisions[e.confirmedEffect.key], e)
 	}
-	s := &snapshot{m.queue.Head.Seq, m.queue.Revision, slices.Clone(m.queue.Entries), map[*event]int{}, map[string][]queuedEffect{}}
+	s := &snapshot{m.queue.Term, m.queue.Head.Seq, m.queue.Revision, slices.Clone(m.queue.Entries), map[*event]int{}, map[string][]queuedEffect{}}
 	for position, entry := range s.queue {
 		if e, written := m.findVersion(entry); e.isConditional {
 			s.positions[e], s.effects[written.key] = position, append(s.effects[written.key], queuedEffect{e, position, written.value})
