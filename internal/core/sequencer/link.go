@@ -17,6 +17,7 @@ const (
 // client ID, so that reconnecting does not clear a penalty.
 type link struct {
 	clientID   string
+	nodeID     uint64        // of the client's latest connection
 	roundTrip  time.Duration // smoothed
 	isMeasured bool
 	sample     time.Duration // the latest round trip, measured at sampleTime
@@ -29,6 +30,14 @@ type link struct {
 	activeTime    time.Time
 	turnUsage     turnUsage
 	wasRejected   bool // since the client's last commit
+}
+
+// setNode discards the measurements of a client that has moved. They include the delay of
+// its previous node, which it has often left for being slow. Its penalties stay.
+func (l *link) setNode(nodeID uint64) {
+	if l.nodeID != nodeID {
+		l.nodeID, l.isMeasured, l.sample, l.sampleTime = nodeID, false, 0, time.Time{}
+	}
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {

@@ -22,8 +22,8 @@ import (
 // the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
 // "refuse" is the tombstone for a forbidden event.
 // A final "&" puts the next event in the same atomic group.
-// A connection is named by its client ID, with "#2" for a clone. Commits are
-// confirmed at once, unless the command has the argument "hold".
+// A connection is named by its client ID, with "#2" for a clone or "#moved" for one on
+// another node. Commits are confirmed at once, unless the command has the argument "hold".
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, newTestStore().runCommand)
@@ -67,7 +67,7 @@ func (s *testStore) startTerm(term uint64) {
 func (s *testStore) getOrigin(name string) Origin {
 	for index, known := range s.names {
 		if known == name {
-			return Origin{1, uint64(index)}
+			return Origin{1 + uint64(strings.Count(name, "#moved")), uint64(index)}
 		}
 	}
 	s.names = append(s.names, name)

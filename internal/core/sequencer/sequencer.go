@@ -75,6 +75,10 @@ func (s *Sequencer) Receive(now time.Time, from Origin, clientID string, roundTr
 
 func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
 	link := s.links.byClient.getLink(now, clientID)
+	// A late message of an earlier connection must not move the link back.
+	if message.GetPush() != nil && s.chains.byOrigin[from] == nil {
+		link.setNode(from.NodeID)
+	}
 	link.setInitialRoundTrip(roundTrip)
 	if push := message.GetPush(); push != nil {
 		s.chains.receivePush(now, from, link, push)
