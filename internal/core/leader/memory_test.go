@@ -2,10 +2,13 @@ package leader
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 type congestedCluster struct{ Cluster }
@@ -32,5 +35,42 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 		f.endTerm(0)
 		freeSize, _ := f.config.Memory.GetStats()
 		require.Equal(t, 10<<20, freeSize)
+	}
+}
+
+func TestOverloadDoesNotMakeAClientMissItsTurn(t *testing.T) {
+	for name, test := range map[string]struct {
+		clientID                  string
+		dataSize                  int
+		isCommitted, isTurnMissed bool
+	}{
+		"small push":     {clientID: "waiting", dataSize: 100, isCommitted: true},
+		"large push":     {clientID: "waiting", dataSize: maxExemptTurnSize},
+		"another client": {clientID: "other", dataSize: 100, isTurnMissed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.load = loadMeter{}
+			requestID := uint64(100)
+			appendEvent := func(clientID string, dataSize int, request sequencer.AppendRequest) {
+				requestID++
+				request.Records = eventlog.AppendRecord(nil, &eventlog.Event{ClientID: clientID, ID: "event", Type: "noted", Data: make([]byte, dataSize)})
+				f.receive(&peerwire.RelayMessage{Id: requestID, Body: &peerwire.RelayMessage_Request{Request: peerwire.NewAppendRequest("store", request)}})
+				f.Flush(f.now)
+			}
+			appendEvent("first", 1, sequencer.AppendRequest{})
+			f.partitions[0].stores["store"].sequencer.Confirm()
+			appendEvent("waiting", 1, sequencer.AppendRequest{WaitForTurn: true})
+			f.pushEvent(0, maxCongestedSize)
+			f.config.Cluster = congestedCluster{f}
+
+			appendEvent(test.clientID, test.dataSize, sequencer.AppendRequest{BaseSeq: 1, Turn: "1.1"})
+			for range 20 {
+				f.now = f.now.Add(100 * time.Millisecond)
+				f.Flush(f.now)
+			}
+			require.Equal(t, test.isCommitted, len(f.commitSizes) == 2)
+			require.Equal(t, test.isTurnMissed, f.config.Sequencer.Counters.EvictionCount > 0)
+		})
 	}
 }

@@ -52,7 +52,7 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 
 func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.Append) {
 	target := l.getStore(added.attachment.partition, added.storeID)
-	if !l.admitPush(target, max(message.SizeVT(), int(message.GetImport().GetPlainSize()))) {
+	if !l.admitAppend(now, target, message) {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
 		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return

@@ -126,6 +126,24 @@ func (t *turnTable) redeemTurn(now time.Time, token string, link *link) *turn {
 	return nil
 }
 
+// HasTurn reports whether request has the token of a turn that is granted to its client.
+func (s *Sequencer) HasTurn(now time.Time, request AppendRequest) bool {
+	return s.findTurn(now, request) != nil
+}
+
+// ReleaseTurn ends the turn of a request that the caller refuses. Its expiry would count against the client.
+func (s *Sequencer) ReleaseTurn(now time.Time, request AppendRequest) {
+	s.turns.removeTurn(s.findTurn(now, request))
+}
+
+func (s *Sequencer) findTurn(now time.Time, request AppendRequest) *turn {
+	records, err := eventlog.DecodeRecords(request.Records)
+	if err != nil || len(records) == 0 {
+		return nil
+	}
+	return s.turns.redeemTurn(now, request.Turn, s.links.byClient.getLink(now, records[0].ClientID))
+}
+
 // advanceTurns queues the eligible turns, and grants those that nothing ahead blocks.
 func (t *turnTable) advanceTurns(now time.Time) {
 	if t.isDirty || deadline.IsDue(t.admissionTime, now) {
