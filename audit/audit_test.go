@@ -28,6 +28,7 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, duration: 20 * time.Second, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
+		scripts: nodeScripts,
 	})
 	require.NoError(t, err)
 	t.Log(summarizeHistories(histories))
@@ -40,6 +41,29 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			violations := checkHistories([]*history{mutated})
 			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.promise == mutation.promise }), "expected %s, got %v", mutation.promise, violations)
 		})
+	}
+}
+
+func TestPromisesHoldUnderNetworkFaultsAndAnOutage(t *testing.T) {
+	script := "cut:0-1 probe:0 reconnect cut:0r>c sleep reset heal cut:0-rc exclude:r kill:1 wipe:1 start:1 probe:r reconnect heal"
+	histories, err := runAudit(t.Context(), options{
+		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
+		scripts: []string{script}, usesProxies: true, probeTimeout: recoveryTimeout,
+	})
+	require.NoError(t, err)
+	require.Empty(t, checkHistories(histories))
+}
+
+func TestProbesFailWithoutAMajority(t *testing.T) {
+	histories, err := runAudit(t.Context(), options{
+		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
+		scripts: []string{"cut:0r-0r probe:0r reconnect heal"}, usesProxies: true, probeTimeout: 2 * time.Second,
+	})
+	require.NoError(t, err)
+	violations := checkHistories(histories)
+	require.Len(t, violations, 2*len(histories), "one for each store's HTTP probe and device probe")
+	for _, violation := range violations {
+		require.Equal(t, "availability", violation.promise, violation.String())
 	}
 }
 
@@ -64,6 +88,24 @@ var mutations = []struct {
 	{"a rejection at a stale head", "P5", editRecords(kindPush, resultServerAhead, func(r *record) { r.Seq = 0 })},
 	{"missing outcomes", "P7", editRecords(kindOutcome, "refused", func(r *record) { r.Kind = "" })},
 	{"a drop of a confirmed event", "P7", editRecords(kindOutcome, "confirmed", func(r *record) { r.Result = "dropped" })},
+	{"a write without an outcome", "availability", editRecords(kindProbe, resultAccepted, func(r *record) { r.Result = resultUnknown })},
+	{"a partial atomic commit", "atomicity", func(h *history) { addAtomicCommit(h, h.Log[0], eventSummary{DataDigest: "missing"}) }},
+	{"an interleaved atomic commit", "atomicity", func(h *history) { addAtomicCommit(h, h.Log[0], h.Log[2]) }},
+	{"a view within an atomic commit", "atomicity", func(h *history) {
+		addAtomicCommit(h, h.Log[0], h.Log[1]).addRecord(record{Kind: kindView, Seq: 1})
+	}},
+	{"different outcomes in an atomic commit", "atomicity", func(h *history) {
+		process := addAtomicCommit(h, eventSummary{DataDigest: "first"}, eventSummary{DataDigest: "second"})
+		process.addRecord(record{Kind: kindOutcome, Result: "dropped", Event: eventSummary{DataDigest: "first"}})
+		process.addRecord(record{Kind: kindOutcome, Result: "refused", Event: eventSummary{DataDigest: "second"}})
+	}},
+	{"a drop outside an atomic commit", "P7", editRecords(kindAtomic, "", func(r *record) { r.Kind = "" })},
+}
+
+// addAtomicCommit replaces all observers, so that only the new one can violate atomicity.
+func addAtomicCommit(h *history, events ...eventSummary) *observer {
+	h.Observers = nil
+	return h.addObserver(&observer{Records: []record{{Kind: kindAtomic, Events: events}}})
 }
 
 func editRecords(kind recordKind, result string, edit func(r *record)) func(h *history) {

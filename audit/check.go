@@ -27,7 +27,9 @@ type checker struct {
 	dropPositions map[string][]uint64
 	// isDropReason holds the reasons that replays gave, by the event's identity.
 	isDropReason map[string]map[string]bool
-	violations   []violation
+	// atomicCommits holds the events of each atomic commit, by the DataDigest of any of them.
+	atomicCommits map[string][]eventSummary
+	violations    []violation
 }
 
 func checkHistories(histories []*history) (violations []violation) {
@@ -36,6 +38,7 @@ func checkHistories(histories []*history) (violations []violation) {
 		c.checkLog()
 		c.findDropPositions()
 		c.checkFreshness()
+		c.checkAtomicCommits()
 		for _, observer := range history.Observers {
 			c.checkDeliveries(observer)
 			c.checkPushes(observer)
@@ -45,6 +48,9 @@ func checkHistories(histories []*history) (violations []violation) {
 			for _, record := range observer.Records {
 				if record.Kind == kindFailure {
 					c.report("interface", observer, record, "%s", record.Text)
+				}
+				if record.Kind == kindProbe && record.Result != resultAccepted {
+					c.report("availability", observer, record, "a write had no outcome after %v, although a majority was in contact: %s", record.Time.Sub(record.Start), record.Text)
 				}
 			}
 		}

@@ -21,6 +21,7 @@ func (c *checker) checkDevice(process *observer) {
 			hasOutcome[event.ID] = true
 		}
 		committed := c.getEvent(c.seqByIdentity[event.identity()])
+		cause := c.findWithdrawalCause(event)
 		switch isConfirmed := record.Result == string(client.Confirmed); {
 		case record.Kind == kindCommit && committed.Seq != 0:
 			if committed.DataDigest != event.DataDigest || committed.Type != event.Type || committed.Scope != event.Scope && event.Type != typeWidening {
@@ -31,11 +32,11 @@ func (c *checker) checkDevice(process *observer) {
 			c.report("P1", process, record, "confirmed %+v, but the log has %+v", event, committed)
 		case !isConfirmed && committed.Seq != 0:
 			c.report("P7", process, record, "%s %+v is in the log", record.Result, committed)
-		case !isConfirmed && event.Type != typeConditional && event.Type != typeFailing:
+		case !isConfirmed && !isWithdrawable(cause):
 			c.report("P7", process, record, "%s %+v, which no replay withdraws: %s", record.Result, event, record.Text)
-		case !isConfirmed && event.Type == typeConditional && len(c.dropPositions[event.identity()]) == 0:
+		case !isConfirmed && cause.Type == typeConditional && len(c.dropPositions[cause.identity()]) == 0:
 			c.report("P6", process, record, "dropped %+v, but no replay on a prefix of the log did", event)
-		case !isConfirmed && event.Type == typeConditional && record.Text != generalDropReason && !c.isDropReason[event.identity()][record.Text]:
+		case !isConfirmed && cause.Type == typeConditional && record.Text != generalDropReason && !c.isDropReason[cause.identity()][record.Text]:
 			c.report("P7", process, record, "dropped %+v for the reason %q, which no replay of it gave", event, record.Text)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -42,6 +43,8 @@ type cluster struct {
 	Nodes []*node `json:"nodes"`
 	urls  []string
 	dev   *exec.Cmd
+	// links is indexed by source and target, after interceptLinks.
+	links [][]link
 }
 
 func startCluster(ctx context.Context, binary, directory string, nodeCount int) (*cluster, error) {
@@ -91,6 +94,15 @@ func (c *cluster) stop() {
 	_ = c.dev.Wait()
 }
 
+func (c *cluster) listURLs(indexes []int) (urls []string) {
+	for _, index := range indexes {
+		urls = append(urls, c.urls[index])
+	}
+	return urls
+}
+
+func (n *node) getFlag(name string) string { return n.Command[slices.Index(n.Command, name)+1] }
+
 func (n *node) start() error {
 	process, err := startProcess(n.DataDirectory+".log", n.Command...)
 	if err != nil {
@@ -131,7 +143,12 @@ func (n *node) stop(signal syscall.Signal) error {
 
 // checkHealth applies the manual's conditions for a cluster without replicas at risk.
 func (c *cluster) checkHealth(ctx context.Context) error {
-	for _, url := range c.urls {
+	return checkRecovered(ctx, c.urls, "lineal_degraded_partitions")
+}
+
+// checkRecovered requires ready nodes whose replicas have caught up, and that otherMetrics are 0.
+func checkRecovered(ctx context.Context, urls []string, otherMetrics ...string) error {
+	for _, url := range urls {
 		if status, body, err := sendRequest(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
 			return errors.Join(fmt.Errorf("%s/readyz: status=%d: %s", url, status, body), err)
 		}
@@ -139,7 +156,7 @@ func (c *cluster) checkHealth(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, name := range []string{"lineal_degraded_partitions", "lineal_leaderless_replicas", "lineal_recovering_replicas"} {
+		for _, name := range append([]string{"lineal_leaderless_replicas", "lineal_recovering_replicas"}, otherMetrics...) {
 			if !strings.Contains(string(metrics), "\n"+name+" 0\n") {
 				return fmt.Errorf("%s: %s is not 0", url, name)
 			}

@@ -26,6 +26,7 @@ type deviceConfig struct {
 	// for all outcomes and for the event FinalSeq instead.
 	CommitDuration time.Duration
 	FinalSeq       uint64
+	Profile        deviceProfile
 }
 
 // device writes each record to the standard output at once.
@@ -64,7 +65,7 @@ func (d *device) writeRecord(record record) {
 func (d *device) run() (err error) {
 	random := rand.New(rand.NewPCG(d.Seed, 0))
 	d.store, err = client.Open(client.Options{
-		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: client.Server{URLs: d.URLs},
+		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: client.Server{URLs: d.URLs, Dial: d.dialNode},
 		StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,
 		OnConfirmed: func(records []client.Record) {
@@ -80,6 +81,7 @@ func (d *device) run() (err error) {
 		return err
 	}
 	d.writeView()
+	go d.writeStatusChanges()
 	d.store.GoOnline()
 	if d.CommitDuration == 0 {
 		err = d.drain()
@@ -116,17 +118,7 @@ func (d *device) commitAndStream(random *rand.Rand) error {
 	streamResult := make(chan error, 1)
 	go func() { streamResult <- d.followStream(ctx, rand.New(rand.NewPCG(d.Seed, 1))) }()
 	for ; ctx.Err() == nil; sleep(ctx, drawDuration(random, 80*time.Millisecond)) {
-		switch random.IntN(40) {
-		case 0:
-			d.store.GoOffline()
-		case 1, 2, 3, 4, 5:
-			d.store.GoOnline()
-		}
-		events := make([]client.Event, pickOne(random, []int{1, 1, 1, 1, 1, 1, 2, 12}))
-		for index := range events {
-			events[index] = generateEvent(random, pickOne(random, []string{typePlain, typePlain, typePlain, typeStamped, typeStamped, typeConditional, typeConditional, typeWidening, typeFailing}))
-		}
-		receipts, err := d.store.CommitAll(events)
+		events, receipts, err := d.commitEvents(random)
 		if err != nil {
 			return err
 		}

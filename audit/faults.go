@@ -12,88 +12,133 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
 )
 
-// faultScripts are sequences of "action:nodes". The digits index a fresh
-// permutation of the nodes. Only node 0 ever loses data, and "heal" waits until
-// it has caught up, as the fault model requires.
-var faultScripts = []string{
-	"kill:0 sleep start:0",
-	"kill:01 sleep start:0 sleep start:1",
-	"kill:012 start:0 sleep start:12",
-	"terminate:0 start:0",
-	"pause:0 sleep sleep resume:0",
-	"pause:01 sleep resume:0 sleep resume:1",
-	"pause:0 sleep sleep pause:12 resume:0 sleep resume:12",
-	"kill:0 wipe:0 start:0 heal",
-	"kill:0 wipe:0 start:0 sleep kill:0 start:0 kill:1 start:1 heal",
-	"kill:0 rollback:0 start:0 heal",
-	"kill:0 truncate:0 start:0 supervise:0",
-	// Only nodes 0 and 2 have the newest events. Node 0 loses them while node 2 is away.
-	"pause:1 sleep sleep kill:02 wipe:0 resume:1 start:0 sleep sleep start:2 heal",
-	"kill:1 copy:0 sleep sleep kill:02 rollback:0 start:01 sleep sleep start:2 heal",
-	"pause:1 copy:0 sleep sleep pause:2 kill:0 rollback:0 start:0 resume:1 sleep sleep resume:2 heal",
-	// The leader may still count node 0's acknowledgements.
-	"copy:0 sleep kill:0 rollback:0 start:0 sleep pause:1 sleep resume:1 heal",
-}
+const minLoggedStepDuration = 5 * time.Second
 
-// moveScripts need a spare node. They fail nodes while replicas move.
-var moveScripts = []string{
-	"copy:0 drain:0 sleep sleep sleep sleep sleep activate:0 kill:0 rollback:0 start:0 heal",
-	"drain:0 sleep kill:1 sleep start:1 sleep kill:012 start:012 sleep activate:0",
-	"drain:1 sleep sleep kill:0 wipe:0 start:0 heal activate:1",
-	"drain:0 sleep pause:1 sleep sleep resume:1 pause:0 sleep resume:0 activate:0",
-}
-
-// finalFaultScript runs last, because a node finds this damage only when it
-// reads the data. Until then, no other replica may lose any.
-const finalFaultScript = "kill:0 corrupt:0 start:0 supervise:0 sleep kill:1 start:1 sleep supervise:0"
-
-// lossyFaultScript is outside the fault model: every replica loses data.
-const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012 start:012 heal"
-
-// injectFaults runs whole scripts until endTime. All nodes run when it returns.
-func injectFaults(ctx context.Context, c *cluster, random *rand.Rand, scripts []string, endTime time.Time) error {
-	for _, node := range c.Nodes {
-		if err := applyFault(ctx, c, node, "copy"); err != nil {
+// injectFaults runs whole scripts for r.duration. All nodes run when it returns.
+func (r *run) injectFaults(ctx context.Context, random *rand.Rand) error {
+	endTime := time.Now().Add(r.duration)
+	for _, node := range r.cluster.Nodes {
+		if err := applyFault(ctx, r.cluster, node, "copy"); err != nil {
+			return err
+		}
+	}
+	if r.oldBinary != "" {
+		if err := r.runFaultScript(ctx, random, generateUpgradeScript(random, r.nodeCount)); err != nil {
 			return err
 		}
 	}
 	for {
-		for _, index := range random.Perm(len(scripts)) {
+		for _, index := range random.Perm(len(r.scripts)) {
 			if sleep(ctx, drawDuration(random, 2*time.Second)); ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if time.Now().After(endTime) {
-				return runFaultScript(ctx, c, random, finalFaultScript)
+			if r.scriptCount > 0 && time.Now().After(endTime) {
+				return r.runFaultScript(ctx, random, finalFaultScript)
 			}
-			if err := runFaultScript(ctx, c, random, scripts[index]); err != nil {
+			if err := r.runFaultScript(ctx, random, r.scripts[index]); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func runFaultScript(ctx context.Context, c *cluster, random *rand.Rand, script string) error {
-	permutation := random.Perm(len(c.Nodes))
+func (r *run) runFaultScript(ctx context.Context, random *rand.Rand, script string) error {
+	permutation := random.Perm(r.nodeCount)
 	log.Printf("node indexes %v: %s", permutation, script)
+	r.scriptCount++
 	for step := range strings.FieldsSeq(script) {
-		action, digits, _ := strings.Cut(step, ":")
-		var err error
-		switch action {
-		case "sleep":
-			sleep(ctx, 200*time.Millisecond+drawDuration(random, 1500*time.Millisecond))
-		case "heal":
-			err = waitUntil(ctx, func() error { return c.checkHealth(ctx) })
-		}
-		for _, digit := range digits {
-			err = errors.Join(err, applyFault(ctx, c, c.Nodes[permutation[digit-'0']], action))
-		}
-		if err != nil {
+		start := time.Now()
+		if err := r.runFaultStep(ctx, random, permutation, step); err != nil {
 			return fmt.Errorf("faults %q, step %s: %w", script, step, err)
+		}
+		if duration := time.Since(start); duration > minLoggedStepDuration {
+			log.Printf("step %s took %v", step, duration.Round(time.Millisecond))
 		}
 	}
 	return nil
+}
+
+func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation []int, step string) (err error) {
+	c := r.cluster
+	action, operand, _ := strings.Cut(step, ":")
+	indexes := resolveIndexes(operand, permutation)
+	switch action {
+	case "sleep":
+		sleep(ctx, 200*time.Millisecond+drawDuration(random, 1500*time.Millisecond))
+	case "heal":
+		return waitUntil(ctx, func() error { return c.checkHealth(ctx) })
+	case "recover":
+		return waitUntil(ctx, func() error { return checkRecovered(ctx, c.listURLs(indexes)) })
+	case "exclude":
+		return waitForExclusion(ctx, r.binary, c.listURLs(indexes))
+	case "probe":
+		r.probeAvailability(ctx, c.listURLs(indexes))
+	case "cut", "delay", "limit":
+		r.faultCounts[action]++
+		applyLinkFault(c.selectLinks(operand, permutation), random, action)
+	case "reconnect", "reset":
+		for _, link := range c.selectLinks("0rc>0rc", permutation) {
+			if action == "reset" {
+				link.resetCount.Add(1)
+			}
+			link.restore()
+		}
+	default:
+		for _, index := range indexes {
+			r.faultCounts[action]++
+			if action == "upgrade" {
+				c.Nodes[index].Command[0] = r.binary
+			} else {
+				err = errors.Join(err, applyFault(ctx, c, c.Nodes[index], action))
+			}
+		}
+	}
+	return err
+}
+
+// resolveIndexes translates the names of a script. The clients have the index after the last node.
+func resolveIndexes(names string, permutation []int) (indexes []int) {
+	for _, name := range names {
+		switch {
+		case name == 'c':
+			indexes = append(indexes, len(permutation))
+		case name == 'r':
+			indexes = append(indexes, permutation[1:]...)
+		case unicode.IsDigit(name):
+			indexes = append(indexes, permutation[name-'0'])
+		}
+	}
+	return indexes
+}
+
+func (c *cluster) selectLinks(operand string, permutation []int) (links []*link) {
+	separatorIndex := strings.IndexAny(operand, "->")
+	for _, source := range resolveIndexes(operand[:separatorIndex], permutation) {
+		for _, target := range resolveIndexes(operand[separatorIndex+1:], permutation) {
+			links = append(links, &c.links[source][target])
+			if operand[separatorIndex] == '-' {
+				links = append(links, &c.links[target][source])
+			}
+		}
+	}
+	return links
+}
+
+func applyLinkFault(links []*link, random *rand.Rand, action string) {
+	delay, bytesPerSecond := 50*time.Millisecond+drawDuration(random, 400*time.Millisecond), int64(32<<10)<<random.IntN(4)
+	for _, link := range links {
+		switch action {
+		case "cut":
+			link.isCut.Store(true)
+		case "delay":
+			link.delay.Store(int64(delay))
+		case "limit":
+			link.bytesPerSecond.Store(bytesPerSecond)
+		}
+	}
 }
 
 func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
@@ -124,8 +169,7 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 	case "corrupt":
 		return corruptTables(filepath.Join(n.DataDirectory, "db"))
 	case "drain", "activate":
-		nodeID := n.Command[slices.Index(n.Command, "--node-id")+1]
-		arguments := []string{"admin", action, nodeID}
+		arguments := []string{"admin", action, n.getFlag("--node-id")}
 		if action == "drain" {
 			arguments = append(arguments, "--no-wait")
 		}

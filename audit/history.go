@@ -3,8 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/wistera/lineal/client"
 )
 
 type recordKind string
@@ -18,6 +22,9 @@ const (
 	kindDrop     recordKind = "drop"     // Event, which a replay dropped on the state whose stamp is Text
 	kindOutcome  recordKind = "outcome"  // Result, Event and the reason in Text
 	kindMessage  recordKind = "message"  // Result, a message of a stream with pending events; its cursor in Text
+	kindAtomic   recordKind = "atomic"   // Events, without IDs, before CommitAtomic is called
+	kindStatus   recordKind = "status"   // Result, a device's new state or resultMoved; its node's URL in Text
+	kindProbe    recordKind = "probe"    // Result of a write from Start, which had to be resultAccepted
 	kindFailure  recordKind = "failure"  // Text, a response that no promise allows
 )
 
@@ -27,6 +34,9 @@ const (
 	resultUnknown     = "unknown"
 	resultServerAhead = "server_ahead"
 )
+
+// resultMoved is the status of a device that is live on another node without an interruption.
+const resultMoved = "moved"
 
 // record is one thing that a client sent or received. All processes run on one
 // machine, so their times are comparable.
@@ -89,6 +99,7 @@ func countRecords(histories []*history) map[string]int {
 	counts := map[string]int{}
 	for _, history := range histories {
 		counts["event"] += len(history.Log)
+		counts["upload_during_catch_up"] += countCatchUpUploads(history)
 		for _, observer := range history.Observers {
 			if observer.IsDevice {
 				counts["device_process"]++
@@ -105,6 +116,46 @@ func countRecords(histories []*history) map[string]int {
 	return counts
 }
 
+// countCatchUpUploads counts the events that a reader got before their author's process was live.
+func countCatchUpUploads(history *history) (count int) {
+	deliveryTimes := map[string]time.Time{}
+	for observer, delivery := range history.selectRecords(kindDelivery) {
+		if observer.Name == uuidWriterName {
+			deliveryTimes[delivery.Event.identity()] = delivery.Time
+		}
+	}
+	for _, process := range history.Observers {
+		liveIndex := slices.IndexFunc(process.Records, func(r record) bool { return r.Kind == kindStatus && r.Result == string(client.StateLive) })
+		if liveIndex < 0 && slices.ContainsFunc(process.Records, func(r record) bool { return r.Kind == kindStatus }) {
+			liveIndex = len(process.Records) - 1
+		}
+		for _, record := range process.Records[:max(liveIndex, 0)] {
+			if deliveryTime, isDelivered := deliveryTimes[record.Event.identity()]; record.Kind == kindCommit && isDelivered && deliveryTime.Before(process.Records[liveIndex].Time) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func summarizeHistories(histories []*history) string {
-	return fmt.Sprint("records: ", countRecords(histories))
+	longestProbes := map[string]time.Duration{}
+	for _, history := range histories {
+		for observer, probe := range history.selectRecords(kindProbe) {
+			longestProbes[observer.Name] = max(longestProbes[observer.Name], probe.Time.Sub(probe.Start).Round(time.Millisecond))
+		}
+	}
+	return fmt.Sprintf("records: %v\nlongest probes: %v", countRecords(histories), longestProbes)
+}
+
+func (h *history) selectRecords(kind recordKind) iter.Seq2[*observer, record] {
+	return func(yield func(*observer, record) bool) {
+		for _, observer := range h.Observers {
+			for _, record := range observer.Records {
+				if record.Kind == kind && !yield(observer, record) {
+					return
+				}
+			}
+		}
+	}
 }

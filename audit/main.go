@@ -1,6 +1,6 @@
 // Command audit checks Lineal's promises from the outside. It starts a cluster
-// with `lineal dev`, fails its nodes and devices under load, records what every
-// client sends and receives, and compares that record with the final log.
+// with `lineal dev`, fails its nodes, links and devices under load, records what
+// every client sends and receives, and compares that record with the final log.
 //
 // It shares only the reservation of ports with the harness, and no code with the
 // server: it uses the command line, the HTTP API and the public Go SDK. The seed
@@ -30,10 +30,23 @@ func main() {
 	flag.IntVar(&options.storeCount, "stores", 3, "number of stores")
 	flag.IntVar(&options.nodeCount, "nodes", 3, "number of nodes")
 	flag.StringVar(&options.binary, "lineal", "", "path of the lineal binary (default: build it from this checkout)")
-	flag.BoolVar(&options.rollsBackAllDisks, "roll-back-all-disks", false, "leave the fault model and lose acknowledged events, to show that the audit fails")
+	flag.DurationVar(&options.probeTimeout, "probe-timeout", 30*time.Second, "longest wait of a write while a majority is in contact")
+	flag.StringVar(&options.oldBinary, "upgrade-from", "", "path of an older lineal binary, whose cluster is upgraded under load before the faults")
+	flag.StringVar(&options.oldAuditBinary, "old-audit", "", "path of this command built from an older checkout, to add devices of that SDK")
+	flag.BoolVar(&options.keepsDirectory, "keep", false, "keep the logs and the records of a run without violations")
+	faultClass := flag.String("faults", "all", "nodes, network, outage or all")
+	rollsBackAllDisks := flag.Bool("roll-back-all-disks", false, "leave the fault model and lose acknowledged events, to show that the audit fails")
 	flag.Parse()
 
-	if err := runCommand(options); err != nil {
+	var err error
+	options.usesProxies = *faultClass != "nodes"
+	if options.scripts, err = selectScripts(*faultClass, options.nodeCount); err == nil {
+		if *rollsBackAllDisks {
+			options.scripts = []string{lossyFaultScript}
+		}
+		err = runCommand(options)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)
 	}
@@ -61,5 +74,9 @@ func runCommand(options options) (err error) {
 		return fmt.Errorf("seed=%d: violations %v; logs and records in %s", options.seed, counts, options.directory)
 	}
 	fmt.Printf("seed=%d: no violation\n", options.seed)
+	if options.keepsDirectory {
+		fmt.Println("logs and records in", options.directory)
+		return nil
+	}
 	return os.RemoveAll(options.directory)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +18,12 @@ import (
 )
 
 const (
-	writersPerStore = 3
-	devicesPerStore = 2 // and as many clones
+	writersPerStore  = 3
+	devicesPerStore  = 2  // and as many clones
+	maxNodeCount     = 10 // scripts name a node by one digit
+	maxBatchSize     = 3
+	maxBulkBatchSize = 60
+	uuidWriterName   = "uuid-writer"
 )
 
 type options struct {
@@ -27,7 +31,13 @@ type options struct {
 	duration              time.Duration
 	storeCount, nodeCount int
 	binary, directory     string
-	rollsBackAllDisks     bool
+	scripts               []string
+	keepsDirectory        bool
+	// usesProxies is required by scripts that name links.
+	usesProxies  bool
+	probeTimeout time.Duration
+	// oldBinary, if set, creates the cluster. oldAuditBinary runs devices of the old SDK.
+	oldBinary, oldAuditBinary string
 }
 
 // run has three phases: load with faults, until loadContext ends; writers
@@ -38,25 +48,35 @@ type run struct {
 	random                     *rand.Rand
 	histories                  []*history
 	devices                    []*deviceSupervisor
+	probes                     []*availabilityProbe
+	scriptCount                int
+	faultCounts                map[string]int
 	loadContext, followContext context.Context
 	writers                    errgroup.Group
 	readers                    sync.WaitGroup
 }
 
 func runAudit(ctx context.Context, options options) (histories []*history, err error) {
-	if options.nodeCount < 3 || options.storeCount < 1 {
-		return nil, fmt.Errorf("nodes=%d, stores=%d: expected at least 3 nodes and 1 store", options.nodeCount, options.storeCount)
+	if options.nodeCount < 3 || options.nodeCount > maxNodeCount || options.storeCount < 1 {
+		return nil, fmt.Errorf("nodes=%d, stores=%d: expected 3 to %d nodes and at least 1 store", options.nodeCount, options.storeCount, maxNodeCount)
 	}
 	if options.binary == "" {
 		if options.binary, err = buildBinary(options.directory); err != nil {
 			return nil, err
 		}
 	}
-	r := &run{options: options, random: rand.New(rand.NewPCG(options.seed, 0))}
-	if r.cluster, err = startCluster(ctx, r.binary, filepath.Join(r.directory, "cluster"), r.nodeCount); err != nil {
+	r := &run{options: options, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
+	if r.cluster, err = startCluster(ctx, cmp.Or(r.oldBinary, r.binary), filepath.Join(r.directory, "cluster"), r.nodeCount); err != nil {
 		return nil, err
 	}
 	defer r.cluster.stop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.usesProxies {
+		if err := r.cluster.interceptLinks(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err = r.runPhases(ctx)
 	encoded, encodeErr := json.Marshal(r.histories)
 	return r.histories, errors.Join(err, encodeErr, os.WriteFile(filepath.Join(r.directory, "histories.json"), encoded, 0o600))
@@ -79,6 +99,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 		cancel()
 		_ = r.writers.Wait()
 		r.readers.Wait()
+		r.closeProbes()
 	}()
 	defer endLoad()
 	defer endFollowing()
@@ -92,20 +113,19 @@ func (r *run) runPhases(parentContext context.Context) error {
 		return runLineal(ctx, r.binary, r.cluster.urls, "backup", filepath.Join(r.directory, "backup"), "--retry-timeout=-1s")
 	})
 
-	scripts := faultScripts
-	if r.nodeCount > 3 {
-		scripts = slices.Concat(faultScripts, moveScripts, moveScripts)
+	faultRandom := r.forkRandom()
+	if err := r.startSpecializedClients(ctx); err != nil {
+		return err
 	}
-	if r.rollsBackAllDisks {
-		scripts = []string{lossyFaultScript}
-	}
-	if err := injectFaults(ctx, r.cluster, r.forkRandom(), scripts, time.Now().Add(r.duration)); err != nil {
+	if err := r.injectFaults(ctx, faultRandom); err != nil {
 		return err
 	}
 	endLoad()
-	log.Print("faults have ended")
+	log.Printf("faults have ended after %d scripts: %v", r.scriptCount, r.faultCounts)
 	// A client that is still waiting then is reported by the checks.
 	defer time.AfterFunc(recoveryTimeout, cancel).Stop()
+	r.probeTimeout = recoveryTimeout
+	r.probeAvailability(ctx, r.cluster.urls)
 	if err := errors.Join(r.writers.Wait(), r.drainDevices(ctx)); err != nil {
 		return err
 	}
@@ -121,54 +141,6 @@ func (r *run) runPhases(parentContext context.Context) error {
 }
 
 func (r *run) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(r.random.Uint64(), 0)) }
-
-func (r *run) newActor(history *history, observer *observer) *actor {
-	return &actor{observer: history.addObserver(observer), storeID: history.StoreID, urls: r.cluster.urls, random: r.forkRandom()}
-}
-
-func (r *run) startStore(ctx context.Context, storeIndex int) {
-	h := &history{StoreID: fmt.Sprintf("audit/%d é %d", r.seed, storeIndex)}
-	r.histories = append(r.histories, h)
-	for index := range writersPerStore {
-		writer := &httpWriter{pageReader: newPageReader(r.newActor(h, &observer{Name: fmt.Sprint("writer-", index)}))}
-		r.writers.Go(func() error {
-			writer.writeEvents(r.loadContext, ctx)
-			return nil
-		})
-	}
-	for index := range devicesPerStore {
-		clientID := fmt.Sprintf("device-%d-%d", storeIndex, index)
-		for _, name := range []string{clientID, clientID + "-clone"} {
-			actor := &actor{storeID: h.StoreID, urls: r.cluster.urls, random: r.forkRandom()}
-			r.devices = append(r.devices, &deviceSupervisor{actor: actor, history: h, clientID: clientID, directory: filepath.Join(r.directory, name)})
-		}
-		device, clone := r.devices[len(r.devices)-2], r.devices[len(r.devices)-1]
-		r.writers.Go(func() error { return device.runWithFaults(r.loadContext, ctx, clone) })
-	}
-	for index, nodeURL := range r.cluster.urls {
-		probe := r.newActor(h, &observer{Name: fmt.Sprint("probe-", index)})
-		probe.urls = []string{nodeURL}
-		r.readers.Go(func() { probe.probeNewestEvent(r.followContext) })
-	}
-	for _, key := range []string{"", conflictKeys[0]} {
-		follower := r.newActor(h, &observer{Name: "sse " + key, ScopeKey: key, IsComplete: true})
-		r.readers.Go(func() {
-			follower.followServerSentEvents(r.followContext, ctx, func() uint64 { return uint64(len(h.Log)) })
-		})
-	}
-	poller := newPageReader(r.newActor(h, &observer{Name: "long-poll", IsComplete: true}))
-	r.readers.Go(func() {
-		for poller.readToHead(r.followContext, "&wait_ms=500") {
-		}
-		poller.readToHead(ctx, "")
-	})
-	reader := r.newActor(h, &observer{Name: "sdk-reader", IsComplete: true})
-	r.readers.Go(func() { reader.followWithSDK(r.followContext, ctx) })
-	exporter := r.newActor(h, &observer{Name: "export", IsComplete: true})
-	r.readers.Go(func() {
-		exporter.exportWithKills(r.followContext, ctx, r.binary, filepath.Join(r.directory, fmt.Sprintf("export-%d.jsonl", storeIndex)))
-	})
-}
 
 // drainDevices runs each device until it has no pending event and has the final
 // log, if that has been read.

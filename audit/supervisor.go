@@ -19,6 +19,9 @@ type deviceSupervisor struct {
 	history             *history
 	clientID, directory string
 	streamCursor        string
+	profile             deviceProfile
+	// getExecutable returns the build of the audit, and so of the SDK, for the next process.
+	getExecutable func() (string, error)
 }
 
 // copyTo returns a supervisor of a copy of the storage. No process may be running.
@@ -64,17 +67,21 @@ func (s *deviceSupervisor) restoreFrom(source *deviceSupervisor) error {
 
 // runUntilKilled lets about a third of the processes close their storage.
 func (s *deviceSupervisor) runUntilKilled(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, drawDuration(s.random, 5*time.Second))
+	var minDuration time.Duration
+	if s.profile == profileResident {
+		minDuration = minResidentDuration
+	}
+	ctx, cancel := context.WithTimeout(ctx, minDuration+drawDuration(s.random, 5*time.Second))
 	defer cancel()
-	return s.runProcess(ctx, deviceConfig{CommitDuration: time.Second + drawDuration(s.random, 4*time.Second)})
+	return s.runProcess(ctx, deviceConfig{CommitDuration: minDuration + time.Second + drawDuration(s.random, 4*time.Second)})
 }
 
 // runProcess kills the process when ctx ends.
 func (s *deviceSupervisor) runProcess(ctx context.Context, config deviceConfig) error {
 	config.StoreID, config.ClientID, config.URLs, config.Seed = s.storeID, s.clientID, s.urls, s.random.Uint64()
-	config.Path, config.StreamCursor = filepath.Join(s.directory, "device.db"), s.streamCursor
+	config.Path, config.StreamCursor, config.Profile = filepath.Join(s.directory, "device.db"), s.streamCursor, s.profile
 	encodedConfig, encodeErr := json.Marshal(config)
-	executable, err := os.Executable()
+	executable, err := s.getExecutable()
 	if err = errors.Join(encodeErr, err); err != nil {
 		return err
 	}

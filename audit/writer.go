@@ -5,11 +5,15 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"github.com/wistera/lineal/client"
 )
+
+// oldBatchDrawCount makes repeatPush send one old batch for each new one, on average.
+const oldBatchDrawCount = 5
 
 type pushResponse struct {
 	Results []struct {
@@ -28,23 +32,36 @@ type pushResponse struct {
 // httpWriter pushes stamped events over HTTP, and rebases them by hand.
 type httpWriter struct {
 	*pageReader
-	eventCount int
+	eventCount, maxBatchSize int
+	generateEvent            func(random *rand.Rand, eventType string) client.Event
+	// usesUUIDs selects event IDs without a counter, which nodes index separately.
+	// Such a writer also repeats acceptedBatches of any age.
+	usesUUIDs       bool
+	acceptedBatches [][]client.Event
 }
 
 // writeEvents starts batches until loadContext ends. The last may use ctx.
 func (w *httpWriter) writeEvents(loadContext, ctx context.Context) {
 	for w.isActive(loadContext) {
-		events := make([]client.Event, 1+w.random.IntN(3))
-		for index := range events {
-			w.eventCount++
-			events[index] = generateEvent(w.random, typeStamped)
-			events[index].ClientID, events[index].ID = w.Name, fmt.Sprint("e.", w.eventCount)
-		}
+		events := w.generateBatch()
 		if !w.commitBatch(ctx, events) {
 			w.addFailure("event %s has no outcome although the faults have ended", events[0].ID)
 		}
 		sleep(loadContext, drawDuration(w.random, 30*time.Millisecond))
 	}
+}
+
+func (w *httpWriter) generateBatch() []client.Event {
+	events := make([]client.Event, 1+w.random.IntN(w.maxBatchSize))
+	for index := range events {
+		w.eventCount++
+		events[index] = w.generateEvent(w.random, typeStamped)
+		events[index].ClientID, events[index].ID = w.Name, fmt.Sprint("e.", w.eventCount)
+		if w.usesUUIDs {
+			events[index].ID = fmt.Sprintf("%08x-%04x-4%03x-a%03x-%012x", w.random.Uint32(), w.random.IntN(1<<16), w.random.IntN(1<<12), w.random.IntN(1<<12), w.random.Int64N(1<<48))
+		}
+	}
+	return events
 }
 
 func (w *httpWriter) commitBatch(ctx context.Context, events []client.Event) bool {
@@ -57,6 +74,12 @@ func (w *httpWriter) commitBatch(ctx context.Context, events []client.Event) boo
 		switch result {
 		case resultAccepted:
 			w.repeatPush(ctx, stamped)
+			if w.usesUUIDs {
+				w.acceptedBatches = append(w.acceptedBatches, stamped)
+				for range oldBatchDrawCount {
+					w.repeatPush(ctx, pickOne(w.random, w.acceptedBatches))
+				}
+			}
 			return true
 		case "event_id_conflict": // an earlier attempt with another stamp has committed
 			return true

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/wistera/lineal/client"
+)
+
+// deviceProfile selects the paths of the SDK that a device exercises.
+type deviceProfile string
+
+const (
+	profileDefault deviceProfile = ""
+	// profileAtomic makes half of its commits atomic.
+	profileAtomic deviceProfile = "atomic"
+	// profileLagging downloads slowly and commits events with conflict keys, which upload during catch-up.
+	profileLagging deviceProfile = "lagging"
+	// profileResident stays online through a whole fault, so it opens second connections.
+	profileResident deviceProfile = "resident"
+)
+
+const (
+	minResidentDuration      = 8 * time.Second
+	minLaggingBytesPerSecond = 16 << 10
+	maxAtomicEventCount      = 6
+	maxSmallPayloadSize      = 20 << 10
+	bulkEventsPerConflict    = 1500
+)
+
+var eventTypes = []string{typePlain, typePlain, typePlain, typeStamped, typeStamped, typeConditional, typeConditional, typeWidening, typeFailing}
+
+func (d *device) commitEvents(random *rand.Rand) ([]client.Event, []*client.Receipt, error) {
+	switch random.IntN(40) {
+	case 0:
+		if d.Profile != profileResident {
+			d.store.GoOffline()
+		}
+	case 1, 2, 3, 4, 5:
+		d.store.GoOnline()
+	}
+	d.writeView()
+	if d.Profile == profileAtomic && random.IntN(2) == 0 || d.Profile == profileLagging && random.IntN(10) == 0 {
+		events := d.generateAtomicEvents(random)
+		attempt := record{Kind: kindAtomic}
+		for _, event := range events {
+			attempt.Events = append(attempt.Events, summarizeEvent(&event))
+		}
+		d.writeRecord(attempt)
+		receipts, err := d.store.CommitAtomic(events)
+		return events, receipts, err
+	}
+	events := make([]client.Event, pickOne(random, []int{1, 1, 1, 1, 1, 1, 2, 12}))
+	for index := range events {
+		events[index] = d.generateProfileEvent(random, pickOne(random, eventTypes))
+	}
+	receipts, err := d.store.CommitAll(events)
+	return events, receipts, err
+}
+
+func generateSmallEvent(random *rand.Rand, eventType string) client.Event {
+	for {
+		if event := generateEvent(random, eventType); len(event.Data) <= maxSmallPayloadSize {
+			return event
+		}
+	}
+}
+
+// generateBulkEvent mostly avoids the conflict keys of profileLagging.
+func generateBulkEvent(random *rand.Rand, eventType string) client.Event {
+	event := generateSmallEvent(random, eventType)
+	if random.IntN(bulkEventsPerConflict) > 0 {
+		event.ConflictKeys = []string{pickOne(random, conflictKeys[2:])}
+	}
+	return event
+}
+
+func (d *device) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
+	if d.Profile == profileDefault {
+		return generateEvent(random, eventType)
+	}
+	event := generateSmallEvent(random, eventType)
+	if d.Profile == profileLagging {
+		event.ConflictKeys = pickOne(random, [][]string{{}, conflictKeys[:1], conflictKeys[1:2], conflictKeys[:2]})
+		if event.Type == typeWidening && random.IntN(100) > 0 { // an event in the whole store's scope waits for the catch-up
+			event.Type = typeStamped
+		}
+	}
+	return event
+}
+
+// generateAtomicEvents includes at most one event that a replay can withdraw. Its
+// predecessors are outside its scope, so the log alone proves its drop.
+func (d *device) generateAtomicEvents(random *rand.Rand) []client.Event {
+	events := make([]client.Event, 2+random.IntN(maxAtomicEventCount-1))
+	for index := range events {
+		events[index] = d.generateProfileEvent(random, pickOne(random, []string{typePlain, typeStamped, typeStamped, typeWidening}))
+	}
+	if random.IntN(3) > 0 {
+		causeIndex := random.IntN(len(events))
+		events[causeIndex].Type = pickOne(random, []string{typeConditional, typeConditional, typeConditional, typeFailing})
+		for index := range causeIndex {
+			events[index].Type, events[index].ConflictKeys = typeStamped, conflictKeys[:1]
+			events[causeIndex].ConflictKeys = conflictKeys[1:2]
+		}
+	}
+	return events
+}
+
+func (d *device) writeStatusChanges() {
+	var previous client.Status
+	for status := range d.store.Changes(context.Background()) {
+		if status.State != previous.State {
+			d.writeRecord(record{Kind: kindStatus, Result: string(status.State), Text: status.URL})
+		} else if status.State == client.StateLive && status.URL != previous.URL {
+			d.writeRecord(record{Kind: kindStatus, Result: resultMoved, Text: status.URL})
+		}
+		previous = status
+	}
+}
+
+func (d *device) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err == nil && d.Profile == profileLagging && d.CommitDuration > 0 {
+		connection = throttledConnection{connection, minLaggingBytesPerSecond << (d.Seed % 7)}
+	}
+	return connection, err
+}
+
+type throttledConnection struct {
+	net.Conn
+	bytesPerSecond int
+}
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(size) * time.Second / time.Duration(c.bytesPerSecond))
+	return size, err
+}

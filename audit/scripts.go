@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// A script is a sequence of "action:nodes". Digits index a fresh permutation of
+// the nodes, and "r" is all nodes but node 0. "probe" requires that writes
+// succeed through the given nodes while the faults last.
+
+// In nodeScripts, only node 0 ever loses data, and "heal" waits until it has
+// caught up, as the fault model requires.
+var nodeScripts = []string{
+	"kill:0 sleep start:0",
+	"kill:01 sleep start:0 sleep start:1",
+	"kill:012 start:0 sleep start:12",
+	"terminate:0 start:0",
+	"pause:0 sleep sleep resume:0",
+	"pause:01 sleep resume:0 sleep resume:1",
+	"pause:0 sleep sleep pause:12 resume:0 sleep resume:12",
+	"kill:0 wipe:0 start:0 heal",
+	"kill:0 wipe:0 start:0 sleep kill:0 start:0 kill:1 start:1 heal",
+	"kill:0 rollback:0 start:0 heal",
+	"kill:0 truncate:0 start:0 supervise:0",
+	// Only nodes 0 and 2 have the newest events. Node 0 loses them while node 2 is away.
+	"pause:1 sleep sleep kill:02 wipe:0 resume:1 start:0 sleep sleep start:2 heal",
+	"kill:1 copy:0 sleep sleep kill:02 rollback:0 start:01 sleep sleep start:2 heal",
+	"pause:1 copy:0 sleep sleep pause:2 kill:0 rollback:0 start:0 resume:1 sleep sleep resume:2 heal",
+	// The leader may still count node 0's acknowledgements.
+	"copy:0 sleep kill:0 rollback:0 start:0 sleep pause:1 sleep resume:1 heal",
+}
+
+// moveScripts need a spare node. They fail nodes while replicas move.
+var moveScripts = []string{
+	"copy:0 drain:0 sleep sleep sleep sleep sleep activate:0 kill:0 rollback:0 start:0 heal",
+	"drain:0 sleep kill:1 sleep start:1 sleep kill:012 start:012 sleep activate:0",
+	"drain:1 sleep sleep kill:0 wipe:0 start:0 heal activate:1",
+	"drain:0 sleep pause:1 sleep sleep resume:1 pause:0 sleep resume:0 activate:0",
+}
+
+// finalFaultScript runs last, because a node finds this damage only when it
+// reads the data. Until then, no other replica may lose any.
+const finalFaultScript = "kill:0 corrupt:0 start:0 supervise:0 sleep kill:1 start:1 sleep supervise:0"
+
+// lossyFaultScript is outside the fault model: every replica loses data.
+const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012 start:012 heal"
+
+// networkScripts name links as "a-b", or "a>b" for one direction, where "c" is
+// the clients. "reconnect" restores all links and delivers the bytes that were
+// held back; "reset" discards those with their connections.
+var networkScripts = []string{
+	"cut:0-r probe:r sleep sleep reconnect heal",
+	"cut:0-rc probe:r sleep sleep sleep reset heal",
+	"cut:0>r probe:r sleep sleep reconnect heal",
+	"cut:r>0 probe:r sleep sleep reset heal",
+	"cut:0-1 probe:0 probe:1 sleep reconnect heal",
+	"cut:0>1 probe:1 probe:0 sleep reset heal",
+	// Pushes arrive, and their acknowledgements are lost.
+	"cut:0r>c sleep reset sleep cut:0>c probe:r sleep reset",
+	"delay:0-rc sleep sleep probe:0r sleep reconnect heal",
+	"limit:0-rc sleep sleep probe:r sleep reconnect heal",
+	// The node that forwards for a cut link fails, and old direct messages arrive late.
+	"cut:0-1 sleep sleep kill:2 sleep start:2 sleep reconnect heal",
+	"cut:0-1 sleep sleep kill:0 wipe:0 start:0 sleep sleep probe:r reconnect heal",
+	// The isolated node changes during its exclusion or readmission.
+	"cut:0-r sleep sleep sleep sleep reconnect cut:1-0r sleep sleep sleep reconnect sleep cut:2-0r sleep sleep reset heal",
+	"cut:0r-0r sleep sleep reconnect heal",
+	// A rolled-back node reaches only the node that lacks the newest events.
+	"copy:0 cut:1-0r sleep sleep sleep sleep sleep kill:0 rollback:0 reset cut:2-0r start:0 sleep sleep sleep reconnect heal",
+}
+
+// outageScripts restart the other nodes one at a time while node 0 stays down.
+// "exclude" waits until no group counts on node 0, and "recover" until the given
+// nodes have caught up.
+var outageScripts = []string{
+	"kill:0 exclude:r kill:1 start:1 probe:r recover:r kill:2 sleep start:2 probe:r start:0 heal",
+	"kill:0 exclude:r kill:1 wipe:1 start:1 probe:r recover:r kill:2 start:2 probe:r start:0 heal",
+	"copy:1 kill:0 exclude:r probe:r kill:1 rollback:1 start:1 probe:r recover:r kill:2 wipe:2 start:2 probe:r recover:r start:0 heal",
+	"cut:0-rc exclude:r copy:1 probe:r kill:1 rollback:1 start:1 probe:r recover:r terminate:2 start:2 probe:r reconnect heal",
+	"pause:0 exclude:r kill:12 start:12 probe:r resume:0 heal",
+	// Nodes 0 and 1 were a majority before the exclusion, and neither disk knows of it.
+	"copy:1 kill:0 exclude:r probe:r kill:12 rollback:1 start:01 sleep sleep sleep start:2 heal",
+	"kill:0 exclude:r kill:1 start:1 probe:r recover:r wipe:0 start:0 sleep kill:2 start:2 heal",
+}
+
+// selectScripts returns the scripts of a value of the flag -faults.
+func selectScripts(faultClass string, nodeCount int) ([]string, error) {
+	scripts := nodeScripts
+	if nodeCount > replicaCount {
+		scripts = slices.Concat(nodeScripts, moveScripts, moveScripts)
+	}
+	switch faultClass {
+	case "nodes":
+		return scripts, nil
+	case "network":
+		return networkScripts, nil
+	case "outage":
+		return outageScripts, nil
+	case "all":
+		return slices.Concat(scripts, networkScripts, outageScripts), nil
+	}
+	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage or all", faultClass)
+}
+
+// upgradeSteps each upgrade node N. A wiped node of the old version may be unable
+// to catch up before its upgrade, as the changelog says.
+var upgradeSteps = []string{
+	"terminate:N upgrade:N sleep sleep sleep sleep start:N heal",
+	"terminate:N upgrade:N start:N heal probe:0r kill:N wipe:N start:N heal",
+	"kill:N wipe:N start:N sleep sleep probe:0r terminate:N upgrade:N start:N heal",
+}
+
+// generateUpgradeScript upgrades every node, and restarts any node after each upgrade.
+func generateUpgradeScript(random *rand.Rand, nodeCount int) string {
+	script, order := "probe:0r sleep sleep sleep sleep", random.Perm(len(upgradeSteps))
+	for index := range nodeCount {
+		step := strings.ReplaceAll(upgradeSteps[order[index%len(order)]], "N", fmt.Sprint(index))
+		script += fmt.Sprintf(" %s probe:0r sleep sleep kill:%d sleep start:%[2]d heal probe:0r", step, random.IntN(nodeCount))
+	}
+	return script
+}
