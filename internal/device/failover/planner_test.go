@@ -52,6 +52,16 @@ func TestHungAttemptGetsASecondOne(t *testing.T) {
 	}
 }
 
+func TestRedirectToAHungNodeIsDeclined(t *testing.T) {
+	redirect := response{dialDuration: healthy.dialDuration, err: &syncstate.ServerError{Code: wire.CodeRedirect, RedirectURL: "http://a"}}
+	m := newModel(func(url string) response {
+		return map[string]response{"http://a": {dialDuration: never}, "http://b": redirect, "http://c": healthy}[url]
+	})
+	m.runFor(1500 * time.Millisecond)
+	require.NotNil(t, m.primary)
+	require.Equal(t, "http://c", m.primary.URL)
+}
+
 func TestPingTellsASlowLeaderFromADeadConnection(t *testing.T) {
 	m := connectModel(t, healthy)
 	m.deliver(newHeartbeat(true, 20_000))

@@ -79,6 +79,10 @@ func (p *Planner) ResetBackoffIfStable(uptime time.Duration) {
 
 func (p *Planner) chooseTarget(attempt *Attempt) {
 	attempt.dialTimeout = min(minDialTimeout<<min(max(p.failureCount-1, 0), 8), MaxDialTimeout)
+	// An attempt is only added beside one that is silent or leaving, so the same node would not help.
+	if p.isInUse(p.redirectURL) {
+		p.redirectURL, p.hasRedirectFailed = "", true
+	}
 	attempt.acceptsRedirect = !p.hasRedirectFailed
 	if p.redirectURL != "" {
 		attempt.URL, attempt.isRedirect, p.redirectURL = p.redirectURL, true, ""

@@ -69,6 +69,12 @@ func (s *steering) FindOtherURL(storeID string) string {
 	if len(targets) == 0 {
 		return ""
 	}
+	// A node that is cut off itself finds all its peers silent, and still names one.
+	silentPeers := s.node.health.verdict.Load().SilentPeers
+	isSilent := func(member placement.Node) bool { return slices.Contains(silentPeers, member.ID) }
+	if liveTargets := slices.DeleteFunc(slices.Clone(targets), isSilent); len(liveTargets) > 0 {
+		targets = liveTargets
+	}
 	return targets[rand.IntN(len(targets))].URL
 }
 

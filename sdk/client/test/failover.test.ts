@@ -9,6 +9,13 @@ import { openDevice, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
 
+test("a redirect to the address of an open attempt is declined", () => {
+  const planner = new Planner(["http://a", "http://b", "http://c"]);
+  const hung = planner.begin();
+  planner.redialer.setRedirect(planner.begin(), hung.url);
+  expect(planner.begin()).toMatchObject({ url: "http://a", isRedirect: false, acceptsRedirect: false });
+});
+
 test("the planner makes the decisions of the Go SDK", () => {
   let state = 0;
   const planner = new Planner(["http://c", "http://a", "http://b"], () => {

@@ -71,6 +71,11 @@ export class Redialer {
   ) {}
 
   createAttempt(usedUrls: readonly (string | undefined)[]): Attempt {
+    // An attempt is only added beside one that is silent or leaving, so the same node would not help.
+    if (this.#redirectUrl !== undefined && usedUrls.includes(this.#redirectUrl)) {
+      this.#redirectUrl = undefined;
+      this.#hasRedirectFailed = true;
+    }
     const isRedirect = this.#redirectUrl !== undefined;
     const url = this.#redirectUrl ?? this.#takeUrl([this.#failedUrl, ...usedUrls]);
     const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
