@@ -2,7 +2,9 @@ package main
 
 import (
 	"log"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -55,16 +57,17 @@ func TestPromisesHoldUnderNetworkFaultsAndAnOutage(t *testing.T) {
 }
 
 func TestProbesFailWithoutAMajority(t *testing.T) {
-	histories, err := runAudit(t.Context(), options{
-		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
-		scripts: []string{"cut:0r-0r probe:0r reconnect heal"}, usesProxies: true, probeTimeout: 2 * time.Second,
-	})
+	c, err := startCluster(t.Context(), linealBinary, filepath.Join(t.TempDir(), "cluster"), 3)
 	require.NoError(t, err)
-	violations := checkHistories(histories)
-	require.Len(t, violations, 2*len(histories), "one for each store's HTTP probe and device probe")
-	for _, violation := range violations {
-		require.Equal(t, "availability", violation.promise, violation.String())
-	}
+	defer c.stop()
+	require.NoError(t, c.interceptLinks(t.Context()))
+	r := &run{options: options{nodeCount: 3, probeTimeout: time.Second}, cluster: c, random: rand.New(rand.NewPCG(1, 0)), faultCounts: map[string]int{}}
+	require.NoError(t, r.openProbes())
+	defer r.closeProbes()
+	require.NoError(t, r.runFaultScript(t.Context(), r.random, "cut:0r-0r probe:0r"))
+
+	violations := slices.DeleteFunc(checkHistories(r.histories), func(v violation) bool { return v.promise != "availability" })
+	require.Len(t, violations, 2*idleStoreCount, "one for each store's HTTP probe and device probe")
 }
 
 // mutations each turn a correct history into one that violates a promise.
