@@ -38,3 +38,7 @@ The kill misses its target of 300 ms. One run in store scope, at a load average 
 - **A factor of 4 for a stalled disk.** Disks that are slow in turns then caused 33 handovers in 80 simulated seconds. With 16, 40 seeds had none.
 - **A ratio alone.** With all three links capped at 80 Mbit/s, one node had 2 s against 0.36 s and was evicted, and then the next. Peers above twice the threshold now count as having no capacity. The same run limited all processors, delayed all packets and slowed all disks, with no eviction.
 - **Blaming the upload path for the partition's 3 to 4 s.** The stages showed devices connecting. The likely cause: a device from the old leader has a cursor that no other replica has applied yet, so a node without that store's feed asked the silent node for the block and waited 2 s. Block reads now skip silent neighbors. In a cluster of more than nine nodes, a replica may be no neighbor, and that wait remains.
+
+## Packet loss on separate machines
+
+With 10% of the leader's packets lost, two clusters evicted it only after 9 and 12 s, and key scope had an excess p99 of 0.5 to 0.6 s for three windows. Most losses are repaired by a fast retransmission, so few probes saw a timeout, and both links had to see them at once. The kernel counts the retransmissions of all traffic. With that share as a second measure of a link's delay, two clusters evicted the node within 3 s: one window of 274 ms, and then 34 to 50 ms.

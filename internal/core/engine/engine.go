@@ -53,6 +53,8 @@ type Config struct {
 	MinOutlierDelay time.Duration
 	// CountDevices is optional. It returns the number of connected devices.
 	CountDevices func() int
+	// TakeSegmentCounts is optional; see health.Node.
+	TakeSegmentCounts func(nodeID uint64) (sentCount, retransmittedCount uint32)
 }
 
 // Message is an envelope for another node. It may be lost, delayed, duplicated or reordered.

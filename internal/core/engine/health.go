@@ -75,6 +75,13 @@ func (c collaborator) SendProbe(to, via uint64, probe *peerwire.Probe) {
 
 func (c collaborator) TakeDiskDelay() (time.Duration, bool) { return c.Host.TakeDiskDelay() }
 
+func (c collaborator) TakeSegmentCounts(nodeID uint64) (sentCount, retransmittedCount uint32) {
+	if c.config.TakeSegmentCounts == nil {
+		return 0, 0
+	}
+	return c.config.TakeSegmentCounts(nodeID)
+}
+
 func (c collaborator) CountDevices() int {
 	if c.config.CountDevices == nil {
 		return 0

@@ -34,7 +34,8 @@ type testNode struct {
 
 	sendDelay, diskDelay time.Duration
 	// lossRate is the share of probes that wait for a retransmission timeout.
-	lossRate float64
+	lossRate        float64
+	segmentsPerTick uint32
 	// The node is paused for quotaPause of every 100 ms, and until pauseEndTime.
 	quotaPause, pauseEndTime time.Duration
 	deviceCount              int
@@ -114,6 +115,15 @@ func (n *testNode) SendProbe(to, via uint64, probe *peerwire.Probe) {
 }
 
 func (n *testNode) TakeDiskDelay() (time.Duration, bool) { return n.diskDelay, n.diskDelay > 0 }
+
+func (n *testNode) TakeSegmentCounts(uint64) (sentCount, retransmittedCount uint32) {
+	for range n.segmentsPerTick {
+		if n.cluster.random.Float64() < n.lossRate {
+			retransmittedCount++
+		}
+	}
+	return n.segmentsPerTick, retransmittedCount
+}
 
 func (n *testNode) CountDevices() int { return n.deviceCount }
 

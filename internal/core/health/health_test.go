@@ -22,6 +22,7 @@ func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
 		{"delay", health.Network, 3 * time.Second, func(n *testNode) { n.sendDelay = 150 * ms }},
 		{"long delay", health.Network, 3 * time.Second, func(n *testNode) { n.sendDelay = 400 * ms }},
 		{"loss", health.Network, 30 * time.Second, func(n *testNode) { n.lossRate = 0.2 }},
+		{"loss under load", health.Network, 4 * time.Second, func(n *testNode) { n.lossRate, n.segmentsPerTick = 0.1, 30 }},
 		{"quota", health.Processor, 4 * time.Second, func(n *testNode) { n.quotaPause = 90 * ms }},
 		{"disk", health.Disk, 3 * time.Second, func(n *testNode) { n.diskDelay = 100 * ms }},
 	} {
@@ -46,6 +47,7 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 	// Each function runs on every node, twice a second.
 	for name, disturb := range map[string]func(c *testCluster, n *testNode){
 		"all processors overloaded": func(c *testCluster, n *testNode) { n.quotaPause = time.Duration(40+c.random.IntN(55)) * ms },
+		"all links lossy":           func(_ *testCluster, n *testNode) { n.lossRate, n.segmentsPerTick = 0.05, 30 },
 		"all links congested":       func(c *testCluster, n *testNode) { n.sendDelay = time.Duration(50+c.random.IntN(350)) * ms },
 		"all disks overloaded":      func(c *testCluster, n *testNode) { n.diskDelay = time.Duration(2+c.random.IntN(900)) * ms },
 		"uneven overload": func(_ *testCluster, n *testNode) {

@@ -41,6 +41,7 @@ type link struct {
 	clockOffset          time.Duration
 	hasOffset, isEchoDue bool
 	roundTrips           roundTripMeter
+	losses               lossMeter
 	gauge                gauge
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.

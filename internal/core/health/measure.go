@@ -59,6 +59,24 @@ func (r *roundTripMeter) takeExcess() time.Duration {
 	return r.recent.getPeak() - r.baseline
 }
 
+const (
+	// fullLossDelay converts a share of lost segments into a delay. At a tenth, it gives
+	// TCP's retransmission timeout, which most commits then wait for.
+	fullLossDelay = 2 * time.Second
+	// lossDecay weights the last second or so. priorSegmentCount keeps one loss on an idle link from counting.
+	lossDecay, priorSegmentCount = 0.9, 100
+)
+
+// lossMeter sees packet loss in all traffic. Too few probes meet a retransmission to show it quickly.
+type lossMeter struct{ sentCount, retransmittedCount float64 }
+
+// takeDelay ends a tick with the given counts.
+func (l *lossMeter) takeDelay(sentCount, retransmittedCount uint32) time.Duration {
+	l.sentCount = lossDecay*l.sentCount + float64(sentCount)
+	l.retransmittedCount = lossDecay*l.retransmittedCount + float64(retransmittedCount)
+	return time.Duration(l.retransmittedCount / (l.sentCount + priorSegmentCount) * float64(fullLossDelay))
+}
+
 // gauge is the state of this node's processors, its disk or one of its links.
 type gauge struct {
 	recent peakWindow
@@ -97,8 +115,9 @@ func (m *Monitor) measureDelays() {
 	m.disk.addSample(m.config.Node.TakeDiskDelay())
 	m.gauges[Network] = m.gauges[Network][:0]
 	for _, neighbor := range m.listReachableNeighbors() {
+		lossDelay := neighbor.losses.takeDelay(m.config.Node.TakeSegmentCounts(neighbor.nodeID))
 		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
-			neighbor.gauge.setDelay(min(excess, maxSilenceTimeout), true)
+			neighbor.gauge.setDelay(min(max(excess, lossDelay), maxSilenceTimeout), true)
 			neighbor.gauge.queueDelay = neighbor.roundTrips.recent.getSustained() - neighbor.roundTrips.baseline
 			m.gauges[Network] = append(m.gauges[Network], &neighbor.gauge)
 		}

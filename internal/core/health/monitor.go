@@ -29,6 +29,8 @@ type Node interface {
 	SendProbe(to, via uint64, probe *peerwire.Probe)
 	// TakeDiskDelay returns the duration of the writes since the previous call, if there were any.
 	TakeDiskDelay() (delay time.Duration, isKnown bool)
+	// TakeSegmentCounts returns the TCP segments to a node since the previous call, and the retransmissions among them.
+	TakeSegmentCounts(nodeID uint64) (sentCount, retransmittedCount uint32)
 	CountDevices() int
 }
 

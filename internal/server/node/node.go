@@ -121,7 +121,8 @@ func (n *Node) openEngine(ctx context.Context) error {
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
 		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.ConnectionCount,
-		ObserveCommit: func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
+		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
+		ObserveCommit:     func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)

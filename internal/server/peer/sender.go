@@ -38,6 +38,7 @@ type sender struct {
 	transport *Transport
 	queued    chan struct{}
 	contacted chan struct{}
+	segments  segmentCounter
 
 	mutex     sync.Mutex
 	queue     frameBuffer
@@ -189,6 +190,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	defer idleTicker.Stop()
 	var direct rawsocket.Writer
 	direct.Open(connection)
+	s.segments.setConnection(connection)
 	// The rest of a partly written frame is discarded with the queue, after this.
 	defer s.allowDirectWrites(nil, time.Time{})
 	var pingTime time.Time
