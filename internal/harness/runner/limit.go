@@ -9,6 +9,9 @@ import (
 // the links' limit for no further store. Each takes about 10 ms.
 const limitDeviceCount = 300
 
+// maxModelledConflictShare bounds the conflicts, each of which costs a round trip in the model but not in the queue.
+const maxModelledConflictShare = 0.05
+
 // addLinkLimits requires the measured traffic.
 func (g *generator) addLinkLimits() {
 	deviceCounts := map[string]int{}
@@ -16,7 +19,8 @@ func (g *generator) addLinkLimits() {
 		group := g.report.GetGroup(s.Group.Name)
 		// The model has no bursts, and cannot resolve the latencies of a local network.
 		isModelled := len(s.Group.Bursts) == 0 && group.LatencyMs.Quantile(0.5)-group.ExcessMs.Quantile(0.5) > toMilliseconds(linklimit.TickInterval)
-		if !isModelled || group.DeliveryCount == 0 || deviceCounts[s.Group.Name] >= limitDeviceCount {
+		hasHotKeys := float64(group.DroppedCount+group.RewrittenCount) > maxModelledConflictShare*float64(group.ScheduledCount)
+		if !isModelled || hasHotKeys || group.DeliveryCount == 0 || deviceCounts[s.Group.Name] >= limitDeviceCount {
 			continue
 		}
 		deviceCounts[s.Group.Name] += s.Group.DeviceCount
