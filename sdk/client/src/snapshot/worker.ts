@@ -14,7 +14,7 @@ import { type Manifest, RemoteSnapshots, sumPartSizes } from "./remote.js";
 const DEFAULT_MIN_EVENT_COUNT = 10_000;
 const DEFAULT_CONCURRENCY = 4;
 /** A snapshot is renewed once the log after it has this share of its size. */
-const MAX_LOG_SHARE = 1 / 4;
+const MAX_LOG_SHARE = 1 / 8;
 const MIN_RETRY_DELAY_MS = 1000;
 const MAX_RETRY_DELAY_MS = 300_000;
 
