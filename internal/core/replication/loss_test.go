@@ -189,3 +189,21 @@ func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
 	waitForConvergence(t, c, 0)
 	require.NoError(t, survivor.DB.Verify(t.Context(), 0))
 }
+
+// Node 3 could not notice the loss of a disk whose ID it has not stored.
+func TestClusterIsCreatedOnlyOnceEveryNodeKnowsEveryDisk(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, replicationtest.Options{})
+	delayed, witness := c.GetNode(2), c.GetNode(3)
+	delayed.SyncDelay = 200 * time.Millisecond
+	c.Run(100 * time.Millisecond)
+	witness.Crash(false)
+	delayed.SyncDelay = time.Millisecond
+	c.Run(5 * time.Second)
+	require.Nil(t, c.FindLeader(0))
+
+	witness.Start()
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
+	unmountDisks(c.Nodes[:2]...)
+	requireStopped(t, c, 1, 2)
+}

@@ -47,6 +47,8 @@ type nodeRecord struct {
 // Every data directory has a random ID. Nodes store the first ID that they see of each peer and
 // return it in every envelope. An initial node's directory is original once all other initial
 // nodes, or one that is original itself, have returned its ID. It is not if any node returns another.
+// An undecided node returns no ID until it has stored those of all initial nodes. So once one
+// directory is original, each initial node can notice the loss of any other.
 type diskOrigin struct {
 	host *Host
 	// stored is durable, and next includes the later changes. Only stored has any effect.
@@ -112,7 +114,28 @@ func (o *diskOrigin) getInitialDataState() replicationpb.DataState {
 }
 
 func (o *diskOrigin) fillHeader(to uint64, envelope *replicationpb.Envelope) {
-	envelope.DiskOrigin, envelope.DiskId, envelope.ReceiverDiskId = o.stored.Origin, o.stored.DiskID, o.stored.PeerDiskIDs[to]
+	envelope.DiskOrigin, envelope.DiskId = o.stored.Origin, o.stored.DiskID
+	if o.stored.Origin != originUndecided || o.hasAllInitialDiskIDs() {
+		envelope.ReceiverDiskId = o.stored.PeerDiskIDs[to]
+	}
+}
+
+func (o *diskOrigin) hasAllInitialDiskIDs() bool {
+	return len(o.stored.PeerDiskIDs) >= len(o.initialNodes)-1 && len(o.listNodesWithoutDiskID()) == 0
+}
+
+func (o *diskOrigin) listNodesWithoutDiskID() []uint64 {
+	return slices.DeleteFunc(slices.Clone(o.initialNodes), func(nodeID uint64) bool {
+		return nodeID == o.host.nodeID || o.stored.PeerDiskIDs[nodeID] != 0
+	})
+}
+
+// listAwaitedNodes returns the nodes that delay the decision. One that is unknown also delays the others' confirmations.
+func (o *diskOrigin) listAwaitedNodes() []uint64 {
+	if nodeIDs := o.listNodesWithoutDiskID(); len(nodeIDs) > 0 {
+		return nodeIDs
+	}
+	return slices.Clone(o.unconfirmedNodes)
 }
 
 // checkPeer reports whether envelope may be handled. None may after one from an earlier cluster,

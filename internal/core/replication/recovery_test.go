@@ -135,6 +135,17 @@ func TestDamagedTombstoneDoesNotReviveGroup(t *testing.T) {
 	waitForTargets(t, c, targets)
 }
 
+func TestUnreadableReplicaIDIsReportedOnlyWhileTheNodeHoldsTheGroup(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	n := c.GetNode(1)
+	c.Isolate(n.ID, true, true)
+	require.NoError(t, n.DB.WriteRaft([]storage.RaftUpdate{{Group: 0, Metadata: []byte("not a replica record")}}, true))
+	restartNode(n)
+	require.Equal(t, replication.StateDamaged, getGroupStatus(n, 0).State)
+	n.Host.SetSuccessorLookup(func(uint64) []uint64 { return []uint64{2, 3, 4} })
+	require.Empty(t, n.Host.Status().Groups)
+}
+
 // damageValue flips a bit in the value at keyIndex, and returns its key and the number of keys.
 func damageValue(t *testing.T, engine *kv.Memory, keyIndex int) (damagedKey []byte, keyCount int) {
 	var batch kv.Batch

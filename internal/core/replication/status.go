@@ -140,7 +140,8 @@ func (h *Host) Status() Status {
 		status.Groups = append(status.Groups, r.describe())
 	}
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
-		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil {
+		// No leader repairs a replica with an unreadable ID once its group has left this node.
+		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil && (h.findSuccessors == nil || h.findSuccessors(group) == nil) {
 			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, HasLostData: true, Damage: damage.Error()})
 		}
 	}
@@ -165,7 +166,7 @@ func (r *replica) describe() GroupStatus {
 	case r.recovery.isComparing && status.LostNodes == nil:
 		status.State, status.AwaitedNodes = StateComparing, r.recovery.listAwaitedNodes()
 		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
-			status.AwaitedNodes = slices.Clone(r.host.origin.unconfirmedNodes)
+			status.AwaitedNodes = r.host.origin.listAwaitedNodes()
 		}
 		status.WaitSeconds = (r.host.now - r.recovery.startTime).Seconds()
 	case status.Damage != "":
