@@ -110,7 +110,8 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 	m.scratch.rewind()
 	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
 	for _, entry := range queue {
-		if len(r.remaining) == 0 && !isComplete {
+		// After a failure, the later entries of the last group still need their check.
+		if len(r.remaining) == 0 && len(r.failures) == 0 && !isComplete {
 			break
 		}
 		if m.scratch.skipStep(entry.Record, false) {

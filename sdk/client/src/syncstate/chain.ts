@@ -356,7 +356,8 @@ export class Chain {
     };
     scratch.rewind();
     for (const { record } of entries) {
-      if (appliedCount === sentEvents.length && !isComplete) break;
+      // After a failure, the later entries of the last group still need their check.
+      if (appliedCount === sentEvents.length && failures.length === 0 && !isComplete) break;
       if (scratch.skipStep(record, false)) continue;
       const own = list.findUnresolved(record.id, record.clientId);
       if (!own) {
