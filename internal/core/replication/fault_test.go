@@ -74,8 +74,8 @@ func waitForTargets(t testing.TB, c *replicationtest.Cluster, targets [][]uint64
 			return err
 		}
 		for group, target := range targets {
-			if status := getGroupStatus(c.FindLeader(uint64(group)), uint64(group)); !slices.Equal(status.Voters, target) {
-				return fmt.Errorf("group is %+v, expected voters %v", status, target)
+			if status := getGroupStatus(c.FindLeader(uint64(group)), uint64(group)); !slices.Equal(status.Voters, target) || len(status.Learners) > 0 {
+				return fmt.Errorf("group is %+v, expected voters %v and no learner", status, target)
 			}
 		}
 		return nil

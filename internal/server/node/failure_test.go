@@ -98,6 +98,7 @@ func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 	status := c.Node(2).DescribeCluster(t.Context())
 	require.Len(t, status.UnavailablePartitions, status.PartitionCount)
 	require.Contains(t, strings.Join(status.Problems, "\n"), "lineal admin assert-disk-current")
+	require.Contains(t, strings.Join(status.Problems, "\n"), "Node 2 has restarted")
 
 	code, body := sendRequest(t, http.MethodPost, c.URL(2)+"/v1/admin/nodes/2/assert-disk-current", "")
 	require.Equal(t, http.StatusOK, code, body)
