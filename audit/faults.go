@@ -68,6 +68,8 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 	switch action {
 	case "sleep":
 		sleep(ctx, 200*time.Millisecond+drawDuration(random, 1500*time.Millisecond))
+	case "expire":
+		sleep(ctx, exclusionDelay)
 	case "heal":
 		return waitUntil(ctx, func() error { return c.checkHealth(ctx) })
 	case "recover":

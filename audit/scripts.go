@@ -9,7 +9,8 @@ import (
 
 // A script is a sequence of "action:nodes". Digits index a fresh permutation of
 // the nodes, and "r" is all nodes but node 0. "probe" requires that writes
-// succeed through the given nodes while the faults last.
+// succeed through the given nodes while the faults last. "expire" sleeps for the
+// silence after which a node is excluded.
 
 // In nodeScripts, only node 0 ever loses data, and "heal" waits until it has
 // caught up, as the fault model requires.
@@ -69,7 +70,7 @@ var networkScripts = []string{
 	"cut:0-r sleep sleep sleep sleep reconnect cut:1-0r sleep sleep sleep reconnect sleep cut:2-0r sleep sleep reset heal",
 	"cut:0r-0r sleep sleep reconnect heal",
 	// A rolled-back node reaches only the node that lacks the newest events.
-	"copy:0 cut:1-0r sleep sleep sleep sleep sleep kill:0 rollback:0 reset cut:2-0r start:0 sleep sleep sleep reconnect heal",
+	"copy:0 cut:1-0r sleep sleep sleep sleep sleep kill:0 rollback:0 reset cut:2-0r start:0 expire sleep sleep sleep reconnect heal",
 }
 
 // outageScripts restart the other nodes one at a time while node 0 stays down.
@@ -82,7 +83,9 @@ var outageScripts = []string{
 	"cut:0-rc exclude:r copy:1 probe:r kill:1 rollback:1 start:1 probe:r recover:r terminate:2 start:2 probe:r reconnect heal",
 	"pause:0 exclude:r kill:12 start:12 probe:r resume:0 heal",
 	// Nodes 0 and 1 were a majority before the exclusion, and neither disk knows of it.
-	"copy:1 kill:0 exclude:r probe:r kill:12 rollback:1 start:01 sleep sleep sleep start:2 heal",
+	"copy:1 kill:0 exclude:r probe:r kill:12 rollback:1 start:01 expire sleep sleep sleep start:2 heal",
+	// Node 2 fails before node 0 is excluded, and alone has the newest events.
+	"kill:0 copy:1 sleep kill:12 rollback:1 start:01 expire sleep sleep sleep start:2 heal",
 	"kill:0 exclude:r kill:1 start:1 probe:r recover:r wipe:0 start:0 sleep kill:2 start:2 heal",
 }
 
