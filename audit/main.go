@@ -35,6 +35,7 @@ func main() {
 	flag.StringVar(&options.oldAuditBinary, "old-audit", "", "path of this command built from an older checkout, to add devices of that SDK")
 	flag.BoolVar(&options.keepsDirectory, "keep", false, "keep the logs and the records of a run without violations")
 	faultClass := flag.String("faults", "all", "nodes, network, outage or all")
+	script := flag.String("script", "", "one fault script to repeat instead, in the syntax of scripts.go")
 	rollsBackAllDisks := flag.Bool("roll-back-all-disks", false, "leave the fault model and lose acknowledged events, to show that the audit fails")
 	flag.Parse()
 
@@ -42,7 +43,10 @@ func main() {
 	options.usesProxies = *faultClass != "nodes"
 	if options.scripts, err = selectScripts(*faultClass, options.nodeCount); err == nil {
 		if *rollsBackAllDisks {
-			options.scripts = []string{lossyFaultScript}
+			*script = lossyFaultScript
+		}
+		if *script != "" {
+			options.scripts = []string{*script}
 		}
 		err = runCommand(options)
 	}
