@@ -44,3 +44,43 @@ The checkpoint ended 2 to 5 s after the device was live, and the page's longest 
 Downloaded parts are stored as they arrive, in a log of their own that other tabs never read. They are deleted before the checkpoint, which needs their quota, so a crash in between repeats the download. At first a failure to read or write that log was ignored, since the server has its content. The test that fails each transaction in turn caught that this hid a disk error. Now only a full quota is tolerated.
 
 The bundle grew to 61 KB gzipped, and its test's limit from 60 to 64 KB.
+
+## The Go device and worker
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| When to search | Beside the catch-up, from a backlog of 10,000 events | Before connecting: every app without snapshots would wait for it |
+| The connection during a download | Closed, so the parts have the whole link | Kept without delivery, so that events with keys could be pushed. It needs a new protocol message. |
+| Resuming | The stored manifest competes with the latest by cost | Always the latest: 40 s of a depot change every part (42.64 of 42.65 MB) |
+| `OnConfirmed` | A stored cursor of its own | No snapshots for apps with that callback |
+| The worker's state | None: it loads its previous snapshot | A cache of views, which would save one download for each refresh |
+
+Two loops were found by reasoning. A link slower than the log would take one snapshot after another and never push, so a minute of connection follows each. A download longer than the parts' retention would restart for ever, so two failures lead to an hour of the log.
+
+## Measurements
+
+Each row is one run of `run --snapshots` with the workload's seed, and passed the checker. The machine was shared, with a load average of 40 to 130 on 32 cores. A star marks a run in which the harness reported its generator as a bottleneck.
+
+The first version refreshed at a quarter of the snapshot's size, used gzip's default level, found outcomes after the download, and took any snapshot that was smaller than the backlog.
+
+| Workload | Version | View, MB | Link limit, s | Catch-up p50, s | p99, s |
+|---|---|---|---|---|---|
+| `first_sync.json`, keys | First | 42 to 45 | 17 to 18 | 22.9 | 25.9 |
+| The same, whole store | First | 42 to 45 | 17 to 18 | 23.4 | 33.8 |
+| The same * | Final | 41 to 43 | 16 to 17 | 24.4 | 50.3 |
+| 50 million events, one node, 100 s, keys * | First | 65 | 26 | 37.8 | 41.3 |
+| 10 new devices on poor links (3 Mbit/s), keys * | First | 41 | 108 | 223 | 346 |
+
+- In store scope, the slowest device had been offline for 400 s, and pushed that period's events only at the head. In the second such run, the generator lagged by over 2 s in that window, so it says nothing about the final version.
+- The view of the longer log is larger, because more jobs have a signature. The time follows the view's size.
+- gzip's best level shrank the same view from 42.3 to 40.8 MB. Refreshing at an eighth, and finding outcomes during the download, were not measured alone.
+
+One regional store of `storm.json` in key scope has a view of 5.2 MB, and 250 backlogs of up to 100,000 events:
+
+| Rule | Snapshots installed | Catch-up p50, s | p99, s | Generator's lag p99, s |
+|---|---|---|---|---|
+| No worker * | 0 | 10.3 | 23.9 | 0.1 |
+| Smaller than the backlog * | 188 | 26.1 | 36.8 | 1.3 |
+| Less than half of it (final) * | 94 | 23.6 | 32.8 | 0.8 |
+
+The guess that snapshots would help this storm was wrong. They save few bytes there, and pause pushes. The generator held every installed view (5 to 10 GB against 1.2), so its share of the loss is unknown. A run on a quiet machine must decide whether the factor should be higher still.
