@@ -25,7 +25,7 @@ const (
 	goWorkerVersion, typeScriptWorkerVersion = 2, 3
 )
 
-// writeSnapshotLog returns the payload of each key, and the head of a log that has each four times.
+// writeSnapshotLog returns the payload of each key, and the head of a log that has each 12 times.
 func writeSnapshotLog(t *testing.T, server client.Server) (map[string][]byte, client.Cursor) {
 	// UTF-16 orders these differently from UTF-8.
 	prefixes := []string{"a", "é", "\ufeff", "\uff21", "\ufffd", "\U0001f600"}
@@ -37,7 +37,7 @@ func writeSnapshotLog(t *testing.T, server client.Server) (map[string][]byte, cl
 	}
 	writer, err := client.Open(client.Options{StoreID: snapshotStoreID, Server: server, Storage: client.InMemory()})
 	require.NoError(t, err)
-	for range 4 {
+	for range 12 {
 		_, err = writer.CommitAll(events)
 		require.NoError(t, err)
 	}
