@@ -28,6 +28,9 @@ type pendingEvent struct {
 
 // pendingList holds the pending events in commit order.
 type pendingList struct {
+	// hasHadGroup is false until an event gets a successor, which saves a lookup for each confirmed event.
+	hasHadGroup bool
+
 	events        []*pendingEvent
 	byID          map[string]*pendingEvent
 	nextPosition  int
@@ -47,6 +50,7 @@ func (m *Machine) addPending(pending Pending) {
 	list.nextPosition++
 	if count := len(list.events); count > 0 && pending.GroupID != "" {
 		list.events[count-1].hasSuccessor = list.events[count-1].metadata.GroupID == pending.GroupID
+		list.hasHadGroup = list.hasHadGroup || list.events[count-1].hasSuccessor
 	}
 	list.events = append(list.events, added)
 	list.byID[added.original.ID] = added

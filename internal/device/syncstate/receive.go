@@ -136,6 +136,9 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	for index := firstIndex; index < len(records); index++ {
 		record := &records[index]
 		m.scratch.confirm(record)
+		if m.recovery == nil && !m.IsOwnClient(record.ClientID) {
+			continue
+		}
 		m.observeConfirmed(record)
 		if own := m.findUnresolved(record.ClientID, record.ID); own != nil {
 			m.resolveConfirmed(own, &record.Event)
@@ -156,7 +159,7 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 			m.confirmed.rollBack(endWrite)
 			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}
 		}
-		if !m.hasSuccessor(event) {
+		if !m.pending.hasHadGroup || !m.hasSuccessor(event) {
 			appliedCount, endWrite = index+1, m.confirmed.getNextWrite()
 		}
 	}

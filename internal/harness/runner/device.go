@@ -261,6 +261,8 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, events
 	if offset := max(records[0].Seq, firstSeq) - firstSeq; offset < uint64(len(events)) {
 		d.updateLag(events[offset].confirmedTime, entryTime, now)
 	}
+	// The events of one frame share their confirmedTime, and so the receiver's stages.
+	stages, stagesTime := report.StageTimes{}, link.Forever
 	for index := range records {
 		// The offset of a preloaded event wraps around.
 		offset := records[index].Seq - firstSeq
@@ -270,7 +272,9 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, events
 		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
 			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
 			if event.stages != nil && pairs[event.network].isReported {
-				stages := d.splitReceiverTime(event.confirmedTime, entryTime, now)
+				if event.confirmedTime != stagesTime {
+					stages, stagesTime = d.splitReceiverTime(event.confirmedTime, entryTime, now), event.confirmedTime
+				}
 				shard.Slowest.Add(toMilliseconds(now-event.scheduledTime), event.stages, &stages)
 			}
 		}
