@@ -63,8 +63,13 @@ function hashView(store: Store<Events, Values>): number {
   );
 }
 
-export function getQuantile(samples: number[], share: number): number | undefined {
+function getQuantile(samples: number[], share: number): number | undefined {
   return samples.toSorted((first, second) => first - second)[Math.floor(share * (samples.length - 1))];
+}
+
+export function formatQuantiles(samples: number[]): string {
+  const format = (share: number) => getQuantile(samples, share)?.toFixed(1);
+  return `p50=${format(0.5)} p90=${format(0.9)} p99=${format(0.99)} max=${format(1)} count=${samples.length}`;
 }
 
 /** Estimates from one page the time that JSON.parse alone needs for eventCount payloads. */

@@ -11,7 +11,7 @@ import { createTemporaryDirectory, REPOSITORY_DIRECTORY } from "../test/support/
 import {
   type DeviceOptions,
   type Events,
-  getQuantile,
+  formatQuantiles,
   measureCatchUp,
   measureCommits,
   REDUCERS,
@@ -19,6 +19,7 @@ import {
 } from "./device.js";
 import { SlowLink } from "./link.js";
 import { runJob } from "./plain-chromium.js";
+import { measurePoorLink, WRITER_PAGE_PATH } from "./poor-link.js";
 
 const PAGE_PATH = join(REPOSITORY_DIRECTORY, "sdk/client/bench/page.ts");
 
@@ -37,6 +38,7 @@ const { values: flags, positionals } = parseArgs({
     seconds: { type: "string", default: "20" },
     "commit-rate": { type: "string", default: "0" },
     "conflict-scope": { type: "string", default: "store" },
+    page: { type: "string", default: WRITER_PAGE_PATH },
   },
 });
 const device = { urls: flags.urls.split(","), storeId: flags.store, reducer: flags.reducer } as DeviceOptions;
@@ -64,7 +66,7 @@ async function runCatchUp() {
     : runJob(PAGE_PATH, directory, { name: "measureCatchUp", options }));
   const { messages } = await reader.readPage({ before: HEAD, limit: 1 });
   if (cursor !== messages[0]?.cursor) throw new Error(`the stored cursor ${cursor} is not the server's head`);
-  return { ...result, downloadedSize: link?.downstreamSize };
+  return { ...result, downloadedSize: link?.downstream.totalSize };
 }
 
 /** Runs a worker until it has published a snapshot, from which a later catch-up starts. */
@@ -91,11 +93,6 @@ async function runCommits() {
   input.destroy();
   if (flags.sqlite) return measureCommits(options, (name) => sqliteFileStorage(join(directory, `${name}.db`)));
   return runJob(PAGE_PATH, directory, { name: "measureCommits", options });
-}
-
-function summarize(samples: number[]) {
-  const format = (share: number) => getQuantile(samples, share)?.toFixed(1);
-  return `p50=${format(0.5)} p99=${format(0.99)} max=${format(1)} count=${samples.length}`;
 }
 
 /** The lag is relative to an event stream of this process, which has no reducer and no storage. */
@@ -133,8 +130,8 @@ async function runLive(page: Page) {
   return {
     ...result,
     eventsPerSecond: Math.round(((deliveries.at(-1)?.[0] ?? 0) - (deliveries[0]?.[0] ?? 0)) / Number(flags.seconds)),
-    lagMs: summarize(deliveries.map(([seq, time]) => time - (referenceTimes.get(seq) ?? time))),
-    commitToConfirmedMs: summarize(commitMs),
+    lagMs: formatQuantiles(deliveries.map(([seq, time]) => time - (referenceTimes.get(seq) ?? time))),
+    commitToConfirmedMs: formatQuantiles(commitMs),
     mainThreadCores: (getIncrease("ThreadTime") / getIncrease("Timestamp")).toFixed(2),
     rendererCores: (getIncrease("ProcessTime") / getIncrease("Timestamp")).toFixed(2),
   };
@@ -146,8 +143,9 @@ try {
     snapshot: runPublication,
     commit: runCommits,
     live: () => runInChromium(runLive),
+    "poor-link": () => measurePoorLink(device, flags.page, directory),
   }[positionals[0] ?? ""];
-  if (!run) throw new Error("the first argument must be catch-up, snapshot, commit or live");
+  if (!run) throw new Error("the first argument must be catch-up, snapshot, commit, live or poor-link");
   console.log(JSON.stringify(await run()));
 } finally {
   rmSync(directory, { recursive: true, force: true });

@@ -2,6 +2,7 @@
 // inspector, which copies every WebSocket message as base64 on the page's main thread.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import type { RequestListener } from "node:http";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getBrowserPath, servePage } from "../test/support/browser.js";
@@ -11,15 +12,25 @@ const FLAGS = ["--headless", "--no-sandbox", "--no-first-run", "--disable-gpu", 
 /** Chromium is still busy with its own start when the page loads. */
 const STARTUP_DELAY_MS = 2000;
 
-/** The page gets job from /job, and posts its result there. */
-export async function runJob<Name extends Job["name"]>(
+export function runJob<Name extends Job["name"]>(
   pagePath: string,
   profileDirectory: string,
   job: Job & { name: Name },
 ): Promise<JobResult<Name>> {
+  return runPage(pagePath, profileDirectory, job);
+}
+
+/** The page gets job from /job, and posts its result there. */
+export async function runPage<Result>(
+  pagePath: string,
+  profileDirectory: string,
+  job: { name: string; options: object },
+  routes: Record<string, RequestListener> = {},
+): Promise<Result> {
   let reportAnswer = (_: string) => {};
   const answer = new Promise<string>((resolve) => (reportAnswer = resolve));
   const site = await servePage(pagePath, {
+    ...routes,
     "/job": async (request, response) => {
       if (request.method === "POST") reportAnswer(await text(request));
       else await sleep(STARTUP_DELAY_MS);
