@@ -19,12 +19,14 @@ type scheduler struct {
 	links  *linkMonitor
 	chains *chainTable
 
-	searchTime time.Time // of the last search for blocking chains
+	searchTime  time.Time // of the last search for blocking chains
+	backlogTime time.Time // see recordBacklog
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
 func (s *scheduler) admitWaitingChains(now time.Time) {
+	s.recordBacklog(now)
 	var admitted []*chain
 	wasQueueEmpty := len(s.queue.items) == 0
 	for index, c := range s.queue.waiting {

@@ -21,6 +21,10 @@ const (
 	maxWaitFactor = 4
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
+	// A store has a backlog while its window is full and backlogFactor times WindowSize is unproposed.
+	backlogFactor = 1.5
+	// maxBacklogWait bounds the wait of an event for the end of a backlog, which may be permanent.
+	maxBacklogWait = 4 * time.Second
 )
 
 // estimateDelay returns the present time for c to answer an offer. An unanswered offer
@@ -60,12 +64,24 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	return max(threshold, scaleDuration(unit, math.Sqrt(float64(wait)/float64(config.SlowWait))))
 }
 
+// recordBacklog keeps slow chains out for the next threshold. A store commits at most one
+// window per round, so with their round trips it would hardly exceed the rate of new events.
+func (s *scheduler) recordBacklog(now time.Time) {
+	if s.queue.size >= s.config.WindowSize && float64(s.chains.unproposedSize) >= backlogFactor*float64(s.config.WindowSize) {
+		s.backlogTime = now
+	}
+}
+
 // isWithinDelayLimit reports whether the store may wait for c now.
 func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	threshold := s.links.getSlowThreshold(now)
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
-	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= c.getDelayLimit(now, threshold, s.config)
+	limit := c.getDelayLimit(now, threshold, s.config)
+	if now.Sub(s.backlogTime) < threshold && now.Sub(c.items[c.queuedCount].pushTime) < maxBacklogWait {
+		limit = threshold
+	}
+	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit
 }
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.

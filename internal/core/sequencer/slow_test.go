@@ -3,41 +3,67 @@ package sequencer
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 )
 
 // The faulty device answers every probe at once, and no offer that others wait for.
 func TestFaultyDeviceGetsBoundedShare(t *testing.T) {
 	s := newTestStore()
-	runLine := func(format string, arguments ...any) {
-		name, parsed, err := datadriven.ParseLine(fmt.Sprintf(format, arguments...))
-		require.NoError(t, err)
-		s.runCommand(t, &datadriven.TestData{Cmd: name, CmdArgs: parsed})
-	}
-	runLine("add-fast-links")
+	s.runLine(t, "add-fast-links")
 	for _, name := range []string{"first", "faulty", "a", "b"} {
-		runLine("push client=%s events=(%[1]s)", name)
+		s.runLine(t, fmt.Sprintf("push client=%s events=(%[1]s)", name))
 	}
 	const stepCount = 30_000
 	faulty, blockedCount := s.sequencer.chains.byOrigin[s.getOrigin("faulty")], 0
 	for step := range stepCount {
-		runLine("sleep ms=20")
+		s.runLine(t, "sleep ms=20")
 		name := []string{"a", "b"}[step%2]
 		fast := s.sequencer.chains.byOrigin[s.getOrigin(name)]
 		if len(fast.offers) > 0 {
-			runLine("replay client=%s", name)
+			s.runLine(t, fmt.Sprintf("replay client=%s", name))
 		}
 		if len(fast.items) == 0 {
-			runLine("push client=%s events=(e%d) index=%d", name, step, fast.getNextIndex())
+			s.runLine(t, fmt.Sprintf("push client=%s events=(e%d) index=%d", name, step, fast.getNextIndex()))
 		}
 		if faulty.queuedCount > 0 {
 			blockedCount++
 		} else if len(faulty.offers) > 0 {
-			runLine("replay client=faulty")
+			s.runLine(t, "replay client=faulty")
 		}
 	}
 	require.Greater(t, faulty.link.missCount, 10, "the device must keep getting positions")
 	require.Less(t, blockedCount, stepCount/4)
+}
+
+func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
+	for _, backlogDuration := range []time.Duration{2 * time.Second, time.Hour} {
+		s := newTestStore()
+		s.runLine(t, "configure window-size=1")
+		s.runLine(t, "add-fast-links")
+		for _, name := range []string{"first", "a", "b"} {
+			s.runLine(t, fmt.Sprintf("push client=%s events=(%[1]s)", name))
+		}
+		// A window of two events, one for each fast writer, is never empty.
+		s.sequencer.config.WindowSize, s.sequencer.config.ChainWindowSize = 2*s.sequencer.queue.size, 1
+		s.runLine(t, "push client=slow rtt=160 events=(slow)")
+		slow, start := s.sequencer.chains.byOrigin[s.getOrigin("slow")], s.now
+		for step := 1; slow.queuedCount == 0 && s.now.Sub(start) < time.Minute; step++ {
+			s.runLine(t, "sleep ms=20")
+			name := []string{"b", "a"}[step%2]
+			fast := s.sequencer.chains.byOrigin[s.getOrigin(name)]
+			for len(fast.items) < 4 && s.now.Sub(start) < backlogDuration {
+				s.runLine(t, fmt.Sprintf("push client=%s events=(e%d) index=%[2]d", name, fast.getNextIndex()))
+			}
+			if len(fast.offers) > 0 {
+				s.runLine(t, fmt.Sprintf("replay client=%s", name))
+			}
+			if step%8 == 0 {
+				s.runLine(t, "replay client=slow")
+			}
+		}
+		expected := start.Add(min(backlogDuration, maxBacklogWait))
+		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "backlog of %v", backlogDuration)
+	}
 }
