@@ -17,6 +17,7 @@ const (
 // client ID, so that reconnecting does not clear a penalty.
 type link struct {
 	clientID   string
+	origin     Origin        // of the client's latest chain
 	nodeID     uint64        // of the client's latest connection
 	roundTrip  time.Duration // smoothed
 	isMeasured bool
@@ -38,6 +39,15 @@ func (l *link) setNode(nodeID uint64) {
 	if l.nodeID != nodeID {
 		l.nodeID, l.isMeasured, l.sample, l.sampleTime = nodeID, false, 0, time.Time{}
 	}
+}
+
+// transferLink leaves the chain of the previous connection a copy of l. That may be a slow
+// clone, whose timeout would never grow beside the answers and commits of a fast one.
+func (t *chainTable) transferLink(l *link, to Origin) {
+	if previous := t.byOrigin[l.origin]; l.origin != to && previous != nil && previous.link == l {
+		previous.link = new(*l)
+	}
+	l.origin = to
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {

@@ -75,6 +75,9 @@ func (s *Sequencer) Receive(now time.Time, from Origin, clientID string, roundTr
 
 func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
 	link := s.links.byClient.getLink(now, clientID)
+	if push, c := message.GetPush(), s.chains.byOrigin[from]; push != nil && (c == nil || c.number != push.GetChain()) {
+		s.chains.transferLink(link, from)
+	}
 	// A late message of an earlier connection must not move the link back.
 	if message.GetPush() != nil && s.chains.byOrigin[from] == nil {
 		link.setNode(from.NodeID)
