@@ -96,7 +96,3 @@ A rolling upgrade from 4a471a4 under the same load, with an old and a new node e
 20,039 events, and its longest wait was 0.5 s. Two new nodes excluded and readmitted an old one.
 
 The simulator's restart phase fails at seed 7 if learners are still awaited.
-
-## Open
-In 1 of 6,000 seeds that all had moves, the simulator wiped two of four voters within 0.3 s, and the partition rightly stopped.
-Its guard misses a voter that a cancelled move has left outside the map, while the group has no leader.

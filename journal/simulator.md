@@ -45,6 +45,11 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 12 | Availability | Seed 1127469 | A voter's own acknowledgement committed its demotion, so only one of the two remaining voters had the entry. That disk rolled back, and neither could be elected. | [Joint consensus](membership-changes.md). The first fix ignored that acknowledgement, which missed a demoted voter that becomes the leader. |
 | 13 | P7 | Seed 8030131 | An HTTP writer abandoned a request without the node noticing, so it missed that turn. The penalty outlasted its next request too, and from then on every turn went to an abandoned request. | A retry replaces its waiting request. |
 | 14 | Repair | Seed 8011425 | A cancelled move had already taken a node out of a group. The node was removed, and the next move kept it in its target, so the leader waited for ever for that learner. The partition worked but never moved again. | A move that keeps a lost node is cancelled, and that node is replaced first. |
+| 15 | Availability | 1 seed | A departing leader had promoted its successor, and handed over to a node that had just failed. Only a message retried that, so an idle group kept four voters for 20 s and could not exclude the node. | A timer retries it, and a transferee without contact causes no backoff. |
+| 16 | P7 | 2 of 36,000 | A leader that was short of memory refused a push before the sequencer saw its token. Each turn counted as missed, and the penalties of 4, 8, 16 and 32 s added up. | A small push with a turn needs no free memory, and a refused one releases its turn. |
+| 17 | **P5** | 1 of 120,000 | A node lost power 9 ms into the creation of the cluster. It had confirmed one peer's disk, and that peer confirmed the other. Both then started on empty disks. It noticed only one loss, and the partition **served an empty history**. | A new node confirms no disk before it has stored the IDs of all. |
+| 18 | Status | 1 of 120,000 | An old disk held a replica with an unreadable ID, of a group that had moved away. No leader addressed it, so it was reported as damaged for ever. | It is reported only while the map assigns it. Its data stays on the disk. |
+| 19 | P7 | 2 of 120,000 | Bug 1 again, in the new queue policy: clones shared one round trip and one count of timeouts. A slow one's timeout never grew, or both waited 32 s for their common timeouts. | A chain keeps its own copy once another connection starts a chain. |
 
 Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
 events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads). After its fix, 57,777 new
@@ -66,6 +71,18 @@ After their fixes, the 100,000 from 9,000,000 passed (8.2 million events, 312 ho
 After two more fixes from a review, 1 of the 100,000 seeds from 10,000,000 failed. It was the false alarm about damage under an
 unsynced write.
 
+Bugs 15 to 19 followed the exclusion of silent voters, the detection of lost disks and the new queue policy. Each has a directed test.
+
+## Open
+Both exceed the 60 s for an outcome by a sum of bounded waits. Each occurred once.
+
+- **A slow device beside a full store** (seed 30041326 at 99ba450). The store's share of memory was 8 KB. The device spent 14 s on
+  handshake timeouts and was refused for 33 s, for most of which another slow device's events held the memory. I tried to admit
+  refused devices in order, by keeping their sizes free. That did not change the seed's result. Of 5,000 seeds with that
+  memory size, 8 had a wait above 25 s without it and 9 with it, so it was dropped.
+- **One of two replicas is destroyed.** A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
+  and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
+
 ## False alarms
 These failures were the simulator's mistakes.
 
@@ -74,6 +91,9 @@ These failures were the simulator's mistakes.
   60 s for each outcome, which is stricter for a real stall and still catches the planted starvation.
 - **Two losses at once.** Damage to the format record shows only at the next start, and the removal of a
   node that is merely down loses its replicas. Both now count as the one permitted loss.
+- **A voter outside the map.** A cancelled move left four voters, and without a leader the guard against two losses knew only the
+  map's three. It now also counts the newest committed membership. A separate review found no check weakened.
+- **A timeout on a dropped link.** The simulated device panicked if both happened in one step.
 - **Too few nodes.** After a drain and a destroyed node, groups cannot return to three replicas.
 - **Unknown addresses.** A wiped node could not answer peers that had joined later. The real handshake carries
   the address, and now the simulated one does.
