@@ -14,7 +14,7 @@ type outbox struct {
 	messages []Message
 	spare    []Message
 	local    []*peerwire.Envelope
-	// open holds the last undelivered envelope for each node's live lane.
+	// open holds the last undelivered envelope for each node's live connection.
 	open map[uint64]*peerwire.Envelope
 }
 

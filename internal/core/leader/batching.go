@@ -9,11 +9,11 @@ import (
 const (
 	// maxBatchSize is the size of the pushes from which a batch gains too little by waiting.
 	maxBatchSize = 16 << 10
-	// With minSpacedBatchCount open batches, a batch's delay spans turnsPerBatch turns of the node.
+	// With minSpacedBatchCount open batches, a batch's delay spans iterationsPerBatch iterations of the node.
 	minSpacedBatchCount = 32
-	turnsPerBatch       = 15
-	// turnsPerRound is the mean wait of a round of Raft in turn intervals, with some slack.
-	turnsPerRound = 3
+	iterationsPerBatch  = 15
+	// iterationsPerRound is the mean wait of a round of Raft in iteration intervals, with some slack.
+	iterationsPerRound = 3
 )
 
 // pushBatch holds the pushes to a partition that no sequencer has seen. With many small
@@ -75,12 +75,12 @@ func (l *Leader) releaseDueBatches(now time.Time) {
 	}
 }
 
-// GetTurnInterval returns the time that the node should leave between two flushes. It is 0
+// GetIterationInterval returns the time that the node should leave between two flushes. It is 0
 // unless the node is congested by many small stores, which then share its syncs, its
 // messages and its wake-ups.
-func (l *Leader) GetTurnInterval() time.Duration {
+func (l *Leader) GetIterationInterval() time.Duration {
 	if len(l.batches) < minSpacedBatchCount {
 		return 0
 	}
-	return l.load.getLoad(l.load.sampleTime).batchDelay / turnsPerBatch
+	return l.load.getLoad(l.load.sampleTime).batchDelay / iterationsPerBatch
 }

@@ -94,7 +94,7 @@ func TestBatchIsReleasedWhenFull(t *testing.T) {
 		f.pushEvent(0, 1)
 	}
 	require.Empty(t, f.commitSizes)
-	require.Zero(t, f.GetTurnInterval(), "one store is not the cause")
+	require.Zero(t, f.GetIterationInterval(), "one store is not the cause")
 	f.pushEvent(0, 1)
 	require.Equal(t, []int{targetBatchCount}, f.commitSizes)
 
@@ -131,13 +131,13 @@ func TestBatchIsReleasedWhenDue(t *testing.T) {
 	for id := range uint64(minSpacedBatchCount) {
 		f.pushEvent(id, 1)
 	}
-	require.Positive(t, f.GetTurnInterval())
+	require.Positive(t, f.GetIterationInterval())
 	require.Equal(t, f.now.Add(maxBatchDelay), f.Deadline())
 	f.Flush(f.Deadline().Add(-1))
 	require.Empty(t, f.commitSizes)
 	f.Flush(f.Deadline())
 	require.Len(t, f.commitSizes, minSpacedBatchCount)
-	require.Zero(t, f.GetTurnInterval())
+	require.Zero(t, f.GetIterationInterval())
 }
 
 func TestHeldPushDoesNotOutliveItsSender(t *testing.T) {
@@ -157,13 +157,13 @@ func TestHeldPushDoesNotOutliveItsSender(t *testing.T) {
 	}
 }
 
-func TestTurnIntervalDoesNotSustainCongestion(t *testing.T) {
+func TestIterationIntervalDoesNotSustainCongestion(t *testing.T) {
 	now := time.Unix(1, 0)
 	meter := loadMeter{sampleTime: now, baseline: time.Millisecond, delay: maxDelaySample}
 	for range 5000 {
 		now = now.Add(time.Millisecond)
-		interval := meter.getLoad(now).batchDelay / turnsPerBatch
-		meter.recordEntry(now, time.Millisecond+5*interval/2, turnsPerRound*interval)
+		interval := meter.getLoad(now).batchDelay / iterationsPerBatch
+		meter.recordEntry(now, time.Millisecond+5*interval/2, iterationsPerRound*interval)
 	}
 	require.Zero(t, meter.getLoad(now).batchDelay)
 }

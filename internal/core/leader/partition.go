@@ -239,7 +239,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		l.load.recordEntry(now, now.Sub(oldest.proposalTime), turnsPerRound*l.GetTurnInterval())
+		l.load.recordEntry(now, now.Sub(oldest.proposalTime), iterationsPerRound*l.GetIterationInterval())
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

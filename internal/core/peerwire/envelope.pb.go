@@ -35,7 +35,7 @@ type Envelope struct {
 	// Asks a replica of these partitions for their leaders.
 	LocatedPartitions []uint64    `protobuf:"varint,4,rep,packed,name=located_partitions,json=locatedPartitions,proto3" json:"located_partitions,omitempty"`
 	Locations         []*Location `protobuf:"bytes,5,rep,name=locations,proto3" json:"locations,omitempty"`
-	// Calls and replies use the bulk lane and bypass the node loop.
+	// Calls and replies use the bulk connection and bypass the node loop.
 	Call  *Call  `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
 	Reply *Reply `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`
 	Probe *Probe `protobuf:"bytes,13,opt,name=probe,proto3" json:"probe,omitempty"`

@@ -74,7 +74,7 @@ func (c *checkpoint) recordDigest(nodeID uint64, digest *replicationpb.Digest) {
 		}
 		if counts[hash]++; counts[hash] > len(r.members.voters)/2 {
 			record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsDiverged: true}
-			r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
+			r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
 			r.discard(fmt.Errorf("compare group %d at index %d: %w", r.group, digest.Index, errDiverged))
 			return
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// Disk executes a Host's tasks. Tasks of different lanes may run concurrently.
+// Disk executes a Host's tasks. Tasks of different workers may run concurrently.
 type Disk struct{ db *storage.DB }
 
 // NewDisk returns a Disk that uses db.
@@ -24,18 +24,18 @@ func NewDisk(db *storage.DB) *Disk { return &Disk{db: db} }
 // Run executes task and stores its results, and any error, in it. It touches no
 // state of the Host, so it may run on any goroutine.
 func (d *Disk) Run(task *Task) {
-	switch task.Lane {
-	case LogLane:
+	switch task.Worker {
+	case LogWorker:
 		if task.err = d.writeNodeRecord(task.nodeRecord); task.err == nil {
 			task.err = d.writeLogs(task)
 		}
-	case ApplyLane:
+	case ApplyWorker:
 		task.err = d.applyEntries(task)
-	case FetchLane:
+	case FetchWorker:
 		for _, item := range task.fetches {
 			item.entries, item.err = d.db.ReadEntries(item.group, item.low, item.high, maxMessageSize)
 		}
-	case SnapshotLane:
+	case SnapshotWorker:
 		for _, operation := range task.snapshots {
 			operation.run(d)
 		}
@@ -191,7 +191,7 @@ func (o *writeChunksOperation) run(d *Disk) {
 
 func (o abortInstallOperation) run(*Disk) {
 	if o.transfer.installer != nil {
-		// The next installation or restart deletes what remains, and a failed disk fails the log lane.
+		// The next installation or restart deletes what remains, and a failed disk fails the log worker.
 		_ = o.transfer.installer.Abort()
 	}
 }

@@ -88,7 +88,7 @@ type MetadataChange struct {
 }
 
 // Host runs the replicas of one node. It routes inputs to them and to the parts that they share:
-// peerTable, lanes, diskOrigin, snapshotSender and snapshotReceiver. A replica in turn has an
+// peerTable, taskQueues, diskOrigin, snapshotSender and snapshotReceiver. A replica in turn has an
 // election, a recovery, a reconfiguration, a checkpoint and, while it leads, a leaderState.
 type Host struct {
 	nodeID      uint64
@@ -110,7 +110,7 @@ type Host struct {
 	origin   diskOrigin
 	lossLog  lossLog
 
-	lanes            lanes
+	taskQueues       taskQueues
 	disk             diskHealth
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver
@@ -139,7 +139,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	}
 	h.clock = deadline.NewClock(now, 2*h.tuning.PingInterval)
 	h.incarnation = h.DrawNonce()
-	h.lanes = lanes{host: h, barrierCounts: map[uint64]int{}}
+	h.taskQueues = taskQueues{host: h, barrierCounts: map[uint64]int{}}
 	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
 	h.origin.host, h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h, h
 	h.restoreGroups(stored, config.InitialGroups)
@@ -163,7 +163,7 @@ func (h *Host) Flush(now time.Time) Output {
 	}
 	clear(h.dirtyReplicas)
 	h.dirtyReplicas = h.dirtyReplicas[:0]
-	h.lanes.startTasks()
+	h.taskQueues.startTasks()
 	h.peers.sealEnvelopes()
 	output := h.output
 	h.output = Output{}

@@ -93,7 +93,7 @@ func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *repl
 	r := h.createReplica(group.ID, id, log, start, h.origin.getDataState(record))
 	r.hasData = false
 	update := storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: log.hardState, Metadata: mustMarshal(record)}
-	h.lanes.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
+	h.taskQueues.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
 	return r
 }
 
@@ -124,7 +124,7 @@ func (r *replica) remove() {
 	r.close()
 	known := r.host.getRemnant(r.group)
 	*known = remnant{removedID: r.id, members: selectNewerMembership(known.members, r.getNewestMembership())}
-	r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
+	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Remove: true, Tombstone: known.encodeTombstone()}})
 }
 
 // ReportDamage tells the Host that the local data of group failed a check. The replica

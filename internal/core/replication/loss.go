@@ -89,7 +89,7 @@ func (c *recovery) markComplete() {
 		return
 	}
 	if r.dataState = dataComplete; !r.isEmpty() {
-		r.host.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
+		r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
 	}
 }
 

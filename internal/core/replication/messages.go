@@ -128,7 +128,7 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	r.leaderTime = r.host.now
 	r.replicatedIndex = m.ReplicatedIndex
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		return len(m.Entries) == 0 || r.host.cacheSize < r.host.tuning.MaxBacklogSize || !r.host.lanes.isWriting()
+		return len(m.Entries) == 0 || r.host.cacheSize < r.host.tuning.MaxBacklogSize || !r.host.taskQueues.isWriting()
 	}
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.

@@ -122,7 +122,7 @@ func (r *replica) process() {
 		return
 	}
 	if r.log.missingIndex != 0 {
-		r.host.lanes.queueFetch(r)
+		r.host.taskQueues.queueFetch(r)
 	}
 	if r.leader != nil {
 		r.leader.advance()
@@ -180,8 +180,8 @@ func (r *replica) processReady(ready raft.Ready) {
 	if r.leaderID == 0 {
 		r.election.postponeAfterVote(write.responses)
 	}
-	r.host.lanes.queueWrite(write)
-	r.host.lanes.queueApplies(r, ready.CommittedEntries)
+	r.host.taskQueues.queueWrite(write)
+	r.host.taskQueues.queueApplies(r, ready.CommittedEntries)
 	if r.leader != nil {
 		r.leader.confirmReads(ready.ReadStates)
 	}
@@ -262,5 +262,5 @@ func (r *replica) truncateLog(minimumCount int) {
 func (r *replica) truncateEntries(index uint64) {
 	r.evictEntries(index)
 	r.log.truncateEntries(index)
-	r.host.lanes.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Truncate: r.log.truncated}})
+	r.host.taskQueues.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group, Truncate: r.log.truncated}})
 }

@@ -68,7 +68,7 @@ func (h *Host) startResetReplica(reset *Reset) {
 	if known := h.remnants[r.group]; known != nil && known.damage != nil {
 		// The tombstone may be what is damaged.
 		known.damage = nil
-		h.lanes.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Tombstone: known.encodeTombstone()}})
+		h.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Tombstone: known.encodeTombstone()}})
 	}
 	r.recovery.resetIndex = start.Index
 	r.recovery.endComparison()

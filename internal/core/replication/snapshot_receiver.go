@@ -39,7 +39,7 @@ func (s *snapshotReceiver) runTimers() {
 	}
 }
 
-// queueOperations fills the idle snapshot lane.
+// queueOperations fills the idle snapshot worker.
 func (s *snapshotReceiver) queueOperations() {
 	for _, t := range s.incoming {
 		s.queueChunkWrites(t)
@@ -75,7 +75,7 @@ func (s *snapshotReceiver) findTransfer(p *peer, chunk *replicationpb.SnapshotCh
 		return r.incoming
 	}
 	known := s.host.remnants[r.group]
-	if chunk.ChunkIndex >= snapshotWindow || s.host.lanes.barrierCounts[r.group] > 0 || (known != nil && s.host.now < known.repairTime) {
+	if chunk.ChunkIndex >= snapshotWindow || s.host.taskQueues.barrierCounts[r.group] > 0 || (known != nil && s.host.now < known.repairTime) {
 		return nil
 	}
 	s.cancel(r)
@@ -102,7 +102,7 @@ func (s *snapshotReceiver) detach(r *replica) *incomingSnapshot {
 
 func (s *snapshotReceiver) cancel(r *replica) {
 	if r.incoming != nil {
-		s.host.lanes.snapshots = append(s.host.lanes.snapshots, abortInstallOperation{s.detach(r)})
+		s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, abortInstallOperation{s.detach(r)})
 	}
 }
 
@@ -112,7 +112,7 @@ func (s *snapshotReceiver) queueChunkWrites(t *incomingSnapshot) {
 		chunks = append(chunks, t.chunks[index])
 	}
 	if len(chunks) > 0 {
-		s.host.lanes.snapshots = append(s.host.lanes.snapshots, &writeChunksOperation{transfer: t, group: t.replica.group, chunks: chunks})
+		s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &writeChunksOperation{transfer: t, group: t.replica.group, chunks: chunks})
 	}
 }
 

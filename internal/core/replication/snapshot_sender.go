@@ -20,7 +20,7 @@ const (
 	snapshotTimeoutCount = 10
 )
 
-// snapshotOperation is work for the snapshot lane. Only run, on that lane, touches the snapshot's storage handle.
+// snapshotOperation is work for the snapshot worker. Only run, on that worker, touches the snapshot's storage handle.
 type snapshotOperation interface {
 	run(d *Disk)
 	complete(h *Host)
@@ -78,12 +78,12 @@ func (s *snapshotSender) cancel(r *replica) {
 func (s *snapshotSender) end(t *outgoingSnapshot, status raft.SnapshotStatus) {
 	t.isEnded, t.unacknowledged = true, nil
 	s.outgoing = slices.DeleteFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other == t })
-	s.host.lanes.snapshots = append(s.host.lanes.snapshots, closeSourceOperation{t})
+	s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, closeSourceOperation{t})
 	t.replica.raft.ReportSnapshot(uint64(t.to.id), status)
 	t.replica.leader.expectResponses()
 }
 
-// queueOperations fills the idle snapshot lane.
+// queueOperations fills the idle snapshot worker.
 func (s *snapshotSender) queueOperations() {
 	for len(s.outgoing) < maxOutgoingSnapshotCount && len(s.waiting) > 0 {
 		// The busiest group is the most exposed. Raft accepts only a snapshot whose membership names the receiver.
@@ -103,7 +103,7 @@ func (s *snapshotSender) queueOperations() {
 	}
 	for _, t := range s.outgoing {
 		if count := snapshotWindow - len(t.unacknowledged); count > 0 && !t.isRead && s.host.isDue(s.readTime) {
-			s.host.lanes.snapshots = append(s.host.lanes.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
+			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
 		}
 	}
 }

@@ -10,28 +10,28 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// Lane is a sequence of tasks. Different lanes may run concurrently.
-type Lane = int
+// Worker identifies a disk worker, which runs tasks in order. Different workers may run concurrently.
+type Worker = int
 
 const (
-	// LogLane writes Raft logs. It is the only lane that waits for an fsync.
-	LogLane Lane = iota
-	// ApplyLane applies committed entries.
-	ApplyLane
-	// FetchLane reads old entries for lagging followers.
-	FetchLane
-	// SnapshotLane reads and stages snapshots.
-	SnapshotLane
-	// FirstLoadLane and the later lanes read what the apply lane would have to wait for.
-	FirstLoadLane
-	// LaneCount is the number of lanes.
-	LaneCount = FirstLoadLane + 4
+	// LogWorker writes Raft logs. It is the only worker that waits for an fsync.
+	LogWorker Worker = iota
+	// ApplyWorker applies committed entries.
+	ApplyWorker
+	// FetchWorker reads old entries for lagging followers.
+	FetchWorker
+	// SnapshotWorker reads and stages snapshots.
+	SnapshotWorker
+	// FirstLoadWorker and the later workers read what the apply worker would have to wait for.
+	FirstLoadWorker
+	// WorkerCount is the number of workers.
+	WorkerCount = FirstLoadWorker + 4
 )
 
-// Task is a batch of disk work for many groups. A lane has at most one outstanding
+// Task is a batch of disk work for many groups. A worker has at most one outstanding
 // task; what arrives meanwhile forms the next, which is the group commit.
 type Task struct {
-	Lane Lane
+	Worker Worker
 	// ShouldSync is set if the task ends with an fsync.
 	ShouldSync bool
 
@@ -101,10 +101,10 @@ type fetchItem struct {
 	err     error
 }
 
-// lanes holds the disk work that waits for a lane.
-type lanes struct {
+// taskQueues holds the disk work that waits for a worker.
+type taskQueues struct {
 	host             *Host
-	running          [LaneCount]*Task
+	running          [WorkerCount]*Task
 	writes           []writeItem
 	applyingReplicas []*replica
 	loads            []*applyItem
@@ -114,9 +114,11 @@ type lanes struct {
 	barrierCounts map[uint64]int
 }
 
-func (l *lanes) isWriting() bool { return l.running[LogLane] != nil || l.running[ApplyLane] != nil }
+func (q *taskQueues) isWriting() bool {
+	return q.running[LogWorker] != nil || q.running[ApplyWorker] != nil
+}
 
-func (l *lanes) queueWrite(write writeItem) {
+func (q *taskQueues) queueWrite(write writeItem) {
 	r := write.replica
 	if r.isEmpty() {
 		write.shouldSync = write.isBarrier()
@@ -128,10 +130,10 @@ func (l *lanes) queueWrite(write writeItem) {
 		return
 	}
 	if write.isBarrier() {
-		l.barrierCounts[r.group]++
+		q.barrierCounts[r.group]++
 	}
 	r.pendingWriteCount++
-	l.writes = append(l.writes, write)
+	q.writes = append(q.writes, write)
 }
 
 func (r *replica) sendResponses(responses []*raftpb.Message) {
@@ -140,12 +142,12 @@ func (r *replica) sendResponses(responses []*raftpb.Message) {
 	}
 }
 
-func (l *lanes) queueApplies(r *replica, entries []*raftpb.Entry) {
+func (q *taskQueues) queueApplies(r *replica, entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
 	if len(r.pendingApplies) == 0 {
-		l.applyingReplicas = append(l.applyingReplicas, r)
+		q.applyingReplicas = append(q.applyingReplicas, r)
 	}
 	for _, entry := range entries {
 		if count := len(r.pendingApplies); count == 0 || !r.pendingApplies[count-1].canGrow() {
@@ -160,10 +162,10 @@ func (l *lanes) queueApplies(r *replica, entries []*raftpb.Entry) {
 	}
 }
 
-func (l *lanes) queueFetch(r *replica) {
+func (q *taskQueues) queueFetch(r *replica) {
 	if low, high := r.log.missingIndex, r.log.getFirstCachedIndex(); !r.isFetching && low < high {
 		r.isFetching = true
-		l.fetches = append(l.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
+		q.fetches = append(q.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
 	}
 	r.log.missingIndex = 0
 }
@@ -171,67 +173,67 @@ func (l *lanes) queueFetch(r *replica) {
 // maxFetchCount bounds the reads in one task, each of which returns up to maxMessageSize bytes.
 const maxFetchCount = 16
 
-func (l *lanes) startTasks() {
-	if l.running[LogLane] == nil && (len(l.writes) > 0 || l.host.origin.isChanged) {
-		l.startLogTask()
+func (q *taskQueues) startTasks() {
+	if q.running[LogWorker] == nil && (len(q.writes) > 0 || q.host.origin.isChanged) {
+		q.startLogTask()
 	}
-	if l.running[ApplyLane] == nil && len(l.applyingReplicas) > 0 {
-		l.startApplyTask()
+	if q.running[ApplyWorker] == nil && len(q.applyingReplicas) > 0 {
+		q.startApplyTask()
 	}
-	if offset := slices.Index(l.running[FirstLoadLane:], nil); offset >= 0 && len(l.loads) > 0 {
-		l.startTask(&Task{Lane: FirstLoadLane + offset, loads: l.loads})
-		l.loads = nil
+	if offset := slices.Index(q.running[FirstLoadWorker:], nil); offset >= 0 && len(q.loads) > 0 {
+		q.startTask(&Task{Worker: FirstLoadWorker + offset, loads: q.loads})
+		q.loads = nil
 	}
-	if l.running[FetchLane] == nil && len(l.fetches) > 0 {
-		count := min(len(l.fetches), maxFetchCount)
-		l.startTask(&Task{Lane: FetchLane, fetches: slices.Clone(l.fetches[:count])})
-		l.fetches = slices.Delete(l.fetches, 0, count)
+	if q.running[FetchWorker] == nil && len(q.fetches) > 0 {
+		count := min(len(q.fetches), maxFetchCount)
+		q.startTask(&Task{Worker: FetchWorker, fetches: slices.Clone(q.fetches[:count])})
+		q.fetches = slices.Delete(q.fetches, 0, count)
 	}
-	if l.running[SnapshotLane] == nil {
-		l.host.snapshotReceiver.queueOperations()
-		if l.host.snapshotSender.queueOperations(); len(l.snapshots) > 0 {
-			l.startTask(&Task{Lane: SnapshotLane, snapshots: l.snapshots})
-			l.snapshots = nil
+	if q.running[SnapshotWorker] == nil {
+		q.host.snapshotReceiver.queueOperations()
+		if q.host.snapshotSender.queueOperations(); len(q.snapshots) > 0 {
+			q.startTask(&Task{Worker: SnapshotWorker, snapshots: q.snapshots})
+			q.snapshots = nil
 		}
 	}
 }
 
-func (l *lanes) startTask(task *Task) {
-	task.startTime = l.host.now
-	l.running[task.Lane] = task
-	l.host.output.Tasks = append(l.host.output.Tasks, task)
+func (q *taskQueues) startTask(task *Task) {
+	task.startTime = q.host.now
+	q.running[task.Worker] = task
+	q.host.output.Tasks = append(q.host.output.Tasks, task)
 }
 
 // maxReservedWriteCount bounds the capacity reserved for the next batch, which tends to be as large as the last.
 const maxReservedWriteCount = 256
 
-func (l *lanes) startLogTask() {
-	task := &Task{Lane: LogLane, writes: l.writes, nodeRecord: l.host.origin.takeChange()}
+func (q *taskQueues) startLogTask() {
+	task := &Task{Worker: LogWorker, writes: q.writes, nodeRecord: q.host.origin.takeChange()}
 	task.ShouldSync = task.nodeRecord != nil
-	l.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
+	q.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
 	for index := range task.writes {
 		write := &task.writes[index]
-		if write.isBarrier() && l.isApplying(write.replica) {
-			task.writes, l.writes = task.writes[:index], slices.Clone(task.writes[index:])
+		if write.isBarrier() && q.isApplying(write.replica) {
+			task.writes, q.writes = task.writes[:index], slices.Clone(task.writes[index:])
 			break
 		}
 		task.ShouldSync = task.ShouldSync || write.shouldSync
 	}
 	if len(task.writes) > 0 || task.nodeRecord != nil {
-		l.startTask(task)
+		q.startTask(task)
 	}
 }
 
 // isApplying reports whether entries of r's group, also of an earlier replica, are yet to be applied.
-func (l *lanes) isApplying(r *replica) bool {
-	task := l.running[ApplyLane]
+func (q *taskQueues) isApplying(r *replica) bool {
+	task := q.running[ApplyWorker]
 	return len(r.pendingApplies) > 0 ||
 		(task != nil && slices.ContainsFunc(task.applies, func(item *applyItem) bool { return item.group == r.group }))
 }
 
-func (l *lanes) startApplyTask() {
-	task := &Task{Lane: ApplyLane}
-	l.applyingReplicas = slices.DeleteFunc(l.applyingReplicas, func(r *replica) bool {
+func (q *taskQueues) startApplyTask() {
+	task := &Task{Worker: ApplyWorker}
+	q.applyingReplicas = slices.DeleteFunc(q.applyingReplicas, func(r *replica) bool {
 		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
@@ -239,7 +241,7 @@ func (l *lanes) startApplyTask() {
 		return len(r.pendingApplies) == 0
 	})
 	if len(task.applies) > 0 {
-		l.startTask(task)
+		q.startTask(task)
 	}
 }
 
@@ -248,9 +250,9 @@ func (l *lanes) startApplyTask() {
 func (h *Host) Complete(now time.Time, task *Task) error {
 	h.now = h.clock.Advance(now)
 	if task.err != nil {
-		return fmt.Errorf("run disk task of lane %d on node %d: %w", task.Lane, h.nodeID, task.err)
+		return fmt.Errorf("run disk task of worker %d on node %d: %w", task.Worker, h.nodeID, task.err)
 	}
-	h.lanes.running[task.Lane] = nil
+	h.taskQueues.running[task.Worker] = nil
 	if task.ShouldSync {
 		h.recordWriteDuration(h.now - task.startTime)
 	}
@@ -260,17 +262,17 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 		}
 	}
 	for index := range task.writes {
-		h.lanes.completeWrite(&task.writes[index])
+		h.taskQueues.completeWrite(&task.writes[index])
 	}
 	h.output.Applied = append(h.output.Applied, task.results...)
 	for _, item := range task.applies {
-		h.lanes.completeApply(item)
+		h.taskQueues.completeApply(item)
 	}
 	for _, item := range task.loads {
-		h.lanes.completeLoad(item)
+		h.taskQueues.completeLoad(item)
 	}
 	for _, item := range task.fetches {
-		h.lanes.completeFetch(item)
+		h.taskQueues.completeFetch(item)
 	}
 	for _, operation := range task.snapshots {
 		operation.complete(h)
@@ -278,12 +280,12 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	return nil
 }
 
-func (l *lanes) completeWrite(write *writeItem) {
+func (q *taskQueues) completeWrite(write *writeItem) {
 	r := write.replica
 	r.pendingWriteCount--
 	if write.isBarrier() {
-		if l.barrierCounts[r.group]--; l.barrierCounts[r.group] == 0 {
-			delete(l.barrierCounts, r.group)
+		if q.barrierCounts[r.group]--; q.barrierCounts[r.group] == 0 {
+			delete(q.barrierCounts, r.group)
 		}
 	}
 	if write.damage != nil {
@@ -297,15 +299,15 @@ func (l *lanes) completeWrite(write *writeItem) {
 		r.completeSnapshotWrite(write)
 	}
 	if bootstrap := write.update.Bootstrap; bootstrap != nil && len(bootstrap.Values) > 0 {
-		l.host.output.MetadataChanges = append(l.host.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
+		q.host.output.MetadataChanges = append(q.host.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
 	}
 	r.sendResponses(write.responses)
 }
 
-func (l *lanes) completeApply(item *applyItem) {
+func (q *taskQueues) completeApply(item *applyItem) {
 	r := item.replica
 	if item.view != nil {
-		l.loads = append(l.loads, item)
+		q.loads = append(q.loads, item)
 	}
 	if item.damage != nil {
 		r.discard(item.damage)
@@ -314,19 +316,19 @@ func (l *lanes) completeApply(item *applyItem) {
 		return
 	}
 	if len(item.missing) > 0 {
-		l.host.deferApply(item)
+		q.host.deferApply(item)
 		return
 	}
 	r.applied = getEntryID(item.getLastEntry())
 	r.raft.reportApplied(item.entries)
 	if len(item.values) > 0 {
-		l.host.output.MetadataChanges = append(l.host.output.MetadataChanges, MetadataChange{Values: item.values})
+		q.host.output.MetadataChanges = append(q.host.output.MetadataChanges, MetadataChange{Values: item.values})
 	}
 	r.evictEntries(0)
 	r.truncateBusyLog(item.checkpointIndex)
 }
 
-func (*lanes) completeLoad(item *applyItem) {
+func (*taskQueues) completeLoad(item *applyItem) {
 	item.isLoading, item.missing = false, nil
 	switch r := item.replica; {
 	case item.view == nil || r.isClosed:
@@ -337,24 +339,24 @@ func (*lanes) completeLoad(item *applyItem) {
 	}
 }
 
-// deferApply lets item's group wait for a load lane, so that the other groups do not wait for its reads.
+// deferApply lets item's group wait for a load worker, so that the other groups do not wait for its reads.
 func (h *Host) deferApply(item *applyItem) {
 	r := item.replica
 	if len(r.pendingApplies) == 0 {
-		h.lanes.applyingReplicas = append(h.lanes.applyingReplicas, r)
+		h.taskQueues.applyingReplicas = append(h.taskQueues.applyingReplicas, r)
 	}
 	item.wasDeferred, item.isLoading = true, true
-	r.pendingApplies, h.lanes.loads = slices.Insert(r.pendingApplies, 0, item), append(h.lanes.loads, item)
+	r.pendingApplies, h.taskQueues.loads = slices.Insert(r.pendingApplies, 0, item), append(h.taskQueues.loads, item)
 }
 
-func (l *lanes) completeFetch(item *fetchItem) {
+func (q *taskQueues) completeFetch(item *fetchItem) {
 	r := item.replica
 	r.isFetching = false
 	if r.isClosed || r.leader == nil || item.low <= r.log.truncated.Index {
 		return
 	}
 	if item.err != nil {
-		l.host.ReportDamage(r.group, item.err)
+		q.host.ReportDamage(r.group, item.err)
 		return
 	}
 	r.log.fetched = item.entries

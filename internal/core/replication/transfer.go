@@ -30,8 +30,8 @@ func (h *Host) recordWriteDuration(duration time.Duration) {
 	h.disk = diskHealth{lastDuration: duration, lastTime: h.now, isNew: true}
 }
 
-func (h *Host) measureRunningTask(lane Lane) time.Duration {
-	if task := h.lanes.running[lane]; task != nil {
+func (h *Host) measureRunningTask(worker Worker) time.Duration {
+	if task := h.taskQueues.running[worker]; task != nil {
 		return h.now - task.startTime
 	}
 	return 0
@@ -39,7 +39,7 @@ func (h *Host) measureRunningTask(lane Lane) time.Duration {
 
 // measureDiskDelay returns the duration of the last write, or of a longer one that is still running.
 func (h *Host) measureDiskDelay() time.Duration {
-	delay := max(h.measureRunningTask(LogLane), h.measureRunningTask(ApplyLane))
+	delay := max(h.measureRunningTask(LogWorker), h.measureRunningTask(ApplyWorker))
 	if h.now-h.disk.lastTime < diskSampleLifetime {
 		delay = max(delay, h.disk.lastDuration)
 	}
@@ -48,12 +48,12 @@ func (h *Host) measureDiskDelay() time.Duration {
 
 // TakeDiskDelay returns the duration of the last write since the previous call, or of a longer one that is still running.
 func (h *Host) TakeDiskDelay() (delay time.Duration, isKnown bool) {
-	delay, isKnown = h.measureRunningTask(LogLane), h.disk.isNew
+	delay, isKnown = h.measureRunningTask(LogWorker), h.disk.isNew
 	if h.disk.isNew {
 		delay, h.disk.isNew = max(delay, h.disk.lastDuration), false
 	}
 	// Short of a stall, the duration of applying follows the amount of work and not the disk.
-	if applyDuration := h.measureRunningTask(ApplyLane); applyDuration >= h.tuning.PeerTimeout/2 {
+	if applyDuration := h.measureRunningTask(ApplyWorker); applyDuration >= h.tuning.PeerTimeout/2 {
 		delay = max(delay, applyDuration)
 	}
 	return delay, isKnown || delay > 0

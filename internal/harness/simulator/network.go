@@ -14,7 +14,7 @@ const (
 	maxSentSize = 32 << 20
 )
 
-// network carries the messages between nodes. Without faults, each lane is ordered.
+// network carries the messages between nodes. Without faults, each traffic class is ordered.
 type network struct {
 	routes                               map[[2]uint64]*route
 	lossRate, duplicationRate, delayRate float64
@@ -25,7 +25,7 @@ type network struct {
 type route struct {
 	// blockCount counts the partitions that cut the route.
 	blockCount int
-	// These are the arrival times of the latest message in each lane.
+	// These are the arrival times of the latest message in each traffic class.
 	liveTime, bulkTime time.Duration
 	redialTime         time.Duration
 	// informedSender has learned the receiver's address from a handshake.

@@ -223,7 +223,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
 			return nil
 		}
-		if !c.waitForUploadTurn(len(push.GetVersions())) {
+		if !c.admitUpload(len(push.GetVersions())) {
 			c.gateway.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
 			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
 			return nil

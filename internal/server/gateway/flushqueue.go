@@ -13,7 +13,7 @@ const (
 )
 
 // flushQueue runs the flushes that are due on a bounded number of goroutines, which exist
-// only while it has work. One turn of the node makes hundreds of small feeds due, and a
+// only while it has work. One iteration of the node makes hundreds of small feeds due, and a
 // goroutine for each would cost an eighth of their flushes, mostly to grow its stack.
 type flushQueue struct {
 	maxWorkerCount int

@@ -39,7 +39,7 @@ func newMetrics(g *Gateway) *metrics {
 		bytesPerS, _ := g.lane.GetState()
 		return bytesPerS
 	})
-	addGauge("catch_up_waiting_reads", "Reads of history that wait for their turn.", func() float64 {
+	addGauge("catch_up_waiting_reads", "Reads of history that wait in the lane.", func() float64 {
 		_, waiterCount := g.lane.GetState()
 		return float64(waiterCount)
 	})

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxLivePushCount is the most events that a returning device may push without a turn in the lane.
+	// maxLivePushCount is the most events that a returning device may push without admission to the lane.
 	maxLivePushCount = 16
 	// uploadedEventCost is the size of the history that takes as long to serve as one event to commit.
 	uploadedEventCost = 16 << 10
@@ -15,9 +15,9 @@ const (
 	uploadTimeout = time.Second
 )
 
-// waitForUploadTurn passes the events that a device collected offline through the lane.
+// admitUpload passes the events that a device collected offline through the lane.
 // All at once, those of a storm would delay the live writers of every store on the node.
-func (c *connection) waitForUploadTurn(eventCount int) (isAdmitted bool) {
+func (c *connection) admitUpload(eventCount int) (isAdmitted bool) {
 	g := c.gateway
 	isReturning := !c.hasForwarded || c.backlogEndSeq > 0 && c.catchUp.Load() != nil
 	if eventCount <= maxLivePushCount || !isReturning || g.config.Tuning.DisableLane || g.config.Tuning.DisableUploadMetering {

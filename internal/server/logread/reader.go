@@ -37,7 +37,7 @@ type Source interface {
 
 // Lane meters reads of history.
 type Lane interface {
-	// Admit waits for the turn of one read. Unless it fails, Finish must follow.
+	// Admit blocks until one read may start. Unless it fails, Finish must follow.
 	Admit(ctx context.Context, storeID string) error
 	// Finish reports that the read has returned size bytes.
 	Finish(storeID string, size int)

@@ -20,7 +20,7 @@ const (
 	blockCallTimeout  = 2 * time.Second
 	minBlockReadDelay = 2 * time.Millisecond
 	maxBlockReadDelay = 200 * time.Millisecond
-	// maxForwardedReadSize keeps the replies to all of a peer's calls within the bulk lane's queue.
+	// maxForwardedReadSize keeps the replies to all of a peer's calls within the bulk connection's queue.
 	maxForwardedReadSize = 1 << 20
 )
 

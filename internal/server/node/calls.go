@@ -75,7 +75,7 @@ func (t *callTable) failCalls(nodeID uint64) {
 	})
 }
 
-// callPeer sends call over the bulk lane. The timeout starts once the call is sent.
+// callPeer sends call over the bulk connection. The timeout starts once the call is sent.
 func (n *Node) callPeer(ctx context.Context, nodeID uint64, timeout time.Duration, call *peerwire.Call) (*peerwire.Reply, error) {
 	var slots chan struct{}
 	n.calls.update(nodeID, func(target *callee) { slots = target.slots })
@@ -163,7 +163,7 @@ func registerProcedure[A, R any](n *Node, name string, run func(context.Context,
 // peerHandler implements peer.Handler.
 type peerHandler struct{ *Node }
 
-func (h peerHandler) OnMessage(from uint64, _ peer.Lane, data []byte) error {
+func (h peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
 	envelope := &peerwire.Envelope{}
 	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
@@ -191,11 +191,11 @@ func (h peerHandler) OnMessage(from uint64, _ peer.Lane, data []byte) error {
 	return nil
 }
 
-func (h peerHandler) OnUnreachable(nodeID uint64, lane peer.Lane) {
+func (h peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
 	if h.findDetour(nodeID) != 0 {
 		return
 	}
-	if lane == peer.LaneBulk {
+	if class == peer.ClassBulk {
 		h.calls.failCalls(nodeID)
 	} else {
 		h.inbox.addBlocking(func(now time.Time) { h.engine.ReportUnreachable(now, nodeID) }, 0)

@@ -139,7 +139,7 @@ func (n *Node) sendBulk(to uint64, envelope *peerwire.Envelope) {
 	if via := n.findDetour(to); via != 0 {
 		message = engine.Forward(n.config.NodeID, via, message)
 	}
-	n.transport.Send(message.To, peer.LaneBulk, message.Envelope)
+	n.transport.Send(message.To, peer.ClassBulk, message.Envelope)
 }
 
 // Describe declares nothing, like that of stateCollector.

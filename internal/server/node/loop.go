@@ -15,21 +15,21 @@ import (
 const (
 	// inputOverhead is charged for each input from a peer or a device, besides its payload.
 	inputOverhead = 256
-	// maxDirectWriteCount bounds the writes to peers that one turn makes itself.
+	// maxDirectWriteCount bounds the writes to peers that one iteration makes itself.
 	maxDirectWriteCount = 4
 )
 
 var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
 
-// input runs in a turn of the loop, which owns the engine.
+// input runs in an iteration of the loop, which owns the engine.
 type input func(now time.Time)
 
 // inbox is the queue of the loop. The loop takes all inputs at once, so batches
 // grow with the load. No timer delays an input unless the node is congested.
 type inbox struct {
 	wake chan struct{}
-	// turns is set before any input can arrive from a peer, a device or a disk.
-	turns *turnRunner
+	// iterations is set before any input can arrive from a peer, a device or a disk.
+	iterations *iterationRunner
 	// maxSize bounds the bytes from peers and devices that wait for the loop.
 	maxSize int
 
@@ -57,13 +57,13 @@ func (i *inbox) add(added input) {
 	}
 }
 
-// addAndRun is like add, but may run a turn. The caller must hold no lock.
+// addAndRun is like add, but may run an iteration. The caller must hold no lock.
 func (i *inbox) addAndRun(added input) {
 	i.mutex.Lock()
 	i.appendAndRun(added, 0)
 }
 
-// addBlocking waits while the inbox is full. It may run a turn.
+// addBlocking waits while the inbox is full. It may run an iteration.
 func (i *inbox) addBlocking(added input, size int) {
 	i.mutex.Lock()
 	for i.size >= i.maxSize && !i.isClosed {
@@ -74,7 +74,7 @@ func (i *inbox) addBlocking(added input, size int) {
 
 // addOrMarkLoss queues the result of newMarker in the place of added if the inbox is
 // full. One marker covers the store's further losses until the loop takes the batch.
-// It may run a turn.
+// It may run an iteration.
 func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
 	i.mutex.Lock()
 	if i.size < i.maxSize {
@@ -87,7 +87,7 @@ func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker f
 	}
 }
 
-// appendAndUnlock reports whether the caller must cause a turn.
+// appendAndUnlock reports whether the caller must cause an iteration.
 func (i *inbox) appendAndUnlock(added input, size int) bool {
 	defer i.mutex.Unlock()
 	if !i.isClosed {
@@ -98,7 +98,7 @@ func (i *inbox) appendAndUnlock(added input, size int) bool {
 
 // appendAndRun unlocks the mutex.
 func (i *inbox) appendAndRun(added input, size int) {
-	if i.appendAndUnlock(added, size) && !i.turns.tryRun() {
+	if i.appendAndUnlock(added, size) && !i.iterations.tryRun() {
 		signal(i.wake)
 	}
 }
@@ -135,7 +135,7 @@ func (n *Node) startLoop() {
 	timer := time.NewTimer(0)
 	var inputs []input
 	var timerDeadline time.Time
-	turns := newTurnRunner(func(now time.Time) {
+	iterations := newIterationRunner(func(now time.Time) {
 		if n.ctx.Err() != nil {
 			return
 		}
@@ -148,16 +148,16 @@ func (n *Node) startLoop() {
 			return
 		}
 		n.dispatchOutput(n.engine.Flush(now))
-		n.inbox.turns.minInterval.Store(int64(n.engine.Leader.GetTurnInterval()))
+		n.inbox.iterations.minInterval.Store(int64(n.engine.Leader.GetIterationInterval()))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
 		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
 			timer.Reset(time.Until(next))
 		}
-	}, func(duration time.Duration) { n.metrics.loopTurnDuration.Observe(duration.Seconds()) })
-	n.inbox.turns = turns
+	}, func(duration time.Duration) { n.metrics.iterationDuration.Observe(duration.Seconds()) })
+	n.inbox.iterations = iterations
 	n.goroutines.Go(func() {
-		defer turns.close()
+		defer iterations.close()
 		defer n.inbox.close()
 		for {
 			select {
@@ -166,29 +166,29 @@ func (n *Node) startLoop() {
 			case <-n.ctx.Done():
 				return
 			}
-			turns.run()
+			iterations.run()
 		}
 	})
 }
 
 func (n *Node) dispatchOutput(output engine.Output) {
 	for _, task := range output.Tasks {
-		n.diskLanes[task.Lane] <- task
+		n.diskTasks[task.Worker] <- task
 	}
 	for _, read := range output.Reads {
 		n.storeReads <- read
 	}
 	// A busy loop has no time for writes, and many writes are faster in parallel.
-	canWrite := !n.inbox.turns.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
+	canWrite := !n.inbox.iterations.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
 	for _, message := range output.Messages {
-		lane := peer.LaneLive
+		class := peer.ClassLive
 		if message.IsBulk {
-			lane = peer.LaneBulk
+			class = peer.ClassBulk
 		}
-		if canWrite && lane == peer.LaneLive {
+		if canWrite && class == peer.ClassLive {
 			n.transport.SendDirectly(message.To, message.Envelope)
 		} else {
-			n.transport.Send(message.To, lane, message.Envelope)
+			n.transport.Send(message.To, class, message.Envelope)
 		}
 	}
 	if output.Health != nil {
@@ -204,15 +204,15 @@ func (n *Node) dispatchOutput(output engine.Output) {
 	}
 }
 
-// runDiskLane runs the tasks of one lane. The engine issues the next one only after
+// runDiskWorker runs the tasks of one worker. The engine issues the next one only after
 // the last is complete, and puts everything that accumulated meanwhile into it.
-func (n *Node) runDiskLane(lane int) {
-	durations := n.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(lane))
+func (n *Node) runDiskWorker(worker int) {
+	durations := n.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(worker))
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
-		case task := <-n.diskLanes[lane]:
+		case task := <-n.diskTasks[worker]:
 			start := time.Now()
 			n.engine.Disk.Run(task)
 			durations.Observe(time.Since(start).Seconds())

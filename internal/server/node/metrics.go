@@ -11,11 +11,11 @@ import (
 
 // metrics holds what is measured as it happens. The rest is read when it is scraped.
 type metrics struct {
-	registry         *prometheus.Registry
-	commitLatency    prometheus.Histogram
-	loopTurnDuration prometheus.Histogram
-	diskTaskDuration *prometheus.HistogramVec
-	damageCount      prometheus.Counter
+	registry          *prometheus.Registry
+	commitLatency     prometheus.Histogram
+	iterationDuration prometheus.Histogram
+	diskTaskDuration  *prometheus.HistogramVec
+	damageCount       prometheus.Counter
 }
 
 func newMetrics(n *Node) *metrics {
@@ -27,11 +27,11 @@ func newMetrics(n *Node) *metrics {
 		commitLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lineal_commit_latency_seconds", Help: "Time from sequencing a Raft entry's first event until the entry is durable on a majority and applied.", Buckets: buckets,
 		}),
-		loopTurnDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "lineal_loop_turn_seconds", Help: "Duration of the node loop's turns. The rate of the sum is the loop's utilization.", Buckets: buckets,
+		iterationDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lineal_loop_turn_seconds", Help: "Duration of the node loop's iterations. The rate of the sum is the loop's utilization.", Buckets: buckets,
 		}),
 		diskTaskDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "lineal_disk_task_seconds", Help: "Duration of disk tasks, including fsync, by lane.", Buckets: buckets,
+			Name: "lineal_disk_task_seconds", Help: "Duration of disk tasks, including fsync, by disk worker.", Buckets: buckets,
 		}, []string{"lane"}),
 		damageCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lineal_damaged_reads_total", Help: "Reads that found damaged data on this node's disk.",

@@ -1,7 +1,7 @@
 // Package node runs one server: it connects the engine to a clock, a disk, its peers
 // and the client-facing servers.
 //
-// The loop owns the engine, and runs one turn at a time. Everything else hands it
+// The loop owns the engine, and runs one iteration at a time. Everything else hands it
 // functions through the inbox. Disk writes, block reads and encoding for clients run
 // outside of it. A Node is safe for concurrent use.
 package node
@@ -51,7 +51,7 @@ type Node struct {
 	db         *storage.DB
 	engine     *engine.Engine // used on the loop only
 	inbox      *inbox
-	diskLanes  [replication.LaneCount]chan *replication.Task
+	diskTasks  [replication.WorkerCount]chan *replication.Task
 	storeReads chan *leader.StoreRead
 	placement  atomic.Pointer[placement.Map]
 	membership membership
@@ -137,9 +137,9 @@ func (n *Node) startGoroutines() {
 		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: peerHandler{n}, Logger: n.logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
 	})
-	for lane := range n.diskLanes {
-		n.diskLanes[lane] = make(chan *replication.Task, 1)
-		n.goroutines.Go(func() { n.runDiskLane(lane) })
+	for worker := range n.diskTasks {
+		n.diskTasks[worker] = make(chan *replication.Task, 1)
+		n.goroutines.Go(func() { n.runDiskWorker(worker) })
 	}
 	n.storeReads = make(chan *leader.StoreRead, leader.MaxStoreReadCount)
 	for range leader.MaxStoreReadCount {

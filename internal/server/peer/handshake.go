@@ -29,13 +29,13 @@ var ErrRefused = errors.New("refused by peer")
 // handshake is the first frame of a connection. It is JSON in every version, so
 // that a version mismatch can always be explained.
 type handshake struct {
-	Version   int    `json:"version"`
-	ClusterID string `json:"cluster_id"`
-	From      uint64 `json:"from"`
-	To        uint64 `json:"to"`
-	Lane      Lane   `json:"lane"`
-	Address   string `json:"address"`
-	// Request is set on laneRequest.
+	Version   int          `json:"version"`
+	ClusterID string       `json:"cluster_id"`
+	From      uint64       `json:"from"`
+	To        uint64       `json:"to"`
+	Class     TrafficClass `json:"lane"`
+	Address   string       `json:"address"`
+	// Request is set on classRequest.
 	Request []byte `json:"request,omitempty"`
 }
 
@@ -48,21 +48,21 @@ func (h handshake) validate(config *Config) error {
 	switch {
 	case h.Version != ProtocolVersion:
 		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, ProtocolVersion)
-	case h.Lane == laneRequest:
+	case h.Class == classRequest:
 		return nil
 	case h.ClusterID != config.ClusterID:
 		return fmt.Errorf("node %d belongs to cluster %.64q, node %d to cluster %.64q", h.From, h.ClusterID, config.NodeID, config.ClusterID)
 	case h.To != config.NodeID:
 		return fmt.Errorf("the address that node %d dials for node %d belongs to node %d", h.From, h.To, config.NodeID)
-	case h.From == 0 || h.From == config.NodeID || h.Lane > laneRequest:
-		return fmt.Errorf("handshake has the invalid node ID %d or lane %d", h.From, h.Lane)
+	case h.From == 0 || h.From == config.NodeID || h.Class > classRequest:
+		return fmt.Errorf("handshake has the invalid node ID %d or traffic class %d", h.From, h.Class)
 	}
 	return nil
 }
 
 // SendRequest sends request to the Handler.OnRequest of the node at address.
 func SendRequest(ctx context.Context, address string, tlsConfig *tls.Config, request []byte) ([]byte, error) {
-	connection, response, err := dial(ctx, address, tlsConfig, handshake{Lane: laneRequest, Request: request}, requestTimeout)
+	connection, response, err := dial(ctx, address, tlsConfig, handshake{Class: classRequest, Request: request}, requestTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -49,10 +49,10 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				logLimiter.Do(func() {
 					t.config.Logger.Warn("refused a peer connection", "remote_address", socket.RemoteAddr().String(), "error", err)
 				})
-			} else if hello.Lane != laneRequest {
+			} else if hello.Class != classRequest {
 				t.recordContact(hello)
 				err = t.receiveMessages(hello, connection, reader)
-				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Lane, "error", err)
+				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Class, "error", err)
 			}
 		})
 	}
@@ -68,7 +68,7 @@ func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader) (
 	}
 	var reply handshakeReply
 	err := hello.validate(&t.config)
-	if err == nil && hello.Lane == laneRequest {
+	if err == nil && hello.Class == classRequest {
 		ctx, cancel := context.WithTimeout(t.ctx, requestTimeout-handshakeTimeout)
 		defer cancel()
 		reply.Response, err = t.config.Handler.OnRequest(ctx, hello.Request)
@@ -92,7 +92,7 @@ func (t *Transport) receiveMessages(hello handshake, connection net.Conn, reader
 			return err
 		}
 		t.Counters.ReceivedBytes.Add(uint64(frameHeaderSize + len(payload)))
-		return t.config.Handler.OnMessage(hello.From, hello.Lane, payload)
+		return t.config.Handler.OnMessage(hello.From, hello.Class, payload)
 	}
 	for {
 		if err := readFrame(reader, MaxMessageSize, handle); err != nil {

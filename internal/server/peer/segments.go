@@ -23,7 +23,7 @@ func (c *segmentCounter) setConnection(connection net.Conn) {
 // TakeSegmentCounts returns the TCP segments that live messages to a peer have taken since
 // the previous call, and how many of them were retransmissions.
 func (t *Transport) TakeSegmentCounts(nodeID uint64) (sentCount, retransmittedCount uint32) {
-	c := &t.getSender(senderKey{nodeID, LaneLive}).segments
+	c := &t.getSender(senderKey{nodeID, ClassLive}).segments
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sentTotal, retransmittedTotal := rawsocket.CountSegments(c.connection); sentTotal > 0 {

@@ -29,10 +29,10 @@ const (
 
 // defaultPingTimeouts bound how long a connection that lost its packets stays in use.
 // Without them, TCP's retransmission backoff would prolong every partition.
-var defaultPingTimeouts = [...]time.Duration{LaneLive: 3 * time.Second, LaneBulk: 10 * time.Second}
+var defaultPingTimeouts = [...]time.Duration{ClassLive: 3 * time.Second, ClassBulk: 10 * time.Second}
 
-// sender owns the connection of one lane to one peer. Its goroutine runs from the
-// first message until the lane is idle.
+// sender owns the connection of one traffic class to one peer. Its goroutine runs from the
+// first message until the traffic class is idle.
 type sender struct {
 	senderKey
 	transport *Transport
@@ -154,11 +154,11 @@ func (s *sender) connect() (net.Conn, error) {
 	if address == "" {
 		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
 	}
-	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Lane: s.lane, Address: config.AdvertisedAddress}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress}
 	connection, _, err := dial(transport.ctx, address, config.TLS, hello, handshakeTimeout)
 	if err == nil && s.isFailing {
 		s.isFailing = false
-		config.Logger.Info("peer is reachable", "peer", s.nodeID, "lane", s.lane)
+		config.Logger.Info("peer is reachable", "peer", s.nodeID, "lane", s.class)
 	}
 	return connection, err
 }
@@ -169,9 +169,9 @@ func (s *sender) reportFailure(err error) {
 	// While a cluster starts, its nodes are expected to find each other missing.
 	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
 		s.isFailing = true
-		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.lane, "error", err)
+		s.transport.config.Logger.Warn("peer is unreachable", "peer", s.nodeID, "lane", s.class, "error", err)
 	}
-	s.transport.config.Handler.OnUnreachable(s.nodeID, s.lane)
+	s.transport.config.Handler.OnUnreachable(s.nodeID, s.class)
 }
 
 // writeFrames sends the queue until connection fails or, with a nil result, is idle.
@@ -211,12 +211,12 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			continue
 		}
 		now := time.Now()
-		if outstandingPing.Load() == nil && (now.Sub(pingTime) >= pingInterval || s.lane == LaneLive && s.transport.delayMeter.takeProbe(now)) {
+		if outstandingPing.Load() == nil && (now.Sub(pingTime) >= pingInterval || s.class == ClassLive && s.transport.delayMeter.takeProbe(now)) {
 			outstandingPing.Store(new(now))
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
-			deadline := now.Add(s.transport.pingTimeouts[s.lane])
+			deadline := now.Add(s.transport.pingTimeouts[s.class])
 			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
 				cancel(err)
 			}
@@ -234,7 +234,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 
 // readPongs returns when the peer closes connection or misses a ping's deadline.
 func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[time.Time]) error {
-	minRoundTrip := s.transport.pingTimeouts[s.lane]
+	minRoundTrip := s.transport.pingTimeouts[s.class]
 	var pong [1]byte
 	for {
 		if _, err := connection.Read(pong[:]); err != nil {
@@ -243,7 +243,7 @@ func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[
 		if err := connection.SetReadDeadline(time.Time{}); err != nil {
 			return err
 		}
-		if pingTime := outstandingPing.Swap(nil); pingTime != nil && s.lane == LaneLive {
+		if pingTime := outstandingPing.Swap(nil); pingTime != nil && s.class == ClassLive {
 			now := time.Now()
 			// The minimum creeps up, so that it follows a change of route.
 			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(*pingTime))

@@ -1,6 +1,6 @@
 // Package peer carries messages between the nodes of a cluster over TCP.
 //
-// A node sends only over connections that it dialed, one for each peer and lane,
+// A node sends only over connections that it dialed, one for each peer and traffic class,
 // and opens them on first use. Messages of one connection arrive in order and at most
 // once. They are lost when a connection fails or a queue is full, so the protocols
 // above detect gaps themselves. A Transport is safe for concurrent use.
@@ -17,16 +17,16 @@ import (
 	"time"
 )
 
-// Lane selects one of the connections to a peer.
-type Lane uint8
+// TrafficClass selects one of the connections to a peer.
+type TrafficClass uint8
 
 const (
-	// LaneLive carries Raft messages, pushes and live updates.
-	LaneLive Lane = iota
-	// LaneBulk carries snapshots and history, which must not delay LaneLive.
-	LaneBulk
-	// laneRequest carries one request from a node that is starting, and may not be a member.
-	laneRequest
+	// ClassLive carries Raft messages, pushes and live updates.
+	ClassLive TrafficClass = iota
+	// ClassBulk carries snapshots and history, which must not delay ClassLive.
+	ClassBulk
+	// classRequest carries one request from a node that is starting, and may not be a member.
+	classRequest
 )
 
 // Message is a protobuf message with generated codecs.
@@ -40,10 +40,10 @@ type Message interface {
 type Handler interface {
 	// OnMessage must not retain data. It may block, which slows the sender down.
 	// An error closes the connection.
-	OnMessage(from uint64, lane Lane, data []byte) error
+	OnMessage(from uint64, class TrafficClass, data []byte) error
 	// OnUnreachable reports that a connection to a node failed or could not
 	// be opened.
-	OnUnreachable(nodeID uint64, lane Lane)
+	OnUnreachable(nodeID uint64, class TrafficClass)
 	// OnRequest answers a request from SendRequest.
 	OnRequest(ctx context.Context, request []byte) ([]byte, error)
 }
@@ -80,7 +80,7 @@ func (c *Counters) recordWrite(size int) {
 
 type senderKey struct {
 	nodeID uint64
-	lane   Lane
+	class  TrafficClass
 }
 
 // Transport is a node's endpoint.
@@ -94,7 +94,7 @@ type Transport struct {
 	startTime  time.Time
 	delayMeter delayMeter
 	budget     queueBudget
-	// pingTimeouts is indexed by lane.
+	// pingTimeouts is indexed by traffic class.
 	pingTimeouts [len(defaultPingTimeouts)]time.Duration
 
 	mutex               sync.RWMutex
@@ -122,14 +122,14 @@ func (t *Transport) Serve(listener net.Listener) {
 
 // Send encodes message and queues it without blocking. It returns false if it
 // dropped the message because the queue is full.
-func (t *Transport) Send(nodeID uint64, lane Lane, message Message) bool {
-	return t.send(senderKey{nodeID, lane}, message, false)
+func (t *Transport) Send(nodeID uint64, class TrafficClass, message Message) bool {
+	return t.send(senderKey{nodeID, class}, message, false)
 }
 
-// SendDirectly is Send on LaneLive, but writes on the caller's goroutine if it can
+// SendDirectly is Send on ClassLive, but writes on the caller's goroutine if it can
 // without blocking. That costs the caller the write, and saves waking a thread.
 func (t *Transport) SendDirectly(nodeID uint64, message Message) bool {
-	return t.send(senderKey{nodeID, LaneLive}, message, true)
+	return t.send(senderKey{nodeID, ClassLive}, message, true)
 }
 
 func (t *Transport) send(key senderKey, message Message, canWrite bool) bool {
@@ -186,7 +186,7 @@ func (t *Transport) recordContact(hello handshake) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.advertisedAddresses[hello.From] = hello.Address
-	if sender := t.senders[senderKey{hello.From, hello.Lane}]; sender != nil {
+	if sender := t.senders[senderKey{hello.From, hello.Class}]; sender != nil {
 		signal(sender.contacted)
 	}
 }

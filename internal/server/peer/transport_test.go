@@ -24,7 +24,7 @@ type endpoint struct {
 	*Transport
 	address     string
 	peerAddress atomic.Value
-	received    [2]chan []byte // by lane
+	received    [2]chan []byte // by class
 	unreachable chan struct{}
 }
 
@@ -52,13 +52,13 @@ func startPair(t *testing.T) (sender, receiver *endpoint) {
 // busy machine that can outlast a ping's timeout, which rightly discards the messages.
 func startPairWithoutTimeouts(t *testing.T) (sender, receiver *endpoint) {
 	sender, receiver = startPair(t)
-	sender.pingTimeouts[LaneLive], sender.pingTimeouts[LaneBulk] = time.Hour, time.Hour
+	sender.pingTimeouts[ClassLive], sender.pingTimeouts[ClassBulk] = time.Hour, time.Hour
 	return sender, receiver
 }
 
-func (e *endpoint) OnMessage(_ uint64, lane Lane, data []byte) error {
+func (e *endpoint) OnMessage(_ uint64, class TrafficClass, data []byte) error {
 	select {
-	case e.received[lane] <- bytes.Clone(data):
+	case e.received[class] <- bytes.Clone(data):
 	case <-e.ctx.Done():
 	}
 	return nil
@@ -73,7 +73,7 @@ func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return copy(buffer[len(buffer)-len(m):], m), nil
 }
 
-func (e *endpoint) OnUnreachable(uint64, Lane) { signal(e.unreachable) }
+func (e *endpoint) OnUnreachable(uint64, TrafficClass) { signal(e.unreachable) }
 
 func (e *endpoint) OnRequest(_ context.Context, request []byte) ([]byte, error) {
 	return bytes.ToUpper(request), nil
@@ -95,14 +95,14 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	require.Zero(t, sender.Counters.OpenConnections.Load())
 	sizes := []int{1, readBufferSize - 8, readBufferSize, readBufferSize + 1, 5 << 20, 2}
 	for index, size := range sizes {
-		require.True(t, sender.Send(2, LaneLive, rawMessage(bytes.Repeat([]byte{byte(index)}, size))))
+		require.True(t, sender.Send(2, ClassLive, rawMessage(bytes.Repeat([]byte{byte(index)}, size))))
 	}
 	for index, size := range sizes {
-		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, receiver.received[LaneLive])), "message %d", index)
+		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, receiver.received[ClassLive])), "message %d", index)
 	}
 	// The receiver knows the sender's address only from the handshake.
-	receiver.Send(1, LaneLive, rawMessage("answer"))
-	require.Equal(t, "answer", string(receive(t, sender.received[LaneLive])))
+	receiver.Send(1, ClassLive, rawMessage("answer"))
+	require.Equal(t, "answer", string(receive(t, sender.received[ClassLive])))
 }
 
 func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
@@ -110,50 +110,50 @@ func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
 	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize
 	sender, receiver := startPairWithoutTimeouts(t)
 	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxDirectSize-1000-index) }
-	sender.Send(2, LaneLive, rawMessage("opens the connection"))
-	receive(t, receiver.received[LaneLive])
+	sender.Send(2, ClassLive, rawMessage("opens the connection"))
+	receive(t, receiver.received[ClassLive])
 	for index := range messageCount {
 		require.True(t, sender.SendDirectly(2, rawMessage(newPayload(index))))
 	}
 	for index := range messageCount {
-		require.True(t, bytes.Equal(newPayload(index), receive(t, receiver.received[LaneLive])), "message %d", index)
+		require.True(t, bytes.Equal(newPayload(index), receive(t, receiver.received[ClassLive])), "message %d", index)
 	}
 }
 
 func TestDirectWritesDoNotHideASilentPeer(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
-	sender.Send(2, LaneLive, rawMessage("the last that is read"))
-	receive(t, receiver.received[LaneLive])
+	sender.Send(2, ClassLive, rawMessage("the last that is read"))
+	receive(t, receiver.received[ClassLive])
 	require.Eventually(t, func() bool {
 		sender.SendDirectly(2, rawMessage("never read"))
 		return len(sender.unreachable) > 0
 	}, testTimeout, 5*time.Millisecond)
 }
 
-func TestBlockedBulkLaneIsBoundedAndDoesNotDelayTheLiveLane(t *testing.T) {
+func TestBlockedBulkClassIsBoundedAndDoesNotDelayTheLiveClass(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
 	chunk, queuedSize := rawMessage(make([]byte, 1<<20)), 0
-	for sender.Send(2, LaneBulk, chunk) {
+	for sender.Send(2, ClassBulk, chunk) {
 		queuedSize += len(chunk)
 		require.Less(t, queuedSize, 4*maxQueueSize)
 	}
-	sender.Send(2, LaneLive, rawMessage("live"))
-	require.Equal(t, "live", string(receive(t, receiver.received[LaneLive])))
+	sender.Send(2, ClassLive, rawMessage("live"))
+	require.Equal(t, "live", string(receive(t, receiver.received[ClassLive])))
 }
 
 func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
 	t.Parallel()
 	sender, receiver := startPair(t)
-	sender.Send(2, LaneLive, rawMessage("never read, so the ping behind it gets no answer"))
+	sender.Send(2, ClassLive, rawMessage("never read, so the ping behind it gets no answer"))
 	receive(t, sender.unreachable)
 
 	replacement := startEndpoint(t, 2, nil)
 	sender.peerAddress.Store(replacement.address)
 	receiver.Close()
-	sender.Send(2, LaneLive, rawMessage("again"))
-	require.Equal(t, "again", string(receive(t, replacement.received[LaneLive])))
+	sender.Send(2, ClassLive, rawMessage("again"))
+	require.Equal(t, "again", string(receive(t, replacement.received[ClassLive])))
 	replacement.Close()
 	receive(t, sender.unreachable)
 }
@@ -164,7 +164,7 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 	for expected, hello := range map[string]handshake{
 		`node 1 belongs to cluster "other", node 2 to cluster "test"`: {ClusterID: "other", From: 1, To: 2},
 		"dials for node 3 belongs to node 2":                          {ClusterID: "test", From: 1, To: 3},
-		"invalid node ID 1 or lane 9":                                 {ClusterID: "test", From: 1, To: 2, Lane: 9},
+		"invalid node ID 1 or traffic class 9":                        {ClusterID: "test", From: 1, To: 2, Class: 9},
 	} {
 		_, _, err := dial(t.Context(), receiver.address, nil, hello, testTimeout)
 		require.ErrorIs(t, err, ErrRefused)
@@ -223,13 +223,13 @@ func TestStalledPeersShareOneBudget(t *testing.T) {
 	message := rawMessage(make([]byte, messageSize))
 	for range 500 {
 		for nodeID := uint64(3); nodeID < 3+stalledCount; nodeID++ {
-			sender.Send(nodeID, LaneBulk, message)
+			sender.Send(nodeID, ClassBulk, message)
 		}
 	}
 	require.NotZero(t, sender.Counters.DroppedMessages.Load())
 	require.LessOrEqual(t, sender.budget.usedSize.Load(), int64(maxSize+2*stalledCount*(minQueueSize+messageSize)))
 	for range 100 {
-		require.True(t, sender.Send(2, LaneLive, message))
-		require.Len(t, receive(t, healthy.received[LaneLive]), messageSize)
+		require.True(t, sender.Send(2, ClassLive, message))
+		require.Len(t, receive(t, healthy.received[ClassLive]), messageSize)
 	}
 }

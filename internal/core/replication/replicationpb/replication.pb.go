@@ -140,7 +140,7 @@ func (DataState) EnumDescriptor() ([]byte, []int) {
 	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
-// Envelope is everything that one node sends to another in one turn of its loop.
+// Envelope is everything that one node sends to another in one iteration of its loop.
 // An envelope without messages is a ping.
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`

@@ -69,7 +69,7 @@ type Node struct {
 	DB        *storage.DB
 	// SyncDelay is the mean duration of a synced write.
 	SyncDelay time.Duration
-	// LoadDelay is added to the mean duration of the next task of a load lane.
+	// LoadDelay is added to the mean duration of the next task of a load worker.
 	LoadDelay time.Duration
 	// ClockOffset is added to the time that the node sees.
 	ClockOffset time.Duration
@@ -291,7 +291,7 @@ func (n *Node) flush() {
 		delay := 200 * time.Microsecond
 		if task.ShouldSync {
 			delay = n.SyncDelay
-		} else if task.Lane >= replication.FirstLoadLane {
+		} else if task.Worker >= replication.FirstLoadWorker {
 			delay, n.LoadDelay = delay+n.LoadDelay, 0
 		}
 		n.scheduleTimer(delay/2+c.DrawDuration(delay), func() {

@@ -28,18 +28,18 @@ const (
 type laneStore struct {
 	waiters     list.List // of chan struct{}, oldest first
 	activeCount int
-	turn        *list.Element // in Lane.turns, or nil
+	element     *list.Element // in Lane.eligible, or nil
 }
 
 // Lane meters reads of history so that they use only the capacity that live
-// traffic leaves. Stores take turns, one block each, and so do the readers of a
+// traffic leaves. Stores are served round-robin, one block each, and so are the readers of a
 // store: a short backlog finishes early and a long one keeps its share.
 type Lane struct {
 	getNetworkDelay func() time.Duration
 
 	mutex       sync.Mutex
 	stores      map[string]*laneStore
-	turns       list.List // of *laneStore that have waiters and are below their limit
+	eligible    list.List // of *laneStore that have waiters and are below their limit
 	activeCount int
 	waiterCount int
 
@@ -55,7 +55,7 @@ func NewLane(getNetworkDelay func() time.Duration) *Lane {
 	return &Lane{getNetworkDelay: getNetworkDelay, stores: map[string]*laneStore{}, controller: newRateController()}
 }
 
-// Admit waits for the turn of one read. Unless it fails, Finish must follow.
+// Admit blocks until one read may start. Unless it fails, Finish must follow.
 func (l *Lane) Admit(ctx context.Context, storeID string) error {
 	admitted := make(chan struct{})
 	l.mutex.Lock()
@@ -72,7 +72,7 @@ func (l *Lane) Admit(ctx context.Context, storeID string) error {
 	}
 	waiter := store.waiters.PushBack(admitted)
 	l.waiterCount++
-	l.updateTurn(store)
+	l.updateEligibility(store)
 	l.dispatch()
 	l.mutex.Unlock()
 
@@ -120,32 +120,32 @@ func (l *Lane) GetDelay() time.Duration {
 }
 
 func (l *Lane) releaseStore(storeID string, store *laneStore) {
-	l.updateTurn(store)
+	l.updateEligibility(store)
 	if store.activeCount == 0 && store.waiters.Len() == 0 {
 		delete(l.stores, storeID)
 	}
 }
 
-func (l *Lane) updateTurn(store *laneStore) {
+func (l *Lane) updateEligibility(store *laneStore) {
 	isEligible := store.waiters.Len() > 0 && store.activeCount < MaxStoreActiveCount
-	if isEligible && store.turn == nil {
-		store.turn = l.turns.PushBack(store)
-	} else if !isEligible && store.turn != nil {
-		l.turns.Remove(store.turn)
-		store.turn = nil
+	if isEligible && store.element == nil {
+		store.element = l.eligible.PushBack(store)
+	} else if !isEligible && store.element != nil {
+		l.eligible.Remove(store.element)
+		store.element = nil
 	}
 }
 
 func (l *Lane) dispatch() {
-	for l.credit > 0 && l.activeCount < maxActiveCount && l.turns.Len() > 0 {
-		store := l.turns.Front().Value.(*laneStore)
-		l.turns.MoveToBack(store.turn)
+	for l.credit > 0 && l.activeCount < maxActiveCount && l.eligible.Len() > 0 {
+		store := l.eligible.Front().Value.(*laneStore)
+		l.eligible.MoveToBack(store.element)
 		close(store.waiters.Remove(store.waiters.Front()).(chan struct{}))
 		l.waiterCount--
 		l.activeCount++
 		store.activeCount++
 		l.credit -= estimatedReadSize
-		l.updateTurn(store)
+		l.updateEligibility(store)
 	}
 }
 

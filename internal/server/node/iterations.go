@@ -9,19 +9,19 @@ import (
 
 const (
 	loadPeriod = 50 * time.Millisecond
-	// maxLightLoad is the share of the time in turns above which the loop is busy.
+	// maxLightLoad is the share of the time in iterations above which the loop is busy.
 	maxLightLoad = 0.4
 )
 
-// turnRunner runs the turns of the loop, one at a time, for any goroutine.
+// iterationRunner runs the iterations of the loop, one at a time, for any goroutine.
 //
-// Waking another thread costs more than a turn with one input, so under light load
-// the goroutine with the input runs the turn. Turns are a coroutine, because they
+// Waking another thread costs more than an iteration with one input, so under light load
+// the goroutine with the input runs the iteration. Iterations are a coroutine, because they
 // would otherwise grow the stack of every connection. Under heavy load they are left
 // to the loop's own goroutine, whose batches grow. See journal/fan-out.md.
-type turnRunner struct {
+type iterationRunner struct {
 	isBusy atomic.Bool
-	// minInterval is the least time between the starts of two turns, in nanoseconds.
+	// minInterval is the least time between the starts of two iterations, in nanoseconds.
 	minInterval atomic.Int64
 
 	mutex       sync.Mutex
@@ -31,22 +31,22 @@ type turnRunner struct {
 	busyTime    time.Duration
 }
 
-// newTurnRunner takes the function of one turn, and one that observes its duration.
-func newTurnRunner(runTurn func(now time.Time), observe func(time.Duration)) *turnRunner {
-	r := &turnRunner{}
+// newIterationRunner takes the function of one iteration, and one that observes its duration.
+func newIterationRunner(runIteration func(now time.Time), observe func(time.Duration)) *iterationRunner {
+	r := &iterationRunner{}
 	r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
 		for isOpen := true; isOpen; isOpen = yield(struct{}{}) {
 			now := time.Now()
-			runTurn(now)
+			runIteration(now)
 			duration := time.Since(now)
 			observe(duration)
-			r.recordTurn(now, duration)
+			r.recordIteration(now, duration)
 		}
 	})
 	return r
 }
 
-func (r *turnRunner) recordTurn(now time.Time, duration time.Duration) {
+func (r *iterationRunner) recordIteration(now time.Time, duration time.Duration) {
 	r.busyTime += duration
 	if elapsed := now.Sub(r.periodStart); elapsed >= loadPeriod {
 		r.isBusy.Store(r.busyTime.Seconds() > maxLightLoad*elapsed.Seconds())
@@ -54,8 +54,8 @@ func (r *turnRunner) recordTurn(now time.Time, duration time.Duration) {
 	}
 }
 
-// run waits for a running turn, runs the next, and returns when another may start.
-func (r *turnRunner) run() {
+// run waits for a running iteration, runs the next, and returns when another may start.
+func (r *iterationRunner) run() {
 	start := time.Now()
 	r.mutex.Lock()
 	r.resume()
@@ -63,8 +63,8 @@ func (r *turnRunner) run() {
 	time.Sleep(time.Duration(r.minInterval.Load()) - time.Since(start))
 }
 
-// tryRun runs a turn unless one is running or the loop is busy. The caller must hold no lock.
-func (r *turnRunner) tryRun() (hasRun bool) {
+// tryRun runs an iteration unless one is running or the loop is busy. The caller must hold no lock.
+func (r *iterationRunner) tryRun() (hasRun bool) {
 	if r.isBusy.Load() || r.minInterval.Load() > 0 || !r.mutex.TryLock() {
 		return false
 	}
@@ -73,8 +73,8 @@ func (r *turnRunner) tryRun() (hasRun bool) {
 	return true
 }
 
-// close waits for a running turn. No turn runs after it.
-func (r *turnRunner) close() {
+// close waits for a running iteration. No iteration runs after it.
+func (r *iterationRunner) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stop()

@@ -12,7 +12,7 @@ func TestEveryInputRunsOnceAndInOrder(t *testing.T) {
 	const senderCount, inputCount = 8, 2000
 	queue := newInbox(4 * inputOverhead)
 	var inputs []input
-	queue.turns = newTurnRunner(func(now time.Time) {
+	queue.iterations = newIterationRunner(func(now time.Time) {
 		inputs = queue.take(inputs)
 		for _, next := range inputs {
 			next(now)
@@ -22,7 +22,7 @@ func TestEveryInputRunsOnceAndInOrder(t *testing.T) {
 		for {
 			select {
 			case <-queue.wake:
-				queue.turns.run()
+				queue.iterations.run()
 			case <-t.Context().Done():
 				return
 			}
@@ -49,17 +49,17 @@ func TestEveryInputRunsOnceAndInOrder(t *testing.T) {
 	pending.Wait()
 	require.Zero(t, misorderedCount)
 
-	queue.turns.close()
+	queue.iterations.close()
 	queue.addAndRun(func(time.Time) { t.Error("an input ran after close") })
 }
 
-func TestBusyLoopKeepsItsTurns(t *testing.T) {
-	turns := newTurnRunner(func(time.Time) {}, func(time.Duration) {})
-	defer turns.close()
+func TestBusyLoopKeepsItsIterations(t *testing.T) {
+	iterations := newIterationRunner(func(time.Time) {}, func(time.Duration) {})
+	defer iterations.close()
 	start := time.Now().Add(-time.Hour)
-	turns.recordTurn(start, 0)
-	turns.recordTurn(start.Add(loadPeriod), loadPeriod)
-	require.False(t, turns.tryRun())
-	turns.run()
-	require.True(t, turns.tryRun(), "the load has ended")
+	iterations.recordIteration(start, 0)
+	iterations.recordIteration(start.Add(loadPeriod), loadPeriod)
+	require.False(t, iterations.tryRun())
+	iterations.run()
+	require.True(t, iterations.tryRun(), "the load has ended")
 }
