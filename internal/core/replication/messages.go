@@ -133,9 +133,7 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.
 	if m.Commit > r.hardState.GetCommit() && r.log.findTerm(m.Commit) != m.LogTerm {
-		r.sendRaftMessage(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), To: &m.From, Term: &m.Term, Index: new(m.Commit), Reject: new(true),
-		})
+		r.sendRaftMessage(buildRollbackRejection(m.From, m.Term, m.Commit))
 		m.Commit = 0
 	}
 	r.truncateIdleLog()

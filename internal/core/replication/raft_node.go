@@ -91,3 +91,9 @@ func (n raftNode) offerSnapshot(from, term uint64, snapshot *raftpb.Snapshot) {
 func (n raftNode) reportApplied(entries []*raftpb.Entry) {
 	n.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 }
+
+// buildRollbackRejection tells a leader that this follower lacks the entry at index. Unlike
+// Raft's own rejections, it answers no append and has no hint.
+func buildRollbackRejection(to, term, index uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &to, Term: &term, Index: &index, Reject: new(true)}
+}

@@ -154,3 +154,22 @@ func TestRaftAcceptsOnlyASnapshotBeyondItsLog(t *testing.T) {
 		require.Equal(t, index == 9, n.snapshot != nil, "index %d", index)
 	}
 }
+
+func TestRaftKeepsTheMatchIndexAfterARollbackRejection(t *testing.T) {
+	for followerID, expectedMatch := range map[uint64]uint64{2: 4, 3: 0} {
+		for _, index := range []uint64{3, 4} {
+			n := newLeader(t)
+			rejection := buildRollbackRejection(1, 2, index)
+			rejection.From = &followerID
+			n.step(rejection)
+			// Raft ignores it unless it matches the pending probe. Then it falls back to a snapshot.
+			var expectedMessages []raftpb.MessageType
+			if followerID == 3 && index == 3 {
+				expectedMessages = []raftpb.MessageType{raftpb.MsgSnap}
+			}
+			require.Equal(t, expectedMessages, n.takeMessages())
+			n.requireStatus(t, raft.StateLeader, 2, 1)
+			require.Equal(t, expectedMatch, n.Status().Progress[followerID].Match, "follower %d, index %d", followerID, index)
+		}
+	}
+}

@@ -15,6 +15,7 @@ type gatedScheduler struct {
 
 // newGatedScheduler wraps the only scheduler that Pebble exports. It lacks the default's
 // timer, which would bypass the gate; every flush and finished compaction still schedules.
+// Pebble exports it for tests only, so contract_test.go checks this behavior.
 func newGatedScheduler() *gatedScheduler {
 	return &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 }

@@ -1,7 +1,6 @@
 package pebblekv
 
 import (
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -65,14 +64,11 @@ func TestCompactionsArePacedOnlyWhileEngineIsBusy(t *testing.T) {
 
 func TestOpenDoesNotWaitForPendingCompaction(t *testing.T) {
 	memory := vfs.NewMem()
-	options := buildPebbleOptions(Options{FS: memory, MemTableSize: 256 << 10}, newFailureMonitor(slog.New(slog.DiscardHandler)), func() error { return nil })
+	options := buildTestOptions(memory)
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(testDirectory, options)
 	require.NoError(t, err)
-	for range 4 * options.L0CompactionThreshold {
-		require.NoError(t, db.Set([]byte(buildKey(0)), buildValue(0), pebble.NoSync))
-		require.NoError(t, db.Flush())
-	}
+	flushOverlappingTables(t, db, 4*options.L0CompactionThreshold)
 	require.NoError(t, db.Close())
 
 	// A compaction cannot create its table before the test has seen the open engine.
