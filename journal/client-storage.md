@@ -107,3 +107,18 @@ What remains beside the reducer is the view's map, 2 s of cache misses and rehas
 | `orders` of `bench/interfaces` (no gain) | 195, 206, 176 | 192, 183, 169 |
 | The next start with `orders`, ms | 109, 97, 94 | 81, 75, 97 |
 | One commit, ms (no gain above the noise) | 1.00, 0.98, 0.94 | 0.75, 1.08, 1.01 |
+
+### The table by itself
+
+That comparison mixed three changes, and a hand-written hash table needs a gain of its own. `BenchmarkView` in `internal/device/keyvalue` compares it with a bare `map[string][]byte`: keys of about 17 bytes, values of 40, batches of 1,000, and uniformly random updates and reads. Three alternating runs with `-cpu 2` on a heavily loaded machine. Times are the process's CPU time in ns for each operation, and memory excludes the keys and values.
+
+| Keys | | Insert | Update | Read | Bytes for each key |
+|---|---|---|---|---|---|
+| 10,000 | Map | 277, 267, 292 | 99, 120, 127 | 61, 69, 72 | 79 |
+| | Table | 273, 272, 263 | 100, 101, 86 | 65, 78, 67 | 94 |
+| 300,000 | Map | 671, 522, 639 | 501, 372, 398 | 350, 274, 286 | 84 |
+| | Table | 269, 229, 267 | 204, 191, 219 | 412, 428, 450 | 111 |
+| 1,000,000 | Map | 1,122, 1,225, 1,059 | 609, 390, 533 | 400, 386, 381 | 101 |
+| | Table | 134, 179, 191 | 380, 233, 257 | 802, 514, 502 | 66 |
+
+The table stays. In large views its inserts are 2.4 to 6 times as fast by the medians and its updates twice, and loading a view or a snapshot does nothing else. It has costs: a read of a large view takes 1.3 to 1.5 times as long, probably for the added cache miss between slot and entry. A small view gains nothing. Neither is always smaller, because they grow at different sizes. No third-party map was measured.
