@@ -22,7 +22,7 @@ A restore goes through the sequencer and the import pipeline. A Raft command of 
 
 ## Measurements
 
-`scripts/bench-backup.sh` (the first two rows with an earlier loader): three nodes, 1,024 partitions and the command on 10 cores and one disk. Other work shared that disk, so these are single, noisy runs.
+`scripts/bench-backup.sh` (deleted in commit 0328753; the first two rows with an earlier loader): three nodes, 1,024 partitions and the command on 10 cores and one disk. Other work shared that disk, so these are single, noisy runs.
 
 | Input | Files | Backup | Verify | Restore | Repeated restore | Peak memory of the commands |
 |---|---|---|---|---|---|---|

@@ -91,7 +91,7 @@ Nodes on three cores, the generator on seven. Excess latency is for office and L
 | Store scope, before that change | 46.2 | 756 to 3,504 | 4,448 to 8,512 | 430 |
 | Key scope without lane, window and shedding, twice | 45.8, 43.2 | not valid | not valid | 1,464, 2,384 |
 
-Every run passed the checker. The catch-up time meets T8. The depot's latency does not, and these runs cannot say
+Every run passed the checker. The catch-up time meets its target of 90 s. The depot's latency does not, and these runs cannot say
 how much of it is the server's: the generator's own lag is as large as the limit. In the two runs without admission,
 the machine's load average was over 100 and the depot was seconds behind before the storm began, so the table
 above, with `download`, is the only valid comparison of admission on and off. The returning devices' own new events
@@ -100,7 +100,7 @@ wait for their catch-up, so the checker's report counts 11 to 174 of them as sta
 ## On separate machines
 `storm.json` at scale 0.125 in key scope (6,250 returning devices, 14 GB for each node), cut to 140 s, on four
 four-core machines with five eight-core generators. The machines' links are tunnels that use their own cores and carry
-about 300 MB/s. T8 needs about 165 MB/s from each node. One run each:
+about 300 MB/s. The target of 90 s needs about 165 MB/s from each node. One run each:
 
 | Lane | MB/s for each node | Catch-up p50, s | Depot excess p99 in most windows, ms |
 |---|---|---|---|
@@ -116,7 +116,7 @@ The first controller took the tunnels' jitter for congestion and stayed at its f
 drain, the storm did not end in either scope. The chosen variant is about three times as fast for 60 ms more at the
 depot. The run on the 400 Mbit/s token bucket above was not repeated with it.
 
-No variant meets T8 here, and each has a window of 0.6 s or more when the storm starts. In the faster ones the
+No variant meets the storm's targets here, and each has a window of 0.6 s or more when the storm starts. In the faster ones the
 generators lagged by 0.1 to 1.5 s, so their depot figures are upper bounds. Equal shares also make every long backlog
 finish late; serving a limited number of devices at full speed would halve the mean. That is not built.
 
@@ -129,7 +129,7 @@ generator and 16 for the storm's. Scale 0.1 is 5,000 returning devices, with 7% 
 
 With only the timer's lateness as its signal, the lane filled the processors, and the depot's worst window had an
 excess p99 of 180 to 410 ms. Keeping half of the processors idle at high rates (2d5a3a4) made that 67 ms, and the
-median catch-up 40 s instead of 12. T8 allows 90 s, so the depot got the benefit.
+median catch-up 40 s instead of 12. The target allows 90 s, so the depot got the benefit.
 
 ### Each mechanism by itself
 Commit 9508128, key scope, one run each, all through the checker:

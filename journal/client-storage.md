@@ -93,11 +93,11 @@ The saver now also merges the checkpoints, and one envelope is read and decompre
 | Merging on the saver: the sync goroutine's share | 0.75 | 0 |
 | Read-ahead: the same | 1.05 | 0.33 |
 
-What remains beside the reducer is the view's map, 2 s of cache misses and rehashing. `interfaces.md` has the alternating runs.
+What remains beside the reducer is the view's map, 2 s of cache misses and rehashing. [The journal of interfaces](interfaces.md) has the alternating runs.
 
 ## The view's table
 
-`internal/keyvalue` replaces that map with a table that stores its hashes and probes for a batch of changes together, so that their cache misses overlap. I had guessed a gain of 1.5 s for a million events; it was 1.0 to 1.5. The same step made SQLite checkpoint its WAL after 100 pages, because a sync takes twice as long while that file grows, and removed two copies from loading the view. Three alternating runs on 4 cores of a shared machine:
+`internal/device/keyvalue` replaces that map with a table that stores its hashes and probes for a batch of changes together, so that their cache misses overlap. I had guessed a gain of 1.5 s for a million events; it was 1.0 to 1.5. The same step made SQLite checkpoint its WAL after 100 pages, because a sync takes twice as long while that file grows, and removed two copies from loading the view. Three alternating runs on 4 cores of a shared machine:
 
 | | Go's map | The table |
 |---|---|---|

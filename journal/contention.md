@@ -100,7 +100,7 @@ The workload's conflicts never chain, so the first queue missed a case: events t
 
 A device without a recent commit also starts with one aging interval of credit, which gives a device like number 38 its first outcome sooner. With both changes, seeds 2, 11 and 12 give p50 314, 258 and 270, and p99 1,304, 972 and 1,176.
 
-## Second round: margin for the target
+## Margin for the target
 
 On real processes the depot had p50 474 to 636 and p99 1,832 to 2,224, and the baseline commit p50 378 to 446. No commit between the two touches the sequencer or the client's replay. The median is sensitive because it lies between two modes, events that meet a slow group and events that do not: the p50 of single 5 s windows ran from 278 to 972 within one run. In the benchmark, 10 µs of device CPU per event moved seed 2 from 306 and 1,336 to 438 and 2,320. The generator's lag was higher in the slower runs, so it is the likely cause; that was not isolated.
 

@@ -61,7 +61,7 @@ A fixed interval is wrong for either a crew or a depot. The interval is 3 to 24 
 flush, at most 20 ms, and within that range a quarter of the devices' round trip. A crew's flush takes
 microseconds, so it is sent at once. On an overloaded node flushes take longer, so they become rarer.
 
-`lan.json` (T3), nodes on four cores. The machine was too busy for a clean sweep; these are the runs in which the
+`lan.json`, nodes on four cores. The machine was too busy for a clean sweep; these are the runs in which the
 generator's p99 lag stayed under 25 ms, and they do not separate the adaptive policy from a fixed 4 or 15 ms.
 
 | Interval | Cores | p50, ms | p99, ms |
@@ -71,9 +71,9 @@ generator's p99 lag stayed under 25 ms, and they do not separate the adaptive po
 | 4 ms | 2.78 | 15.1 | 46 |
 | 15 ms | 2.63 | 17.9 | 55 |
 
-T3 (10 ms on 2.4 cores) is missed. With two disk syncs in parallel (1 to 4 ms) and a 1.7 ms fan-out, it leaves about
+The target (10 ms on 2.4 cores) is missed. With two disk syncs in parallel (1 to 4 ms) and a 1.7 ms fan-out, it leaves about
 4 ms for coalescing, which costs 1.3 cores in writes alone. Splitting a flush over several goroutines is untried.
-T4 and T5 have no valid figure: every attempt ran at a load average of about 100. Those runs passed the checker and
+The highest rates of one store and of small stores have no valid figure: every attempt ran at a load average of about 100. Those runs passed the checker and
 drained at 20,000 events/s in one store with 60 devices, and at 40,000 events/s in `small_stores.json`, seconds late.
 
 ## Commits cost more than the fan-out
@@ -93,7 +93,7 @@ of its writers' round trip, up to a cap. Key scope, nodes on three cores, office
 I expected pacing to halve the CPU. It saves 6 to 15%, for about 3 ms at the median. Holding pushes at the gateway,
 to wake the node's loop less often, gained nothing that the noise did not hide, and is not in the code.
 
-## The first profile of T2
+## The first profile of the depot in key scope
 `perf` on `depot.json`, 2.3 cores in all: the flush is 17% (the sends 12%), reading and validating pushes 11%, the
 node loop 14%, Go's scheduler 19% and its monitor thread 12%. Across these, context switches are 19% and wake-up
 interrupts 9%. Each of the 2,000 pushes a second woke a sleeping thread three or four times, at a virtual machine's prices.
@@ -102,7 +102,7 @@ The sections from here to "Idle connections" used exclusive cores, but a disk an
 they say otherwise, a figure is one run of 10 to 25 s, so differences under 0.1 core or 3 ms mean little.
 
 ## What the links allow
-I suspected that the link model alone exceeds T2's 30 ms. A throw-away program ran the depot's events through
+I suspected that the link model alone exceeds the target of 30 ms. A throw-away program ran the depot's events through
 `link.Queue` in virtual time, with an ideal server that collects events for a tick and then takes a fixed time.
 It has no conflicts and no reconnects.
 
@@ -185,7 +185,7 @@ A trace of 400,000 deliveries at 12 ms, with a disk that others used, divides th
 | Position in the flush (1.5 ms in all), downlink, reconnects, the device's apply | 2.6 | 11.6 | 0.67% |
 
 Links and conflicts put about 1% of the samples near or above 30 ms whatever the server does, so p99 falls only
-as fast as the median. That run's p99 was 37 ms: a disk that stalls for 0.3% of the time is enough to miss T2.
+as fast as the median. That run's p99 was 37 ms: a disk that stalls for 0.3% of the time is enough to miss the target.
 
 The roofline at 10 ms is 30,000 writes a second at 16 µs, or 0.48 cores, plus 2,000 wake-ups and reads at about 35 µs, or 0.07,
 plus 300 syncs at about 0.35 ms of processor time, or 0.1. That is 0.65 cores at the busy host's prices.
@@ -241,7 +241,7 @@ With ten times the devices (3,000, at 500 events/s), a flush takes 11 ms and p99
 over goroutines could save a part of those 11 ms. It is not built: the budget gives flushes more than one core only from six cores on.
 
 ## Small stores
-At 8,000 events/s, `small_stores.json` cost 470 µs for each event, of which the five socket writes were 88. T5 allows 150.
+At 8,000 events/s, `small_stores.json` cost 470 µs for each event, of which the five socket writes were 88. The target of 40,000 events/s on six cores allows 150.
 Nothing is shared while each event is its own entry and its own flush.
 
 - **Congestion.** The leader measures by how much its entries take longer than the fastest. While that exceeds 2 ms, a store

@@ -41,7 +41,7 @@ Commit e34085c on a 32-vCPU machine that ran nothing else, 6 server cores and 24
 
 Neither search reached a failing rate. The busy machine below had understated both systems, and NATS's latency by more than half.
 
-## Results after the second round
+## Results after further optimization
 
 Commit e5b4ec8 on a 32-vCPU AMD EPYC virtual machine, with `scripts/compare-nats.sh`: 6 server cores, and the generator cores and durations below. The warm-up was 2 s (4 s for `catch-up`). The cores were exclusive, but builds and other benchmarks shared the machine and its disk (load average about 30), so the tails are noisy for both systems. Every run is listed. All that finished passed their checks; one NATS run of `catch-up` failed in its preload with "no response from stream".
 
@@ -79,7 +79,7 @@ Lineal's third run had one acknowledgement gap of 463 ms. I suspect the shared d
 - The search for small stores found no limit for either system: Lineal was not run below 16,000 events/s, and NATS passed once, at 6,000. At a p99 of about 200 ms, Lineal carried 16,000 and NATS 10,000. [fan-out.md](fan-out.md) has a Lineal run with 82 ms at 20,000, so repeat this on an idle machine.
 - These runs miss the targets for `lan.json` (10 ms on 2.4 cores) and for small stores (40,000 events/s). The live p99 during catch-up met 30 ms in two runs of three. The CPU time per million includes the live load, so it does not show the target of 0.3 s for catch-up alone.
 
-## Results of the first round
+## First results
 
 Commit 8c89fbd on a 32-vCPU AMD EPYC virtual machine: `scripts/compare-nats.sh TARGET 12-17 18-31`, with the durations below and a warm-up of 2 s (4 s for `catch-up`). The machine was not idle. Other work shared its disk and was asked to keep to cores 0-11; the load average, this benchmark included, was 21 to 28. Every run is listed, and all passed their checks. Only `latency` has three runs, and the reference machine was faster for NATS (p99 21 ms, limits of 5,700 and 13,500 events/s), so repeat these on an idle machine.
 

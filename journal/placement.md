@@ -22,7 +22,7 @@ The first balancer took the mean over the live nodes. When a node went down, the
 
 ## Measurements
 
-Real Hosts and Managers on a simulated network, with small partitions, so copying takes no time (`go test ./internal/placement -run LargeCluster -v -nodes N`). Times are simulated and have a resolution of a few seconds.
+Real Hosts and Managers on a simulated network, with small partitions, so copying takes no time (`go test ./internal/core/placement -run LargeCluster -v -nodes N`). Times are simulated and have a resolution of a few seconds.
 
 | Nodes | Grow by a quarter | Rebuild 5%, after the delay | Drain 10% | Replicas per node after growth | Idle, per node and second |
 |---|---|---|---|---|---|

@@ -43,7 +43,7 @@ etcd raft sends a vote request before its term is synced. The rules need a candi
 
 Five nodes with two terms did not finish in seven minutes. [Joint consensus](membership-changes.md) came later, with its own runs. The model does not add learners, so the learner's shortcut is covered only by the seeded tests. It also lets a leaving replica keep its commit index across a restart, which the implementation does not guarantee.
 
-`go test ./internal/replication -run RandomFaults -seeds N` runs real Hosts on 3 to 8 nodes with crashes, lost and old disks, loss, reordering, one-way partitions, pauses, slow disks, clock jumps and moves. 2,000 seeds passed, as did 150 with the placement controller (`go test ./internal/placement -run UnderFaults -seeds 150`).
+`go test ./internal/core/replication -run RandomFaults -seeds N` runs real Hosts on 3 to 8 nodes with crashes, lost and old disks, loss, reordering, one-way partitions, pauses, slow disks, clock jumps and moves. 2,000 seeds passed, as did 150 with the placement controller (`go test ./internal/core/placement -run UnderFaults -seeds 150`).
 
 ## Not done
 

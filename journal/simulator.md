@@ -6,7 +6,7 @@ recovery and placement are new designs with rare interleavings, so they need man
 
 ## Decisions
 **Run the production glue.** The first plan was to copy the node's loop. Instead the loop's logic became
-`internal/engine`, which both use. Two of the bugs below were in that glue or just beside it. The
+`internal/core/engine`, which both use. Two of the bugs below were in that glue or just beside it. The
 gateway's connection handling and the SDK's storage are still stand-ins.
 
 **Vary the mix, not only the order.** Each seed draws its own subset of faults, scopes, delays and limits.

@@ -37,7 +37,7 @@ The profile is flat below that level, and most samples are first touches of a st
 
 The spacing of turns lengthens a round of Raft, which is the signal of congestion. With the signal's gain of 8 the node would never leave that state, so the meter subtracts three intervals.
 
-## Result of the first round
+## First result
 `lineal-harness run workloads/small_stores.json --conflict-scope keys --rate R --server-cores` on six cores, for 14 s. Every run passed the checker. "Stolen" is the time that the host took from the whole machine, in cores.
 
 | Build | Events/s | p50 ms | p99 ms | Server cores | Stolen |
@@ -55,12 +55,12 @@ The spacing of turns lengthens a round of Raft, which is the signal of congestio
 
 The CPU time for an event fell from 520 µs at 10,000 events/s to 270 at 20,000 and 180 at 30,000. **No run of the final build had a p99 under 100 ms, so the target is missed and the highest passing rate is not known.** The only such run above 8,000 was with the new log and no batching: 79 ms at 12,000. The best with batching were 119 to 143 ms at 25,000, with huge pages. The search needs an idle machine. It should also compare batching on and off near 12,000 events/s, where a store rarely gets a second push within the hold, so that the hold and the spacing may cost latency and save little.
 
-## Second round
-On a quieter machine, the first round's build carried 40,000 events/s on 5.6 to 5.8 cores, but with a p99 of 250 to 750 ms. I began with the CPU time of an event, as the roofline suggested. Each row is the commit with all those above it: 30,000 events/s for 25 s on 6 cores, three alternating rounds, while fault tests used other cores and the same disk.
+## Lowering the p99
+On a quieter machine, commit 942918a carried 40,000 events/s on 5.6 to 5.8 cores, but with a p99 of 250 to 750 ms. I began with the CPU time of an event, as the roofline suggested. Each row is the commit with all those above it: 30,000 events/s for 25 s on 6 cores, three alternating rounds, while fault tests used other cores and the same disk.
 
 | Commit | Change | p50 ms | p99 ms | Server cores |
 |---|---|---|---|---|
-| 942918a | The first round | 80, 67, 63 | 466, 354, 462 | 5.2, 5.2, 5.3 |
+| 942918a | The changes above | 80, 67, 63 | 466, 354, 462 | 5.2, 5.2, 5.3 |
 | 521c466 | Generated codecs between nodes | 72, 57, 75 | 410, 209, 418 | 5.1, 5.2, 5.3 |
 | f816ec1 | The push limiter is keyed by hashes | 75, 74, 72 | 580, 450, 516 | 5.1, 5.3, 5.2 |
 | adc7922 | Flushes share a few goroutines | 65, 76, 66 | 426, 478, 410 | 5.1, 5.3, 5.2 |
@@ -79,7 +79,7 @@ The last row trades the tail for the median at this rate. It was chosen at 25,00
 ### Result
 A machine that ran nothing else, `scripts/compare-nats.sh small-stores 0-5 8-31` with each rate by itself, three alternating rounds. The p99 in ms:
 
-| Events/s | First round (942918a) | Second round (e34085c) | NATS |
+| Events/s | Before (942918a) | After (e34085c) | NATS |
 |---|---|---|---|
 | 12,000 | | | 72, 63, 73 |
 | 16,000 | | | 105, 60, 84 |

@@ -27,7 +27,7 @@ needs the pending events too, offline above all.
 4. **The cursor describes what the consumer holds, and messages are a difference.** Chosen. The next messages
    are a pure function of the cursor, the confirmed events after it, and the device's current pending events.
    The store keeps nothing for a consumer. A slow consumer skips intermediate rebases, and live delivery,
-   paging and resuming after a restart are one code path (`internal/eventstream`).
+   paging and resuming after a restart are one code path (`internal/device/eventstream`).
 
 ## The cursor
 
@@ -78,7 +78,7 @@ unread events for a live stream, in memory only, so a device without streams pay
 
 - With two devices committing 1,000 events/s over loopback, an offset pager skipped 211 and repeated 211 of 2,000
   events in one run. The cursor pager beside it read the log exactly (`TestOffsetPagerIsCaughtAndCursorPagerIsNot`).
-- The property test of `internal/eventstream` interleaves commits, pulls, rebases, checkpoints, crashes and partial
+- The property test of `internal/device/eventstream` interleaves commits, pulls, rebases, checkpoints, crashes and partial
   reads. It failed for each of three bugs put in on purpose: confirming in place by ID alone, showing pending
   events to a consumer that is ahead of the device, and trusting a resumed cursor without checking the sum.
 - A backlog of 20,000 pending events has cursors of under 300 characters.

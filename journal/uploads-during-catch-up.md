@@ -32,7 +32,7 @@ In a depot with keys, poor-link writers had a p99 of 12.7 s where the links allo
 
 ## Measurements
 
-One run each, on a shared machine with leased cores; every run passed the checker. The three protocol changes were measured only together.
+One run each, on a shared machine with reserved cores; every run passed the checker. The three protocol changes were measured only together.
 
 `depot.json`, key scope, seed 1, 150 s:
 
