@@ -116,12 +116,13 @@ var upgradeSteps = []string{
 	"kill:N wipe:N start:N sleep sleep probe:0r terminate:N upgrade:N start:N heal",
 }
 
-// generateUpgradeScript upgrades every node, and restarts any node after each upgrade.
+// generateUpgradeScript upgrades every node, and after each upgrade restarts one node and isolates one.
 func generateUpgradeScript(random *rand.Rand, nodeCount int) string {
 	script, order := "probe:0r sleep sleep sleep sleep", random.Perm(len(upgradeSteps))
 	for index := range nodeCount {
 		step := strings.ReplaceAll(upgradeSteps[order[index%len(order)]], "N", fmt.Sprint(index))
 		script += fmt.Sprintf(" %s probe:0r sleep sleep kill:%d sleep start:%[2]d heal probe:0r", step, random.IntN(nodeCount))
+		script += fmt.Sprintf(" cut:%d-0r expire sleep reconnect heal", random.IntN(nodeCount))
 	}
 	return script
 }
