@@ -31,7 +31,10 @@ type AssertionResult struct {
 	ResumedReplicaCount int `json:"resumed_replica_count"`
 }
 
-func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
+// adminAPI translates the HTTP requests of operators into calls of the node.
+type adminAPI struct{ node *Node }
+
+func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, handle func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+AdminPrefix+path, func(response http.ResponseWriter, request *http.Request) {
@@ -44,33 +47,33 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 			}
 		})
 	}
-	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return n.DescribeNode(request.Context()) })
-	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return n.DescribeCluster(request.Context()), nil })
+	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return a.node.DescribeNode(request.Context()) })
+	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return a.node.DescribeCluster(request.Context()), nil })
 	// A wildcard for one segment would not match the store ID "/".
-	route(http.MethodGet, "stores/{store...}", n.serveStoreStatus)
+	route(http.MethodGet, "stores/{store...}", a.serveStoreStatus)
 	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
-		result, err := n.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
+		result, err := a.node.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
 		return result.Status, err
 	})
-	route(http.MethodPost, "nodes", n.serveNodeAddition)
+	route(http.MethodPost, "nodes", a.serveNodeAddition)
 	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
 		route(http.MethodPost, "nodes/{node}/"+string(action), func(request *http.Request) (any, error) {
-			nodeID, err := n.findRequestedNode(request)
+			nodeID, err := a.findRequestedNode(request)
 			if err != nil {
 				return nil, err
 			}
-			return n.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
+			return a.node.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
 		})
 	}
-	route(http.MethodPost, "nodes/{node}/assert-disk-current", n.serveDiskAssertion)
-	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return n.AssertDisksAreCurrent(request.Context()) })
-	route(http.MethodPost, "accept-data-loss", n.serveLossAcceptance)
-	route(http.MethodPost, "mark-event", n.serveEventMark)
-	route(http.MethodPost, "delete-store", n.serveStoreDeletion)
-	route(http.MethodGet, "backup", n.serveBackupSource)
-	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(n.ReadBackupPage))
+	route(http.MethodPost, "nodes/{node}/assert-disk-current", a.serveDiskAssertion)
+	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return a.node.AssertDisksAreCurrent(request.Context()) })
+	route(http.MethodPost, "accept-data-loss", a.serveLossAcceptance)
+	route(http.MethodPost, "mark-event", a.serveEventMark)
+	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
+	route(http.MethodGet, "backup", a.serveBackupSource)
+	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(a.node.ReadBackupPage))
 	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(httpapi.RestoreTarget{
-		DeleteStore: n.DeleteStore, IsReleaseBehind: func() bool { return n.db.IsReleaseBehind() },
+		DeleteStore: a.node.DeleteStore, IsReleaseBehind: func() bool { return a.node.db.IsReleaseBehind() },
 	}))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
@@ -83,19 +86,15 @@ func (n *Node) newAdminHandler(stores *httpapi.Server) http.Handler {
 	return mux
 }
 
-func newNotFoundError(format string, arguments ...any) error {
-	return &apiwire.Error{Status: http.StatusNotFound, Code: apiwire.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func (n *Node) serveStoreStatus(request *http.Request) (any, error) {
+func (a adminAPI) serveStoreStatus(request *http.Request) (any, error) {
 	storeID := request.PathValue("store")
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return nil, err
 	}
-	return n.InspectStore(request.Context(), storeID), nil
+	return a.node.InspectStore(request.Context(), storeID), nil
 }
 
-func (n *Node) serveNodeAddition(request *http.Request) (any, error) {
+func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
 	var added placement.Node
 	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&added); err != nil {
 		return nil, fmt.Errorf("decode the node (%w): %w", err, eventlog.ErrInvalid)
@@ -103,23 +102,51 @@ func (n *Node) serveNodeAddition(request *http.Request) (any, error) {
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
 	}
-	return n.ChangeNode(request.Context(), placement.ActionJoin, added)
+	return a.node.ChangeNode(request.Context(), placement.ActionJoin, added)
 }
 
 // findRequestedNode returns the member that the request's path names.
-func (n *Node) findRequestedNode(request *http.Request) (uint64, error) {
+func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	nodeID, err := strconv.ParseUint(request.PathValue("node"), 10, 64)
-	if _, isMember := n.placement.Load().FindNode(nodeID); err != nil || !isMember {
+	if _, isMember := a.node.placement.Load().FindNode(nodeID); err != nil || !isMember {
 		return 0, newNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
 	}
 	return nodeID, nil
 }
 
-func (n *Node) serveDiskAssertion(request *http.Request) (any, error) {
-	nodeID, err := n.findRequestedNode(request)
+func (a adminAPI) serveDiskAssertion(request *http.Request) (any, error) {
+	nodeID, err := a.findRequestedNode(request)
 	if err != nil {
 		return nil, err
 	}
-	count, err := n.operations.assertDisk(request.Context(), nodeID, struct{}{})
+	count, err := a.node.operations.assertDisk(request.Context(), nodeID, struct{}{})
 	return AssertionResult{count}, err
+}
+
+func (a adminAPI) serveLossAcceptance(request *http.Request) (any, error) {
+	var decoded LossRequest
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&decoded); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("decode the request (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return a.node.AcceptDataLoss(request.Context(), decoded)
+}
+
+func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
+	var mark EventMark
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&mark); err != nil {
+		return nil, fmt.Errorf("decode the mark (%w): %w", err, eventlog.ErrInvalid)
+	}
+	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
+		return nil, err
+	}
+	return mark, a.node.MarkEvent(request.Context(), mark)
+}
+
+func (a adminAPI) serveBackupSource(*http.Request) (any, error) {
+	current := a.node.placement.Load()
+	return backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}, nil
+}
+
+func newNotFoundError(format string, arguments ...any) error {
+	return &apiwire.Error{Status: http.StatusNotFound, Code: apiwire.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,15 +11,9 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
-	"github.com/wistera/lineal/internal/server/backup/pager"
 )
 
 const backupPageProcedure = "read_backup_page"
-
-func (n *Node) serveBackupSource(*http.Request) (any, error) {
-	current := n.placement.Load()
-	return backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}, nil
-}
 
 // ReadBackupPage returns an encoded backupwire.Page from any replica that holds every
 // event that the partition acknowledged before the call. It modifies request.
@@ -38,7 +31,7 @@ func (n *Node) ReadBackupPage(ctx context.Context, request *backupwire.PageReque
 		return nil, fmt.Errorf("the leader of partition %d runs a version without backups: %w", partition, backend.ErrUnavailable)
 	}
 	request.MinAppliedTerm, request.MinAppliedIndex = barrier.GetAppliedTerm(), barrier.GetAppliedIndex()
-	page, err := n.readOwnBackupPage(request)
+	page, err := n.replicas.readBackupPage(request)
 	if err == nil {
 		return page, nil
 	}
@@ -56,31 +49,4 @@ func (n *Node) ReadBackupPage(ctx context.Context, request *backupwire.PageReque
 		err = errors.Join(err, callError)
 	}
 	return nil, err
-}
-
-func (n *Node) serveBackupPageCall(_ context.Context, argument []byte) ([]byte, error) {
-	request := &backupwire.PageRequest{}
-	if err := proto.Unmarshal(argument, request); err != nil {
-		return nil, fmt.Errorf("decode the argument of %s: %w", backupPageProcedure, err)
-	}
-	return n.readOwnBackupPage(request)
-}
-
-func (n *Node) readOwnBackupPage(request *backupwire.PageRequest) ([]byte, error) {
-	partition := request.GetPartition()
-	snapshot, err := n.db.OpenSnapshot(partition)
-	if err != nil {
-		return nil, n.convertReadError(partition, err)
-	}
-	defer snapshot.Close()
-	// A node without a replica has applied nothing.
-	if applied := snapshot.Applied; applied.Term < request.GetMinAppliedTerm() || applied.Index < request.GetMinAppliedIndex() {
-		return nil, fmt.Errorf("partition %d on node %d has applied entry %d of term %d, expected at least entry %d and term %d: %w",
-			partition, n.config.NodeID, applied.Index, applied.Term, request.GetMinAppliedIndex(), request.GetMinAppliedTerm(), backend.ErrUnavailable)
-	}
-	page, err := pager.ReadPage(snapshot, request.GetPosition(), maxForwardedReadSize)
-	if err != nil {
-		return nil, n.convertReadError(partition, err)
-	}
-	return proto.Marshal(page)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (
@@ -29,7 +28,7 @@ const (
 func (n *Node) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
 	for delay := minBlockReadDelay; ; delay = min(2*delay, maxBlockReadDelay) {
-		blocks, err := n.readOwnBlocks(storeID, afterSeq, maxSize)
+		blocks, err := n.replicas.readBlocks(storeID, afterSeq, maxSize)
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 			return blocks, err
 		}
@@ -76,52 +75,12 @@ func (n *Node) readRemoteBlocks(ctx context.Context, nodeID uint64, storeID stri
 	return blocks, err
 }
 
-func (n *Node) serveBlocks(call *peerwire.ReadBlocks) ([]*wire.Block, error) {
-	blocks, err := n.readOwnBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
-	var messages []*wire.Block
-	for _, block := range blocks {
-		messages = append(messages, wire.EncodeBlock(block))
-	}
-	return messages, err
-}
-
-// readOwnBlocks returns no blocks if this node lacks event afterSeq+1.
-func (n *Node) readOwnBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	partition := n.placement.Load().FindPartition(storeID)
-	blocks, err := n.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
-	if err != nil {
-		return nil, n.convertReadError(partition, err)
-	}
-	if len(blocks) == 0 {
-		_, err = n.readOwnHead(storeID)
-	}
-	return blocks, err
-}
-
-func (n *Node) readOwnHead(storeID string) (eventlog.Cursor, error) {
-	partition := n.placement.Load().FindPartition(storeID)
-	head, err := n.db.ReadHead(partition, storeID)
-	switch {
-	case err != nil:
-		return eventlog.Cursor{}, n.convertReadError(partition, err)
-	case head.IsDeleted:
-		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
-	}
-	return head.Cursor, nil
-}
-
-// convertReadError also starts the repair of a damaged replica.
-func (n *Node) convertReadError(partition uint64, err error) error {
-	n.reportDamage(partition, err)
-	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, n.config.NodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
-}
-
 // ReadLocalHead returns the applied head of this node's own replica.
 func (n *Node) ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
 	if err := n.checkReplica(ctx, storeID); err != nil {
 		return eventlog.Cursor{}, err
 	}
-	return n.readOwnHead(storeID)
+	return n.replicas.readHead(storeID)
 }
 
 // ReadLocalBlocks is ReadBlocks on this node's own replica. At its head it returns no blocks.
@@ -129,7 +88,7 @@ func (n *Node) ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uin
 	if err := n.checkReplica(ctx, storeID); err != nil {
 		return nil, err
 	}
-	return n.readOwnBlocks(storeID, afterSeq, maxSize)
+	return n.replicas.readBlocks(storeID, afterSeq, maxSize)
 }
 
 func (n *Node) checkReplica(ctx context.Context, storeID string) error {

@@ -114,7 +114,7 @@ func (n *Node) serveCall(from uint64, call *peerwire.Call) {
 	reply := &peerwire.Reply{Id: call.GetId()}
 	var err error
 	if read := call.GetReadBlocks(); read != nil {
-		reply.Blocks, err = n.serveBlocks(read)
+		reply.Blocks, err = n.replicas.serveBlocks(read)
 	} else if serve := n.procedures[call.GetProcedure().GetName()]; serve != nil {
 		reply.Result, err = serve(n.ctx, call.GetProcedure().GetArgument())
 	} else {
@@ -192,7 +192,7 @@ func (h peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) er
 }
 
 func (h peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
-	if h.findDetour(nodeID) != 0 {
+	if h.health.findDetour(nodeID) != 0 {
 		return
 	}
 	if class == peer.ClassBulk {

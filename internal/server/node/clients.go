@@ -64,7 +64,7 @@ func newClientServer(n *Node) (*clientServer, error) {
 	if !config.HasPublicMetrics {
 		metricsHandler = httpapi.RequireAdmin(authenticator, metricsHandler)
 	}
-	adminHandler := httpapi.RequireAdmin(authenticator, n.newAdminHandler(s.stores))
+	adminHandler := httpapi.RequireAdmin(authenticator, adminAPI{n}.newHandler(s.stores))
 	mux := http.NewServeMux()
 	mux.Handle(wire.Path, s.gateway)
 	mux.Handle("/", s.stores)

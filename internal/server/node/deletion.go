@@ -17,7 +17,7 @@ type StoreDeletion struct {
 	StoreID string `json:"store_id"`
 }
 
-func (n *Node) serveStoreDeletion(request *http.Request) (any, error) {
+func (a adminAPI) serveStoreDeletion(request *http.Request) (any, error) {
 	var deletion StoreDeletion
 	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&deletion); err != nil {
 		return nil, fmt.Errorf("decode the deletion (%w): %w", err, eventlog.ErrInvalid)
@@ -25,14 +25,14 @@ func (n *Node) serveStoreDeletion(request *http.Request) (any, error) {
 	if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
 		return nil, err
 	}
-	if err := n.DeleteStore(request.Context(), deletion.StoreID); err != nil {
+	if err := a.node.DeleteStore(request.Context(), deletion.StoreID); err != nil {
 		return nil, err
 	}
-	n.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
+	a.node.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
 	// A node that misses this serves no new request from its cache either, because
 	// each one starts with a fresh head.
-	mapConcurrently(n.placement.Load().Nodes(), func(member placement.Node) error {
-		_, err := n.operations.evictStore(request.Context(), member.ID, deletion.StoreID)
+	mapConcurrently(a.node.placement.Load().Nodes(), func(member placement.Node) error {
+		_, err := a.node.operations.evictStore(request.Context(), member.ID, deletion.StoreID)
 		return err
 	})
 	return deletion, nil

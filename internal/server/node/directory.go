@@ -34,14 +34,56 @@ const (
 // cannot, because a failed storage engine may still touch its files.
 var ErrRestartNeeded = errors.New("the repair needs a new process")
 
-func (n *Node) getPath(name string) string {
-	return n.config.FileSystem.PathJoin(n.config.DataDirectory, name)
+// dataDirectory manages the files beside the database.
+type dataDirectory struct {
+	files vfs.FS
+	path  string
+}
+
+func (d dataDirectory) getPath(name string) string {
+	return d.files.PathJoin(d.path, name)
+}
+
+func (d dataDirectory) quarantineDatabase() error {
+	if _, err := d.files.Stat(d.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
+		if previous := d.getPath(quarantineName); d.files.RemoveAll(previous) != nil {
+			// An unreadable file or directory may be impossible to delete.
+			if err := d.files.Rename(previous, previous+"."+rand.Text()); err != nil {
+				return err
+			}
+		}
+		if err := d.files.Rename(d.getPath(databaseName), d.getPath(quarantineName)); err != nil {
+			return err
+		}
+	}
+	return d.files.RemoveAll(d.getPath(damageMarkerName))
+}
+
+// writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will
+// find the marker. It needs no sync: without the marker, the damage is found again.
+func (d dataDirectory) writeDamageMarker(damage error) error {
+	marker, err := d.files.Create(d.getPath(damageMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = fmt.Fprintln(marker, damage)
+		err = errors.Join(err, marker.Close())
+	}
+	return fmt.Errorf("%w: %w", damage, cmp.Or(err, ErrRestartNeeded))
+}
+
+func (d dataDirectory) readDamageMarker() error {
+	marker, err := d.files.Open(d.getPath(damageMarkerName))
+	if err != nil {
+		return nil
+	}
+	defer marker.Close()
+	reason, _ := io.ReadAll(marker) // The marker counts even without its text.
+	return fmt.Errorf("the file %s recorded %q: %w", d.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
 // openStorage opens or creates the database. A damaged one is replaced by an empty
 // one if the other nodes can refill it.
 func (n *Node) openStorage(ctx context.Context, rebuildRequest startup.Request) (startup.Stored, error) {
-	damage := n.readDamageMarker()
+	damage := n.directory.readDamageMarker()
 	if damage == nil {
 		stored, err := n.openDatabase()
 		if !errors.Is(err, eventlog.ErrCorrupt) {
@@ -50,63 +92,26 @@ func (n *Node) openStorage(ctx context.Context, rebuildRequest startup.Request) 
 		closeErr := n.closeStorage()
 		n.pebble, n.db, damage = nil, nil, err
 		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
-			return startup.Stored{}, n.writeDamageMarker(damage)
+			return startup.Stored{}, n.directory.writeDamageMarker(damage)
 		}
 	}
 	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
 	if _, err := n.askCluster(ctx, rebuildRequest); err != nil {
 		// A read error may pass, so the next start tries the database again.
-		err = errors.Join(err, n.config.FileSystem.RemoveAll(n.getPath(damageMarkerName)))
+		err = errors.Join(err, n.config.FileSystem.RemoveAll(n.directory.getPath(damageMarkerName)))
 		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			n.config.DataDirectory, damage, err)
 	}
-	if err := n.quarantineDatabase(); err != nil {
+	if err := n.directory.quarantineDatabase(); err != nil {
 		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
 	}
-	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.getPath(quarantineName))
+	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.directory.getPath(quarantineName))
 	return n.openDatabase()
-}
-
-func (n *Node) quarantineDatabase() error {
-	files := n.config.FileSystem
-	if _, err := files.Stat(n.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
-		if previous := n.getPath(quarantineName); files.RemoveAll(previous) != nil {
-			// An unreadable file or directory may be impossible to delete.
-			if err := files.Rename(previous, previous+"."+rand.Text()); err != nil {
-				return err
-			}
-		}
-		if err := files.Rename(n.getPath(databaseName), n.getPath(quarantineName)); err != nil {
-			return err
-		}
-	}
-	return files.RemoveAll(n.getPath(damageMarkerName))
-}
-
-// writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will
-// find the marker. It needs no sync: without the marker, the damage is found again.
-func (n *Node) writeDamageMarker(damage error) error {
-	marker, err := n.config.FileSystem.Create(n.getPath(damageMarkerName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = fmt.Fprintln(marker, damage)
-		err = errors.Join(err, marker.Close())
-	}
-	return fmt.Errorf("%w: %w", damage, cmp.Or(err, ErrRestartNeeded))
-}
-
-func (n *Node) readDamageMarker() error {
-	marker, err := n.config.FileSystem.Open(n.getPath(damageMarkerName))
-	if err != nil {
-		return nil
-	}
-	defer marker.Close()
-	reason, _ := io.ReadAll(marker) // The marker counts even without its text.
-	return fmt.Errorf("the file %s recorded %q: %w", n.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
 func (n *Node) openDatabase() (stored startup.Stored, err error) {
 	config := &n.config
-	n.pebble, err = pebblekv.Open(n.getPath(databaseName), pebblekv.Options{
+	n.pebble, err = pebblekv.Open(n.directory.getPath(databaseName), pebblekv.Options{
 		Logger: n.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
 	})

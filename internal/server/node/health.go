@@ -15,15 +15,6 @@ import (
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
-const (
-	// maxEvictionPeerCount bounds the peers whose rates of absorbing devices add up.
-	maxEvictionPeerCount = 20
-	// returnShare is the share of its devices that a node moves per second, after a peer has recovered.
-	returnShare = 0.01
-	// maxMoveInterval bounds the time whose moves are made at once.
-	maxMoveInterval = 200 * time.Millisecond
-)
-
 // HealthStatus is a node's comparison of itself with its peers.
 type HealthStatus struct {
 	State health.State `json:"state"`
@@ -50,47 +41,14 @@ func (s *healthState) publishVerdict(verdict *health.Verdict) {
 	signal(s.updated)
 }
 
-// followVerdicts logs each change of the node's health and moves its devices.
-func (n *Node) followVerdicts() {
-	previous, previousTime, credit := &health.Verdict{State: health.Healthy}, time.Now(), 0.0
-	for {
-		if _, err := receiveResult(n.ctx, n, n.health.updated); err != nil {
-			return
+// findDetour returns the node that forwards the messages for the node to, or 0.
+func (s *healthState) findDetour(to uint64) uint64 {
+	for _, detour := range s.verdict.Load().Detours {
+		if detour.To == to {
+			return detour.Via
 		}
-		verdict, now := n.health.verdict.Load(), time.Now()
-		n.logHealthChange(previous, verdict)
-		n.clients.gateway.SetShedding(verdict.State.ShedsDevices())
-		credit += n.computeMoveRate(verdict) * min(now.Sub(previousTime), maxMoveInterval).Seconds()
-		if count := int(credit); count > 0 {
-			credit -= float64(count)
-			n.health.movedCount.Add(uint64(n.clients.gateway.MoveDevices(count)))
-		}
-		previous, previousTime = verdict, now
-	}
-}
-
-// computeMoveRate returns devices per second.
-func (n *Node) computeMoveRate(verdict *health.Verdict) float64 {
-	switch {
-	case verdict.State.ShedsDevices():
-		return float64(min(n.membership.nodeCount.Load()-1, maxEvictionPeerCount)) / drainTimePerDevice.Seconds()
-	case verdict.SurplusDeviceCount > 0:
-		return returnShare * float64(n.clients.gateway.ConnectionCount())
 	}
 	return 0
-}
-
-func (n *Node) logHealthChange(previous, verdict *health.Verdict) {
-	if verdict.State != previous.State || verdict.AvoidsLeadership != previous.AvoidsLeadership {
-		if reason := verdict.Describe(); reason != "" {
-			n.logger.Warn("the node "+reason, "health", verdict.State)
-		} else {
-			n.logger.Info("the node is healthy again", "health", verdict.State)
-		}
-	}
-	if !slices.Equal(verdict.Detours, previous.Detours) {
-		n.logger.Warn("the routes around cut links have changed", "detours", verdict.Detours)
-	}
 }
 
 // qualifyUnavailability keeps a fault of this node, or a late answer, from being reported as an outage of the cluster.
@@ -123,20 +81,10 @@ func (n *Node) markUnknownPartitions(status *ClusterStatus, livePeers []uint64) 
 	}
 }
 
-// findDetour returns the node that forwards the messages for the node to, or 0.
-func (n *Node) findDetour(to uint64) uint64 {
-	for _, detour := range n.health.verdict.Load().Detours {
-		if detour.To == to {
-			return detour.Via
-		}
-	}
-	return 0
-}
-
 // sendBulk sends an envelope that bypasses the loop, around a cut link if there is one.
 func (n *Node) sendBulk(to uint64, envelope *peerwire.Envelope) {
 	message := engine.Message{To: to, IsBulk: true, Envelope: envelope}
-	if via := n.findDetour(to); via != 0 {
+	if via := n.health.findDetour(to); via != 0 {
 		message = engine.Forward(n.config.NodeID, via, message)
 	}
 	n.transport.Send(message.To, peer.ClassBulk, message.Envelope)

@@ -2,11 +2,8 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -22,17 +19,6 @@ const markTimeout = 5 * time.Second
 type EventMark struct {
 	StoreID string `json:"store_id"`
 	Seq     uint64 `json:"seq"`
-}
-
-func (n *Node) serveEventMark(request *http.Request) (any, error) {
-	var mark EventMark
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&mark); err != nil {
-		return nil, fmt.Errorf("decode the mark (%w): %w", err, eventlog.ErrInvalid)
-	}
-	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
-		return nil, err
-	}
-	return mark, n.MarkEvent(request.Context(), mark)
 }
 
 // MarkEvent returns once mark is durable on a majority. It is idempotent.
@@ -62,15 +48,6 @@ func (n *Node) MarkEvent(ctx context.Context, mark EventMark) error {
 	}
 	n.logger.Warn("an operator marked an event as malformed", "store_id", mark.StoreID, "seq", mark.Seq)
 	return nil
-}
-
-func (n *Node) listOwnMarks(_ context.Context, storeID string) ([]uint64, error) {
-	partition := n.placement.Load().FindPartition(storeID)
-	seqs, err := n.db.ListMarks(partition, storeID)
-	if err != nil {
-		return nil, n.convertReadError(partition, err)
-	}
-	return seqs, nil
 }
 
 // readMarks is a gateway.MarkReader. Any replica may answer, because a mark is permanent.

@@ -47,8 +47,10 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  func() error
 
+	directory  dataDirectory
 	pebble     *pebblekv.Pebble
 	db         *storage.DB
+	replicas   replicaReader
 	engine     *engine.Engine // used on the loop only
 	inbox      *inbox
 	diskTasks  [replication.WorkerCount]chan *replication.Task
@@ -93,6 +95,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 		return nil, err
 	}
 	n.logger, n.inbox = n.config.Logger, newInbox(int(n.config.MemoryBudget/inboxDivisor))
+	n.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
 	n.lastID.Store(rand.Uint64() >> 1)
 	n.servedCalls.SetLimit(maxServedCallCount)
 	n.memory = n.config.newMemoryAccount()
@@ -116,6 +119,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		return err
 	}
 	config.NodeID = member.NodeID
+	n.replicas = replicaReader{nodeID: config.NodeID, db: n.db, placement: &n.placement, reportDamage: n.reportDamage}
 	n.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
@@ -148,7 +152,8 @@ func (n *Node) startGoroutines() {
 	n.startLoop()
 	n.goroutines.Go(n.runMaintenance)
 	n.goroutines.Go(n.monitorDisk)
-	n.goroutines.Go(n.followVerdicts)
+	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.membership.nodeCount, logger: n.logger}
+	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(n.runScrubber)
 	n.goroutines.Go(n.storePlacements)
 	if n.config.PeerListener != nil {
@@ -196,7 +201,7 @@ func (n *Node) close() error {
 		err = cause
 	}
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		return n.writeDamageMarker(err)
+		return n.directory.writeDamageMarker(err)
 	}
 	return err
 }

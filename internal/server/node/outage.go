@@ -3,12 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,7 +14,6 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // LossRequest asks what the stopped partitions would lose, or accepts that loss.
@@ -118,14 +114,6 @@ func (n *Node) AcceptDataLoss(ctx context.Context, request LossRequest) (LossRes
 		orders = nil
 	}
 	return LossResult{losses}, n.executeOrders(ctx, orders)
-}
-
-func (n *Node) serveLossAcceptance(request *http.Request) (any, error) {
-	var decoded LossRequest
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&decoded); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("decode the request (%w): %w", err, eventlog.ErrInvalid)
-	}
-	return n.AcceptDataLoss(request.Context(), decoded)
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups

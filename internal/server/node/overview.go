@@ -83,9 +83,9 @@ type operations struct {
 }
 
 func registerOperations(n *Node) operations {
-	n.procedures[backupPageProcedure] = n.serveBackupPageCall
+	n.procedures[backupPageProcedure] = n.replicas.serveBackupPage
 	return operations{
-		listMarks:       registerProcedure(n, "list_marks", n.listOwnMarks),
+		listMarks:       registerProcedure(n, "list_marks", n.replicas.listMarks),
 		listDevices:     registerProcedure(n, "list_devices", n.listOwnDevices),
 		evictStore:      registerProcedure(n, "evict_store", n.evictStore),
 		describeNode:    registerProcedure(n, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return n.DescribeNode(ctx) }),

@@ -169,7 +169,7 @@ func (n *Node) DescribeReplica(ctx context.Context, storeID string) (StoreReplic
 	}
 	head, err := n.db.ReadHead(partition, storeID)
 	if err != nil {
-		return StoreReplica{}, n.convertReadError(partition, err)
+		return StoreReplica{}, n.replicas.convertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
 	if head.Seq > 0 {

@@ -138,7 +138,7 @@ func (s *storeLister) readOwnStores(ctx context.Context, call storeCall) (storeR
 		}
 		stores, err := s.node.db.ListStores(partition, position.AfterStoreID, maxCount)
 		if err != nil {
-			return storeResult{}, s.node.convertReadError(partition, err)
+			return storeResult{}, s.node.replicas.convertReadError(partition, err)
 		}
 		for _, store := range stores {
 			result.Stores, position.AfterStoreID = append(result.Stores, apiwire.StoreHead{StoreID: store.ID, HeadSeq: store.Head.Seq, IsDeleted: store.Head.IsDeleted}), store.ID

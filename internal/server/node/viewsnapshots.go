@@ -10,10 +10,8 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
-	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 const (
@@ -56,7 +54,7 @@ func newViewSnapshots(n *Node) *viewSnapshots {
 			return files.ReadPart(call.StoreID, call.PartID), nil
 		}),
 		writePart: registerProcedure(n, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
-			if _, err := n.readOwnHead(call.StoreID); err != nil {
+			if _, err := n.replicas.readHead(call.StoreID); err != nil {
 				return struct{}{}, err
 			}
 			if usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
@@ -68,7 +66,7 @@ func newViewSnapshots(n *Node) *viewSnapshots {
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
 		}),
 		findOutcomes: registerProcedure(n, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
-			return n.findOwnOutcomes(call.StoreID, call.MaxSeq, call.Events)
+			return n.replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
 		}),
 	}
 }
@@ -158,38 +156,10 @@ func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, maxSeq
 	return nil, describeReplicaFailures(storeID, failures)
 }
 
-func (n *Node) findOwnOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
-	checkHead := func() error {
-		head, err := n.readOwnHead(storeID)
-		if err == nil && head.Seq < maxSeq {
-			err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, maxSeq)
-		}
-		return err
-	}
-	if err := checkHead(); err != nil {
-		return nil, err
-	}
-	var batch lookup.Batch
-	for _, id := range events.IDs {
-		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: events.ClientID, ID: id}})
-	}
-	partition := n.placement.Load().FindPartition(storeID)
-	if err := n.db.RunLookup(partition, storeID, &batch); err != nil {
-		return nil, n.convertReadError(partition, err)
-	}
-	for _, query := range batch.Events {
-		if seq := query.Outcome.Seq; seq > 0 && seq <= maxSeq {
-			outcomes = append(outcomes, apiwire.LoggedEvent{ID: query.Key.ID, Seq: seq})
-		}
-	}
-	// A replica that was removed during the lookup has found nothing.
-	return outcomes, checkHead()
-}
-
 // removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.
 func (v *viewSnapshots) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
-		_, err := v.node.readOwnHead(storeID)
+		_, err := v.node.replicas.readHead(storeID)
 		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.listReplicas(storeID), v.node.config.NodeID)
 	})
 	if err != nil {

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/backup/pager"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/lookup"
+)
+
+// replicaReader reads this node's own replicas, on any goroutine and without the loop.
+type replicaReader struct {
+	nodeID       uint64
+	db           *storage.DB
+	placement    *atomic.Pointer[placement.Map]
+	reportDamage func(group uint64, err error)
+}
+
+// readBlocks returns no blocks if this node lacks event afterSeq+1.
+func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	partition := r.placement.Load().FindPartition(storeID)
+	blocks, err := r.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
+	if err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	if len(blocks) == 0 {
+		_, err = r.readHead(storeID)
+	}
+	return blocks, err
+}
+
+func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks) ([]*wire.Block, error) {
+	blocks, err := r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
+	var messages []*wire.Block
+	for _, block := range blocks {
+		messages = append(messages, wire.EncodeBlock(block))
+	}
+	return messages, err
+}
+
+func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
+	partition := r.placement.Load().FindPartition(storeID)
+	head, err := r.db.ReadHead(partition, storeID)
+	switch {
+	case err != nil:
+		return eventlog.Cursor{}, r.convertReadError(partition, err)
+	case head.IsDeleted:
+		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
+	}
+	return head.Cursor, nil
+}
+
+func (r *replicaReader) listMarks(_ context.Context, storeID string) ([]uint64, error) {
+	partition := r.placement.Load().FindPartition(storeID)
+	seqs, err := r.db.ListMarks(partition, storeID)
+	if err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	return seqs, nil
+}
+
+func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
+	checkHead := func() error {
+		head, err := r.readHead(storeID)
+		if err == nil && head.Seq < maxSeq {
+			err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, maxSeq)
+		}
+		return err
+	}
+	if err := checkHead(); err != nil {
+		return nil, err
+	}
+	var batch lookup.Batch
+	for _, id := range events.IDs {
+		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: events.ClientID, ID: id}})
+	}
+	partition := r.placement.Load().FindPartition(storeID)
+	if err := r.db.RunLookup(partition, storeID, &batch); err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	for _, query := range batch.Events {
+		if seq := query.Outcome.Seq; seq > 0 && seq <= maxSeq {
+			outcomes = append(outcomes, apiwire.LoggedEvent{ID: query.Key.ID, Seq: seq})
+		}
+	}
+	// A replica that was removed during the lookup has found nothing.
+	return outcomes, checkHead()
+}
+
+func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte, error) {
+	partition := request.GetPartition()
+	snapshot, err := r.db.OpenSnapshot(partition)
+	if err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	defer snapshot.Close()
+	// A node without a replica has applied nothing.
+	if applied := snapshot.Applied; applied.Term < request.GetMinAppliedTerm() || applied.Index < request.GetMinAppliedIndex() {
+		return nil, fmt.Errorf("partition %d on node %d has applied entry %d of term %d, expected at least entry %d and term %d: %w",
+			partition, r.nodeID, applied.Index, applied.Term, request.GetMinAppliedIndex(), request.GetMinAppliedTerm(), backend.ErrUnavailable)
+	}
+	page, err := pager.ReadPage(snapshot, request.GetPosition(), maxForwardedReadSize)
+	if err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	return proto.Marshal(page)
+}
+
+func (r *replicaReader) serveBackupPage(_ context.Context, argument []byte) ([]byte, error) {
+	request := &backupwire.PageRequest{}
+	if err := proto.Unmarshal(argument, request); err != nil {
+		return nil, fmt.Errorf("decode the argument of %s: %w", backupPageProcedure, err)
+	}
+	return r.readBackupPage(request)
+}
+
+// convertReadError also starts the repair of a damaged replica.
+func (r *replicaReader) convertReadError(partition uint64, err error) error {
+	r.reportDamage(partition, err)
+	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, r.nodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
+}

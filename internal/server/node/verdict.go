@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/server/gateway"
+)
+
+const (
+	// maxEvictionPeerCount bounds the peers whose rates of absorbing devices add up.
+	maxEvictionPeerCount = 20
+	// returnShare is the share of its devices that a node moves per second, after a peer has recovered.
+	returnShare = 0.01
+	// maxMoveInterval bounds the time whose moves are made at once.
+	maxMoveInterval = 200 * time.Millisecond
+)
+
+// verdictFollower acts on the verdicts that the loop publishes.
+type verdictFollower struct {
+	health    *healthState
+	gateway   *gateway.Gateway
+	nodeCount *atomic.Int64
+	logger    *slog.Logger
+}
+
+// followVerdicts logs each change of the node's health and moves its devices.
+func (f *verdictFollower) followVerdicts(ctx context.Context) {
+	previous, previousTime, credit := &health.Verdict{State: health.Healthy}, time.Now(), 0.0
+	for {
+		select {
+		case <-f.health.updated:
+		case <-ctx.Done():
+			return
+		}
+		verdict, now := f.health.verdict.Load(), time.Now()
+		f.logHealthChange(previous, verdict)
+		f.gateway.SetShedding(verdict.State.ShedsDevices())
+		credit += f.computeMoveRate(verdict) * min(now.Sub(previousTime), maxMoveInterval).Seconds()
+		if count := int(credit); count > 0 {
+			credit -= float64(count)
+			f.health.movedCount.Add(uint64(f.gateway.MoveDevices(count)))
+		}
+		previous, previousTime = verdict, now
+	}
+}
+
+// computeMoveRate returns devices per second.
+func (f *verdictFollower) computeMoveRate(verdict *health.Verdict) float64 {
+	switch {
+	case verdict.State.ShedsDevices():
+		return float64(min(f.nodeCount.Load()-1, maxEvictionPeerCount)) / drainTimePerDevice.Seconds()
+	case verdict.SurplusDeviceCount > 0:
+		return returnShare * float64(f.gateway.ConnectionCount())
+	}
+	return 0
+}
+
+func (f *verdictFollower) logHealthChange(previous, verdict *health.Verdict) {
+	if verdict.State != previous.State || verdict.AvoidsLeadership != previous.AvoidsLeadership {
+		if reason := verdict.Describe(); reason != "" {
+			f.logger.Warn("the node "+reason, "health", verdict.State)
+		} else {
+			f.logger.Info("the node is healthy again", "health", verdict.State)
+		}
+	}
+	if !slices.Equal(verdict.Detours, previous.Detours) {
+		f.logger.Warn("the routes around cut links have changed", "detours", verdict.Detours)
+	}
+}
