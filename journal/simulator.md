@@ -46,7 +46,7 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 13 | P7 | Seed 8030131 | An HTTP writer abandoned a request without the node noticing, so it missed that turn. The penalty outlasted its next request too, and from then on every turn went to an abandoned request. | A retry replaces its waiting request. |
 | 14 | Repair | Seed 8011425 | A cancelled move had already taken a node out of a group. The node was removed, and the next move kept it in its target, so the leader waited for ever for that learner. The partition worked but never moved again. | A move that keeps a lost node is cancelled, and that node is replaced first. |
 | 15 | Availability | 1 seed | A departing leader had promoted its successor, and handed over to a node that had just failed. Only a message retried that, so an idle group kept four voters for 20 s and could not exclude the node. | A timer retries it, and a transferee without contact causes no backoff. |
-| 16 | P7 | 2 of 36,000 | A leader that was short of memory refused a push before the sequencer saw its token. Each turn counted as missed, and the penalties of 4, 8, 16 and 32 s added up. | A small push with a turn needs no free memory, and a refused one releases its turn. |
+| 16 | P7 | 2 of 38,000 | A leader that was short of memory refused a push before the sequencer saw its token. Each turn counted as missed, and the penalties of 4, 8, 16 and 32 s added up. | A small push with a turn needs no free memory, and a refused one releases its turn. |
 | 17 | **P5** | 1 of 120,000 | A node lost power 9 ms into the creation of the cluster. It had confirmed one peer's disk, and that peer confirmed the other. Both then started on empty disks. It noticed only one loss, and the partition **served an empty history**. | A new node confirms no disk before it has stored the IDs of all. |
 | 18 | Status | 1 of 120,000 | An old disk held a replica with an unreadable ID, of a group that had moved away. No leader addressed it, so it was reported as damaged for ever. | It is reported only while the map assigns it. Its data stays on the disk. |
 | 19 | P7 | 2 of 120,000 | Bug 1 again, in the new queue policy: clones shared one round trip and one count of timeouts. A slow one's timeout never grew, or both waited 32 s for their common timeouts. | A chain keeps its own copy once another connection starts a chain. |
