@@ -17,7 +17,8 @@ type rebaseQueue struct {
 	items            []*item // in published order, until confirmed
 	revision         uint64
 	changes          tentative.ChangeList // since the last Flush
-	entryCount, size int                  // of the unproposed items
+	entryCount, size int                  // of the unproposed items; see addWindowSize
+	recordSize       int                  // their bytes, without weights
 	window           window
 	staged           stagingArea
 	released         []*item  // see releaseItems
@@ -61,8 +62,7 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	q.publishEnqueue(added)
 	q.items = append(q.items, added)
 	c.queuedCount++
-	c.queuedSize += len(added.record.Bytes)
-	q.size += len(added.record.Bytes)
+	q.addWindowSize(added, 1)
 	if !added.isValid {
 		q.requestOffer(c)
 	}
@@ -72,8 +72,7 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 // releaseWindow returns the share of the window that queued holds.
 func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
-	queued.chain.queuedSize -= len(queued.record.Bytes)
-	q.size -= len(queued.record.Bytes)
+	q.addWindowSize(queued, -1)
 	if queued.endsEntry {
 		queued.endsEntry = false
 		q.entryCount--
