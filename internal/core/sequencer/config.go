@@ -19,8 +19,7 @@ const (
 type Config struct {
 	Policy Policy
 	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
-	// offers. Beyond it, the pushes of a device merge into one entry. In both sizes of
-	// the window, an event with conflict keys counts less; see keyedWindowFactor.
+	// offers. Beyond it, the pushes of a device merge into one entry.
 	WindowEntryCount, WindowSize int
 	// ChainWindowSize bounds one device's share of the window, in bytes.
 	ChainWindowSize int

@@ -17,8 +17,7 @@ type rebaseQueue struct {
 	items            []*item // in published order, until confirmed
 	revision         uint64
 	changes          tentative.ChangeList // since the last Flush
-	entryCount, size int                  // of the unproposed items; see addWindowSize
-	recordSize       int                  // their bytes, without weights
+	entryCount, size int                  // of the unproposed items
 	window           window
 	staged           stagingArea
 	released         []*item  // see releaseItems
@@ -62,7 +61,8 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	q.publishEnqueue(added)
 	q.items = append(q.items, added)
 	c.queuedCount++
-	q.addWindowSize(added, 1)
+	c.queuedSize += len(added.record.Bytes)
+	q.size += len(added.record.Bytes)
 	if !added.isValid {
 		q.requestOffer(c)
 	}
@@ -72,7 +72,8 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 // releaseWindow returns the share of the window that queued holds.
 func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
-	q.addWindowSize(queued, -1)
+	queued.chain.queuedSize -= len(queued.record.Bytes)
+	q.size -= len(queued.record.Bytes)
 	if queued.endsEntry {
 		queued.endsEntry = false
 		q.entryCount--

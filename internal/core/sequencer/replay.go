@@ -72,7 +72,7 @@ func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*w
 		minIndex, isGroupStart = next.index+1, !next.hasSuccessor
 	}
 	// Growth within the window is bounded too, because it is published at once.
-	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && t.queue.recordSize+growth > keyedWindowFactor*t.config.WindowSize+wire.MaxChainSize) {
+	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && t.queue.size+growth > 2*t.config.WindowSize+wire.MaxChainSize) {
 		t.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
 		return nil, false
 	}
@@ -115,9 +115,6 @@ func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
 	c.size += growth
 	t.unproposedSize += growth
-	if replaced.ref != 0 {
-		t.queue.addWindowSize(replaced, -1)
-	}
 	replaced.record, replaced.refusal = version.record, version.refusal
 	isWidened := !replaced.scope.Covers(version.scope)
 	if isWidened {
@@ -131,7 +128,8 @@ func (t *chainTable) replaceItem(replaced *item, version replacement) {
 		return
 	}
 	t.queue.window.recordReplacement(replaced)
-	t.queue.addWindowSize(replaced, 1)
+	c.queuedSize += growth
+	t.queue.size += growth
 	ref := t.queue.incrementRevision()
 	t.queue.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
 	replaced.ref = ref

@@ -5,9 +5,6 @@ const (
 	// are excess: they come from a cascade, in which each change causes the next.
 	normalReplacementCount = 2
 	minExcessCount         = 32
-	// A store commits at most one window per round trip. A change invalidates few events with
-	// conflict keys, so the window holds this many times their bytes. See journal/burst-window.md.
-	keyedWindowFactor = 3
 )
 
 // window limits the entries that get offers. If every replay changes the events
@@ -24,17 +21,6 @@ func (q *rebaseQueue) hasWindowRoom() bool {
 		return q.entryCount == 0
 	}
 	return q.entryCount < q.window.entryLimit && q.size < q.config.WindowSize
-}
-
-// addWindowSize adds the current version of queued to the sizes of the queue and of
-// its chain if sign is 1, and subtracts it if sign is -1.
-func (q *rebaseQueue) addWindowSize(queued *item, sign int) {
-	size := sign * len(queued.record.Bytes)
-	if q.recordSize += size; !queued.scope.IsWholeStore() {
-		size /= keyedWindowFactor
-	}
-	q.size += size
-	queued.chain.queuedSize += size
 }
 
 func (w *window) recordReplacement(queued *item) {
