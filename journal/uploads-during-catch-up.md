@@ -65,7 +65,7 @@ The first window of 64 KiB instead of 16, with compressed uploads, took poor wri
 
 A wrong guess: the profile showed replays at 26%, so pushes were spaced by the length of the chain, and the run got slower. The generator was not short of processors. Its devices share a view, and each confirmed event took a write lock that waited for all their reads. Spacing gains only without that lock.
 
-The target of 2 s is missed. With 8 cores, the slowest 1% spend 3.0 of 3.8 s in the queue or behind their device's earlier events. Neither cores nor larger windows help. The likely cause, not traced: 5% of the burst's events are dropped or rewritten, each change costs its dependents a round trip, and their chains wait behind them. A smaller window was not tried.
+The target of 2 s is missed. With 8 cores, the slowest 1% spend 3.0 of 3.8 s in the queue or behind their device's earlier events. Neither cores nor larger windows help. The likely cause, not traced: 5% of the burst's events are dropped or rewritten, each change costs its dependents a round trip, and their chains wait behind them. A later [trace](burst-window.md) showed that this guess was wrong.
 
 ## Checking P6
 
