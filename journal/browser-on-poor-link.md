@@ -10,7 +10,7 @@ The `poor-link` mode of `sdk/client/bench`; [the SDK's page](../docs/typescript-
 
 A proxy gives it 3 and 0.5 Mbit/s and 200 ms. The outages last 4, 4, 10 and 2 s, and the second and fourth are silent. That is eight times the workload's rate, so the p99 is set by the longest outage and is not comparable with the harness's. The proxy has no stalls and no varying round trip. Latencies omit events from within an outage, but include those that one interrupts.
 
-Each run had the released SDK and server beside the current ones, on a machine with three to six runnable threads for each core. Run 3 met the highest load.
+Each run had the released SDK and server beside the current ones, on a machine with two to six runnable threads for each core. Run 3 met the highest load.
 
 ## Measurements
 
