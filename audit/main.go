@@ -40,7 +40,7 @@ func main() {
 	flag.Parse()
 
 	var err error
-	options.usesProxies = *faultClass != "nodes"
+	options.usesProxies = *faultClass != "nodes" || options.oldBinary != "" || *script != ""
 	if options.scripts, err = selectScripts(*faultClass, options.nodeCount); err == nil {
 		if *rollsBackAllDisks {
 			*script = lossyFaultScript
