@@ -74,13 +74,13 @@ unsynced write.
 Bugs 15 to 19 followed the exclusion of silent voters, the detection of lost disks and the new queue policy. Each has a directed test.
 
 ## Open
-These exceed the 60 s for an outcome by a sum of bounded waits. Each occurred once.
+These exceed the 60 s for an outcome by a sum of bounded waits.
 
 - **A slow device beside a full store** (seed 30041326 at 99ba450). The store's share of memory was 8 KB. The device spent 14 s on
   handshake timeouts and was refused for 33 s, for most of which another slow device's events held the memory. I tried to admit
   refused devices in order, by keeping their sizes free. That did not change the seed's result. Of 5,000 seeds with that
   memory size, 8 had a wait above 25 s without it and 9 with it, so it was dropped.
-- **One of two replicas is destroyed.** A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
+- **One of two replicas is destroyed** (twice; seed 1327639 at 5a8947d). A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
   and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
 - **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
   and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.
