@@ -80,9 +80,12 @@ func TestPowerLossOfAllNodesLosesNothing(t *testing.T) {
 	writes.verify(t, c, 0, 1, 2)
 }
 
+// disableExclusion keeps an isolated node a voter, however long the test's load takes.
+func disableExclusion(config *node.Config) { config.Replication.ExclusionDelay = time.Hour }
+
 func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{IsInMemory: true}), newLoad()
+	c, writes := testcluster.Start(t, testcluster.Options{IsInMemory: true, Configure: disableExclusion}), newLoad()
 	c.Isolate(2)
 	writes.start(t, listNodes(c, 0, 1)...)
 	writes.waitForProgress(c)
@@ -107,7 +110,7 @@ func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 
 func TestWipedReplicaDoesNotElectLaggingOne(t *testing.T) {
 	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{}), newLoad()
+	c, writes := testcluster.Start(t, testcluster.Options{Configure: disableExclusion}), newLoad()
 	c.Isolate(2)
 	writes.start(t, listNodes(c, 0, 1)...)
 	writes.waitForProgress(c)
