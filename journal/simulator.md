@@ -50,6 +50,7 @@ about a third, and allocation 20%. Ten busy hardware threads run 25,000 seeds in
 | 17 | **P5** | 1 of 120,000 | A node lost power 9 ms into the creation of the cluster. It had confirmed one peer's disk, and that peer confirmed the other. Both then started on empty disks. It noticed only one loss, and the partition **served an empty history**. | A new node confirms no disk before it has stored the IDs of all. |
 | 18 | Status | 1 of 120,000 | An old disk held a replica with an unreadable ID, of a group that had moved away. No leader addressed it, so it was reported as damaged for ever. | It is reported only while the map assigns it. Its data stays on the disk. |
 | 19 | P7 | 2 of 120,000 | Bug 1 again, in the new queue policy: clones shared one round trip and one count of timeouts. A slow one's timeout never grew, or both waited 32 s for their common timeouts. | A chain keeps its own copy once another connection starts a chain. |
+| 20 | Availability | 1 of 100,000 | A move's destination had become one of two voters and was destroyed. The move was cancelled, so the map no longer listed the node, and its removal was accepted. The group never elected a leader again. | No node is removed while a group that has had a move lacks a leader. |
 
 Bugs 6 to 9 come from the first run of 100,000 seeds, and bug 10 was the only failure of the second (8.3 million
 events, 317 hours of simulated time, 12 minutes on 10 to 12 shared hardware threads). After its fix, 57,777 new
@@ -71,7 +72,7 @@ After their fixes, the 100,000 from 9,000,000 passed (8.2 million events, 312 ho
 After two more fixes from a review, 1 of the 100,000 seeds from 10,000,000 failed. It was the false alarm about damage under an
 unsynced write.
 
-Bugs 15 to 19 followed the exclusion of silent voters, the detection of lost disks and the new queue policy. Each has a directed test.
+Bugs 15 to 20 followed the exclusion of silent voters, the detection of lost disks and the new queue policy. Each has a directed test.
 
 ## Open
 These exceed the 60 s for an outcome by a sum of bounded waits.
@@ -80,7 +81,7 @@ These exceed the 60 s for an outcome by a sum of bounded waits.
   handshake timeouts and was refused for 33 s, for most of which another slow device's events held the memory. I tried to admit
   refused devices in order, by keeping their sizes free. That did not change the seed's result. Of 5,000 seeds with that
   memory size, 8 had a wait above 25 s without it and 9 with it, so it was dropped.
-- **One of two replicas is destroyed** (twice; seed 1327639 at 5a8947d). A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
+- **One of two replicas is destroyed** (three times; seed 1327639 at 5a8947d). A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
   and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
 - **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
   and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.

@@ -92,6 +92,10 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 	downTime := c.getNodeHealth(now, nodeID).reportTime + c.getSilenceLimit()
 	for index, group := range next.groups {
 		if !slices.Contains(next.Replicas(next.getGroupID(index)), nodeID) {
+			// A cancelled move may have left the node a voter outside the map.
+			if group.Version > 1 && now-c.groups[index].reportTime >= c.getSilenceLimit() {
+				return fmt.Errorf("group %d has no leader and may need it after a cancelled move; keep it running, with an empty disk if its data is lost", next.getGroupID(index))
+			}
 			continue
 		}
 		if now < downTime {
