@@ -42,3 +42,12 @@ The kill misses its target of 300 ms. One run in store scope, at a load average 
 ## Packet loss on separate machines
 
 With 10% of the leader's packets lost, two clusters evicted it only after 9 and 12 s, and key scope had an excess p99 of 0.5 to 0.6 s for three windows. Most losses are repaired by a fast retransmission, so few probes saw a timeout, and both links had to see them at once. The kernel counts the retransmissions of all traffic. With that share as a second measure of a link's delay, two clusters evicted the node within 3 s: one window of 274 ms, and then 34 to 50 ms.
+
+## Three runs in each scope
+
+At 3592095, on machines with no other work. [The manual](../docs/performance.md#a-dead-or-degraded-node) has the table. The kill's 370 ms and store scope's 8.6 s above were the shared machine: they became 173 to 239 ms and 2.1 to 2.5 s.
+
+- The bandwidth cap is the weakest case. On one machine it missed in three of six runs, while acknowledgements paused for at most 1.6 s. The untested guess is that `Move` waits behind the full link.
+- One cluster on separate machines had windows of 8.4, 8.5, 5.2 and 1.6 s while its leader was silent. It was late without a fault too, so one of the two remaining machines may have been degraded. Its logs were not kept.
+- Packet loss in store scope cost 2.3, 5.5 and 10.9 s. The last took 25 s to recover.
+- On separate machines, the capped node had been the leader 67 s earlier, and may no longer have been. Delay and a slow disk ran there only once, at an earlier commit: 596 and 183 ms in key scope.

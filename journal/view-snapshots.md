@@ -83,4 +83,13 @@ One regional store of `storm.json` in key scope has a view of 5.2 MB, and 250 ba
 | Smaller than the backlog * | 188 | 26.1 | 36.8 | 1.3 |
 | Less than half of it (final) * | 94 | 23.6 | 32.8 | 0.8 |
 
-The guess that snapshots would help this storm was wrong. They save few bytes there, and pause pushes. The generator held every installed view (5 to 10 GB against 1.2), so its share of the loss is unknown. A run on a quiet machine must decide whether the factor should be higher still.
+The guess that snapshots would help this storm was wrong. They save few bytes there, and pause pushes. The generator held every installed view (5 to 10 GB against 1.2), so its share of the loss is unknown.
+
+## On machines with no other work
+
+At f625b01. [The manual](../docs/performance.md#first-sync) has the table.
+
+- The median device needs 22 to 23 s in both scopes, and the slowest of 20 needs 23 to 35 s. Three of six runs miss 30 s.
+- The storm's loss is smaller, but real. In four pairs, p50 was 3.6, 3.6, 3.9 and 4.2 s without a worker, and 6.3, 8.8, 7.5 and 8.0 s with one. The generator's lag p99 rose from under 5 ms to between 139 and 350.
+- The factor stayed 2. A factor of 3 would take no snapshot in that storm, but a depot's device would then read up to 1.2 million events, or 70 MB, which takes 28 s before any live event. The better fix is to let pushes continue during a download.
+- A depot's refresh uploads over 99.9% of its bytes again, because its events change every part. Parts are reused only where changes are local in key order.
