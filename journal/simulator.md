@@ -74,6 +74,11 @@ unsynced write.
 
 Bugs 15 to 20 followed the exclusion of silent voters, the detection of lost disks and the new queue policy. Each has a directed test.
 
+Seed 40440140 was the only failure of 102,000 at 3592095. Two clones on links of 1.2 s superseded each other's event, beside a
+fast third clone. Each push started from the fast clone's measurements, timed out three times and then needed about 10 s, while
+the loser's retry delay grew by only 2 s each time. My first guess, that the count of demotions was lost, was wrong: there were
+none. The delay now includes the event's wait so far, so it doubles.
+
 ## Open
 These exceed the 60 s for an outcome by a sum of bounded waits.
 

@@ -146,7 +146,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 func (a *appender) proposeAppend(from Origin, items []*item) {
 	firstSeq := a.log.proposedHead.Seq + 1
 	for _, appended := range items {
-		a.chains.supersedeItem(appended.record.Key())
+		a.chains.supersedeItem(appended.record.Key(), 0)
 		a.chains.proposeItem(appended, noChain)
 	}
 	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: firstSeq, HeadSeq: a.log.proposedHead.Seq})
@@ -192,7 +192,7 @@ func (a *appender) appendImport(from Origin, block eventlog.Block, records []eve
 	keys := make([]eventlog.EventKey, len(records))
 	for index := range records {
 		keys[index] = records[index].Key()
-		a.chains.supersedeItem(keys[index])
+		a.chains.supersedeItem(keys[index], 0)
 		a.log.proposed[keys[index]] = eventlog.Outcome{Seq: records[index].Seq}
 	}
 	a.log.closeBatch()

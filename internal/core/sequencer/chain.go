@@ -34,8 +34,6 @@ type item struct {
 	isSpeculative bool
 	wasWidened    bool
 	check         logCheck
-	// supersededCount counts the earlier attempts at the event that gave way to a later one.
-	supersededCount int
 
 	// stagedRef is 0 unless the item waits and the devices have its record.
 	stagedRef uint64
@@ -219,9 +217,9 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 		added.chain, added.pushTime = c, c.activeTime
 		if earlier := t.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
-			added.supersededCount, added.pushTime = earlier.supersededCount+1, earlier.pushTime
+			added.pushTime = earlier.pushTime
 		}
-		if t.supersedeItem(added.record.Key()); c.isEnded {
+		if t.supersedeItem(added.record.Key(), c.activeTime.Sub(added.pushTime)); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
 		t.unproposed[added.record.Key()] = added
@@ -232,11 +230,12 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 	t.queue.markWaiting(c)
 }
 
-// supersedeItem ends the chain that holds an earlier attempt at key, if any.
-func (t *chainTable) supersedeItem(key eventlog.EventKey) {
+// supersedeItem ends the chain that holds an earlier attempt at key, if any. Its retry delay
+// includes the event's waitDuration so far, so each attempt has twice the time of the last.
+func (t *chainTable) supersedeItem(key eventlog.EventKey, waitDuration time.Duration) {
 	if earlier := t.unproposed[key]; earlier != nil {
 		t.config.Counters.SupersededCount++
-		delay := min(time.Duration(earlier.supersededCount+1)*supersededDelay, idleTimeout)
+		delay := min(supersededDelay+waitDuration, idleTimeout)
 		t.restartChain(earlier.chain, &wire.Restart{
 			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
 		})
