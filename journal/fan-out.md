@@ -153,7 +153,7 @@ of a thread 23 µs. A node switched threads 7,400 to 10,100 times a second. The 
 A turn on a connection's goroutine would grow that stack for good, so the loop is an `iter.Pull` coroutine, which
 switches without the scheduler. Above 40% load, turns stay on the loop's own goroutine, where batches grow.
 
-## The length of the cadence, and where T2 stands
+## The length of the cadence
 A machine that ran nothing else, two clusters side by side, 60 s with 300,000 preloaded events, three alternating runs.
 All used the same generator and passed the checker. The first row is commit `e10f3b3`.
 

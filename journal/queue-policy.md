@@ -97,4 +97,4 @@ On real processes, one run each, on a shared machine. All passed the checker.
 | Seed 33 | 358 | 7,072 | 7,072 | 628, 5,920 | 15,808 |
 | Seed 34 | 362 | 10,560 | 10,560 | 924, 6,112 | 40,192 |
 
-So no real depot run has reached 3 s. The machine was overloaded in the last four, and the latencies follow the generator's lag, but no quiet run has confirmed that cause. The policy may amplify such pauses: a common delay raises the threshold, which admits every poor link, and repeated timeouts lengthen the wait. The groups were not run under the same load.
+The machine was overloaded in the last four, and the latencies follow the generator's lag. Quiet runs of six new seeds at 1f7ed9a had a median p99 of 2,544 ms, and six more on separate machines at 99ba450 had 2,576. The policy may amplify such pauses: a common delay raises the threshold, which admits every poor link, and repeated timeouts lengthen the wait. The groups were not run under the same load.
