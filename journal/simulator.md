@@ -91,6 +91,10 @@ These exceed the 60 s for an outcome by a sum of bounded waits.
 - **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
   and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.
 
+One more is not known to be bounded: seed 50073512 at dd262b9, the only failure of the 102,000 from 50,000,000. A clone on a link of
+1.2 s answered over 80 offers in 60 s without an outcome, while fast writers kept the store contended. Its reducer rejects events
+with another revision, and its last error was on a queued event of the other clone. Why its first event waited is not traced.
+
 ## False alarms
 These failures were the simulator's mistakes.
 
