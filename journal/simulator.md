@@ -79,6 +79,11 @@ fast third clone. Each push started from the fast clone's measurements, timed ou
 the loser's retry delay grew by only 2 s each time. My first guess, that the count of demotions was lost, was wrong: there were
 none. The delay now includes the event's wait so far, so it doubles.
 
+Seed 50073512 was the only failure of the next 102,000. A link of 1.2 s answered over 80 offers in 60 s without an outcome. I first
+blamed its reducer, which had failed on a queued event. But after three timeouts, the link entered the queue only while a common
+delay raised the threshold. Its timeout fell with the threshold, to less than its round trip, and each miss restarted its wait.
+Such a link's timeout is now at least `TimeoutFactor` times its average round trip.
+
 ## Open
 These exceed the 60 s for an outcome by a sum of bounded waits.
 
@@ -90,10 +95,6 @@ These exceed the 60 s for an outcome by a sum of bounded waits.
   and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
 - **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
   and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.
-
-One more is not known to be bounded: seed 50073512 at dd262b9, the only failure of the 102,000 from 50,000,000. A clone on a link of
-1.2 s answered over 80 offers in 60 s without an outcome, while fast writers kept the store contended. Its reducer rejects events
-with another revision, and its last error was on a queued event of the other clone. Why its first event waited is not traced.
 
 ## False alarms
 These failures were the simulator's mistakes.

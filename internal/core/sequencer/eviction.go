@@ -13,7 +13,12 @@ func (s *scheduler) getNextSearchTime() time.Time {
 }
 
 func (s *scheduler) getEvictionTime(c *chain) time.Time {
-	timeout := min(scaleDuration(s.links.thresholds.peak, c.timeoutFactor), s.config.MaxTimeout)
+	timeout := scaleDuration(s.links.thresholds.peak, c.timeoutFactor)
+	// A link that enters only during common delays would otherwise miss whenever one ends.
+	if c.link.missCount > toleratedMissCount {
+		timeout = max(timeout, scaleDuration(c.link.roundTrip, s.config.TimeoutFactor))
+	}
+	timeout = min(timeout, s.config.MaxTimeout)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
 		return c.entryTime.Add(timeout)

@@ -67,3 +67,32 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "backlog of %v", backlogDuration)
 	}
 }
+
+func TestRepeatedlyEvictedLinkKeepsTimeToAnswerAfterCommonDelay(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "push client=a events=(a1)")
+	s.runLine(t, "push client=a chain=2 events=(a2)")
+	otherNames := []string{"b", "c", "d"}
+	for _, name := range otherNames {
+		s.runLine(t, fmt.Sprintf("push client=%s events=(%[1]s)", name))
+	}
+	slowLink := s.sequencer.links.byClient.getLink(s.now, "slow")
+	slowLink.missCount, slowLink.missTime = toleratedMissCount+1, s.now
+	s.runLine(t, "sleep ms=4000")
+	s.runLine(t, "push client=slow rtt=1400 events=(s1)")
+	slow := s.sequencer.chains.byOrigin[s.getOrigin("slow")]
+	require.Equal(t, 1, slow.queuedCount, "the common delay admits it")
+
+	s.runLine(t, "replay client=a")
+	for _, name := range otherNames {
+		s.runLine(t, "replay client="+name)
+	}
+	s.runLine(t, "add-fast-links")
+	s.runLine(t, "push client=a chain=3 events=(a3)")
+	s.runLine(t, "replay client=a")
+	for range 14 {
+		s.runLine(t, "sleep ms=100")
+	}
+	s.runLine(t, "replay client=slow")
+	require.Empty(t, slow.items)
+}
