@@ -84,6 +84,10 @@ blamed its reducer, which had failed on a queued event. But after three timeouts
 delay raised the threshold. Its timeout fell with the threshold, to less than its round trip, and each miss restarted its wait.
 Such a link's timeout is now at least `TimeoutFactor` times its average round trip.
 
+Two of the next 102,000 failed. In 60059566, a device's clock jumped while it waited 0.3 s for a lagging node to reach the base of a
+pending event, and it reported another history. A suspension would do the same. Both SDKs now count six intervals of 10 s instead of
+one minute. Seed 60044967 looks like the first open case below: a slow device was refused as `overloaded` for over 40 s.
+
 ## Open
 These exceed the 60 s for an outcome by a sum of bounded waits.
 

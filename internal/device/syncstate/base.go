@@ -7,9 +7,13 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// baseTimeout is how long a live connection may lack events that the device has
-// seen before. A node that is cut off reports so much sooner.
-const baseTimeout = time.Minute
+// A live connection may lack events that the device has seen before for maxBaseMissCount
+// intervals. A node that is cut off reports so much sooner. Counting intervals keeps a
+// suspension of the device from using up that time.
+const (
+	baseCheckInterval = 10 * time.Second
+	maxBaseMissCount  = 6
+)
 
 // hasReachedBase reports whether the confirmed view is as recent as the one that
 // pending was committed on. The server checks a replay only within the event's
@@ -29,14 +33,16 @@ func (m *Machine) DelayPushes(seq uint64) { m.minPushSeq = seq }
 func (m *Machine) checkBase(now time.Time) {
 	c, index := &m.connection, m.findUnsentIndex()
 	if !c.isLive() || m.headSeq > m.cursor.Seq || index == len(m.pending.events) || m.hasReachedBase(m.pending.events[index]) {
-		c.baseWaitStartTime = time.Time{}
+		c.baseCheckTime, c.baseMissCount = time.Time{}, 0
 		return
 	}
-	if c.baseWaitStartTime.IsZero() {
-		c.baseWaitStartTime = now
+	if c.baseCheckTime.IsZero() {
+		c.baseCheckTime = now.Add(baseCheckInterval)
+	} else if !now.Before(c.baseCheckTime) {
+		c.baseCheckTime, c.baseMissCount = now.Add(baseCheckInterval), c.baseMissCount+1
 	}
-	if deadline := c.baseWaitStartTime.Add(baseTimeout); now.Before(deadline) {
-		m.setDeadline(deadline)
+	if c.baseMissCount < maxBaseMissCount {
+		m.setDeadline(c.baseCheckTime)
 		return
 	}
 	pending := m.pending.events[index]

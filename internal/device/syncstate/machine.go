@@ -60,9 +60,10 @@ type connection struct {
 	incompleteGroup []eventlog.Record
 	// waitStartTime is when the device began to wait for announced data, or zero.
 	waitStartTime time.Time
-	// baseWaitStartTime is when it began to wait for the base of a pending event, or zero.
-	baseWaitStartTime time.Time
-	chain             chain
+	// baseCheckTime is zero unless it waits for the base of a pending event; see checkBase.
+	baseCheckTime time.Time
+	baseMissCount int
+	chain         chain
 }
 
 // isInStep reports whether the connection delivers live updates.

@@ -39,8 +39,10 @@ import type { StoredView, ViewChanges } from "./stored-view.js";
 // connection. Catch-up may have to wait for admission.
 const LIVE_DELIVERY_TIMEOUT_MS = 10_000;
 const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
-/** How long a live connection may lack events that the device has seen before. A node that is cut off reports so much sooner. */
-const BASE_TIMEOUT_MS = 60_000;
+// A live connection may lack events that the device has seen before for MAX_BASE_MISS_COUNT intervals. A node that is
+// cut off reports so much sooner. Counting intervals keeps a suspension of the device from using up that time.
+const BASE_CHECK_INTERVAL_MS = 10_000;
+const MAX_BASE_MISS_COUNT = 6;
 
 export interface MachineConfig extends AppFunctions {
   readonly storeId: string;
@@ -96,8 +98,8 @@ interface ConnectionState {
   readonly chain: Chain;
   /** When the device began to wait for announced data. */
   waitStartTime: number | undefined;
-  /** When it began to wait for the base of a pending event. */
-  baseWaitStartTime?: number | undefined;
+  /** Set while it waits for the base of a pending event. */
+  baseWait?: { checkTime: number; missCount: number } | undefined;
   /** The first events of an atomic group of this device, until the next block completes it. */
   incompleteGroup?: RecordBatch | undefined;
 }
@@ -436,15 +438,19 @@ export class Machine {
     const connection = this.#connection;
     const next = this.#pending.events[this.#pending.findUnsentIndex()];
     if (!next || !this.isLive || this.headSeq > this.cursor.seq || this.#hasReachedBase(next)) {
-      connection.baseWaitStartTime = undefined;
+      connection.baseWait = undefined;
       return undefined;
     }
-    connection.baseWaitStartTime ??= now;
-    if (now >= connection.baseWaitStartTime + BASE_TIMEOUT_MS) {
+    const checkTime = now + BASE_CHECK_INTERVAL_MS;
+    connection.baseWait ??= { checkTime, missCount: 0 };
+    if (now >= connection.baseWait.checkTime) {
+      connection.baseWait = { checkTime, missCount: connection.baseWait.missCount + 1 };
+    }
+    if (connection.baseWait.missCount >= MAX_BASE_MISS_COUNT) {
       const message = `event "${next.original.id}" was committed at seq ${next.metadata.baseSeq}, but the log ends at seq ${this.cursor.seq}`;
       return new LinealError("history_mismatch", message);
     }
-    this.deadline = Math.min(this.deadline, connection.baseWaitStartTime + BASE_TIMEOUT_MS);
+    this.deadline = Math.min(this.deadline, connection.baseWait.checkTime);
     return undefined;
   }
 
