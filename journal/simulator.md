@@ -88,6 +88,10 @@ Two of the next 102,000 failed. In 60059566, a device's clock jumped while it wa
 pending event, and it reported another history. A suspension would do the same. Both SDKs now count six intervals of 10 s instead of
 one minute. Seed 60044967 looks like the first open case below: a slow device was refused as `overloaded` for over 40 s.
 
+Three of the next 102,000 failed. In 70101048, a leader restarted within 28 ms on an empty disk, and its only fellow voter still
+followed it 20 s later. A message that arrives after the connection has closed names the leader again, and the restart of a peer that
+was already not live changed nothing. It now makes every follower forget that leader. One of the 102,000 after that fix failed.
+
 ## Open
 These exceed the 60 s for an outcome by a sum of bounded waits.
 
@@ -99,6 +103,12 @@ These exceed the 60 s for an outcome by a sum of bounded waits.
   and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
 - **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
   and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.
+
+These are not traced. None gave a wrong answer.
+
+- **70004829** at bfe5e23: a device is refused as `overloaded`, as in 60044967.
+- **70014382** at bfe5e23: one of two voters is gone while the third replica is still excluded, and the partition does not resume within 60 s.
+- **80043184**: with one node down, a restarted replica is still comparing after 20 s.
 
 ## False alarms
 These failures were the simulator's mistakes.

@@ -123,3 +123,33 @@ func TestRestartedReplicaDoesNotWaitForARemovedVoter(t *testing.T) {
 	restarted.Host.SetRemovedNodes([]uint64{1, 2})
 	waitForConvergence(t, c, 0)
 }
+
+func TestFollowerForgetsRestartedLeaderDespiteLateMessages(t *testing.T) {
+	for seed := range uint64(40) {
+		groups := []replication.Group{{Nodes: []uint64{1, 2, 3}}}
+		c := replicationtest.NewCluster(t, 3, replicationtest.Options{
+			Seed: seed, CreateExtension: createTargetSetter([][]uint64{{1, 2, 3}}),
+			ListInitialGroups: func(uint64) []replication.Group { return groups },
+		})
+		waitForConvergence(t, c, 0)
+		groups = nil // As after a move, an empty disk does not know that it had the group.
+		c.GetNode(3).Crash(true)
+		c.Run(exclusionTime)
+		leader := c.FindLeader(0)
+		follower := c.GetNode(3 - leader.ID)
+		stopWrites := c.StartWrites(time.Millisecond, 0)
+		c.Run(50*time.Millisecond + c.DrawDuration(100*time.Millisecond))
+		// The follower sees one connection close before the last messages on another.
+		follower.Host.ReportPeerClosed(follower.Now(), leader.ID)
+		c.Run(10 * time.Millisecond)
+		leader.Crash(false)
+		stopWrites()
+		c.Run(30 * time.Millisecond)
+		leader.Engine = kv.NewMemory()
+		leader.Start()
+		leader.Host.SendControl(follower.ID, []byte("first envelope"))
+		leader.Wake()
+		c.Run(20 * time.Millisecond)
+		require.NotEqual(t, leader.ID, getGroupStatus(follower, 0).Leader, "seed %d", seed)
+	}
+}

@@ -183,6 +183,12 @@ func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	}
 	if isRestart {
 		t.host.setPeerLive(p, false)
+		// A late message of the previous process may have named it the leader after it was no longer live.
+		for _, r := range t.host.replicas.values {
+			if r.leaderID.nodeID() == p.nodeID {
+				r.election.forgetLeader()
+			}
+		}
 		p.incarnation, p.holdTime = envelope.Incarnation, 0
 	}
 	if (isRestart || !p.isReceiving) && (envelope.IsWatching || t.isWatching(p)) {
