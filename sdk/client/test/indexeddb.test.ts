@@ -166,7 +166,8 @@ describeBrowsers((fixture) => {
     await expect.poll(() => getState(page)).toMatchObject({ seq: 1, eventCount: 1, isOwner: true, error: "" });
   });
 
-  describe.skipIf(browserName === "webkit")("at the quota", () => {
+  // Commits are occasionally refused for a minute after the upload; see journal/device-storage-faults.md.
+  describe.skipIf(browserName === "webkit")("at the quota", { retry: { count: 2, condition: /storage quota/ } }, () => {
     async function expectUpload(page: TestPage, storeId: string, ids: string[]): Promise<void> {
       expect(await getState(page)).toMatchObject({ pendingCount: ids.length });
       await syncStore(page);
