@@ -201,6 +201,14 @@ func TestDetourFollowsACutLink(t *testing.T) {
 				require.Zero(t, sender.monitor.FindDetour(2))
 				c.isCut = isCut
 				exchangePings(900 * ms)
+				require.NotZero(t, sender.monitor.FindDetour(2))
+				c.isCut = nil
+				exchangePings(400 * ms)
+				require.Zero(t, sender.monitor.FindDetour(2), "a brief cut leaves no detour")
+
+				exchangePings(time.Second)
+				c.isCut = isCut
+				exchangePings(900 * ms)
 				via := sender.monitor.FindDetour(2)
 				require.NotZero(t, via)
 

@@ -16,6 +16,9 @@ const (
 	suspicionDelay = 300 * time.Millisecond
 	// detourHoldTime keeps an intermittent link out of use. Each change of route reorders messages.
 	detourHoldTime = 3 * time.Second
+	// A link that works within minCutDuration was only connecting, as after a restart. Holding
+	// its detour would make it depend on the next node of a rolling restart.
+	minCutDuration = time.Second
 	// unusedTimeout ends the probes of a link to a node that is no neighbor.
 	unusedTimeout = 5 * time.Second
 )
@@ -45,7 +48,7 @@ type link struct {
 	gauge                gauge
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
-	cutEndTime time.Duration
+	cutStartTime, cutEndTime time.Duration
 	// via is the last node through which a probe was answered, at viaTime.
 	via     uint64
 	viaTime time.Duration
@@ -116,6 +119,9 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	}
 	l.report = probe
 	if via == 0 {
+		if probe.GetIsReceiving() && m.now-l.cutStartTime < minCutDuration {
+			l.cutEndTime = 0
+		}
 		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
 			l.clockOffset, l.hasOffset, l.isEchoDue = offset, true, true
@@ -128,6 +134,9 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 			l.via, l.viaTime, l.contactTime = via, m.now, m.now
 		}
 		if !probe.GetIsReceiving() {
+			if m.now >= l.cutEndTime {
+				l.cutStartTime = m.now
+			}
 			l.cutEndTime = m.now + detourHoldTime
 		}
 	}
