@@ -51,3 +51,7 @@ At 3592095, on machines with no other work. [The manual](../docs/performance.md#
 - One cluster on separate machines had windows of 8.4, 8.5, 5.2 and 1.6 s while its leader was silent. It was late without a fault too, so one of the two remaining machines may have been degraded. Its logs were not kept.
 - Packet loss in store scope cost 2.3, 5.5 and 10.9 s. The last took 25 s to recover.
 - On separate machines, the capped node had been the leader 67 s earlier, and may no longer have been. Delay and a slow disk ran there only once, at an earlier commit: 596 and 183 ms in key scope.
+
+## Failed pushes in a rolling restart
+
+`TestShutdownHandsOverEveryLeadership` failed in two ways. A restarted node's links counted as cut while they connected, and kept a detour for 3 s through the node that stopped next. A link that works within 1 s now ends its detour at once. Then 3 of 72 runs still had one push with an unknown outcome, presumably because a connection closed before the last answers were read. With a pause of 100 ms after the handover, 0 of 144 did.

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// handoverLingerTime lets the peers read the last answers before they see a connection close.
+	handoverLingerTime   = 100 * time.Millisecond
 	shutdownPollInterval = 5 * time.Millisecond
 	// handoverStallTimeout ends a handover that makes no progress, as when the other
 	// replicas are down.
@@ -50,7 +52,11 @@ func (n *Node) handOverLeaderships(ctx context.Context) {
 	for waited := time.Duration(0); waited < handoverStallTimeout; waited += shutdownPollInterval {
 		// The Leader keeps a partition until it has answered the last appends.
 		count, err := runOnLoop(ctx, n, func(time.Time) int { return max(n.engine.Host.LeaderCount(), len(n.engine.Leader.ListPartitions())) })
-		if err != nil || count == 0 {
+		if err != nil {
+			return
+		}
+		if count == 0 {
+			n.sleep(handoverLingerTime)
 			return
 		}
 		if count < lowestCount {
