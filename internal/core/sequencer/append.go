@@ -43,7 +43,7 @@ func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
 	switch {
 	case a.rejectDuplicateRecords(pending.from, pending.records):
 	case pending.request.Import != nil:
-		a.appendImport(pending.from, *pending.request.Import, pending.records)
+		a.appendImport(now, pending.from, *pending.request.Import, pending.records)
 	default:
 		a.appendPush(now, pending)
 	}
@@ -135,7 +135,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 		a.chains.unproposedSize += len(request.Records)
 		a.deferred = append(a.deferred, pending)
 	default:
-		a.proposeAppend(from, items)
+		a.proposeAppend(now, from, items)
 		link.recordProgress()
 		if held != nil {
 			a.turns.endTurn(now, held, scope)
@@ -143,10 +143,10 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 	}
 }
 
-func (a *appender) proposeAppend(from Origin, items []*item) {
+func (a *appender) proposeAppend(now time.Time, from Origin, items []*item) {
 	firstSeq := a.log.proposedHead.Seq + 1
 	for _, appended := range items {
-		a.chains.supersedeItem(appended.record.Key(), 0)
+		a.chains.supersedeItem(now, appended.record.Key())
 		a.chains.proposeItem(appended, noChain)
 	}
 	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: firstSeq, HeadSeq: a.log.proposedHead.Seq})
@@ -176,7 +176,7 @@ func (a *appender) withdrawAppends(isMatch func(Origin) bool) {
 }
 
 // appendImport proposes block as a commit of its own, so that it is stored as it is.
-func (a *appender) appendImport(from Origin, block eventlog.Block, records []eventlog.Record) {
+func (a *appender) appendImport(now time.Time, from Origin, block eventlog.Block, records []eventlog.Record) {
 	isBlocked, _ := a.queue.findQueueConflicts(nil, nil)
 	switch {
 	case block.Start.Seq > a.log.proposedHead.Seq:
@@ -192,7 +192,7 @@ func (a *appender) appendImport(from Origin, block eventlog.Block, records []eve
 	keys := make([]eventlog.EventKey, len(records))
 	for index := range records {
 		keys[index] = records[index].Key()
-		a.chains.supersedeItem(keys[index], 0)
+		a.chains.supersedeItem(now, keys[index])
 		a.log.proposed[keys[index]] = eventlog.Outcome{Seq: records[index].Seq}
 	}
 	a.log.closeBatch()

@@ -219,7 +219,7 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
 			added.pushTime = earlier.pushTime
 		}
-		if t.supersedeItem(added.record.Key(), c.activeTime.Sub(added.pushTime)); c.isEnded {
+		if t.supersedeItem(c.activeTime, added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
 		t.unproposed[added.record.Key()] = added
@@ -231,11 +231,11 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 }
 
 // supersedeItem ends the chain that holds an earlier attempt at key, if any. Its retry delay
-// includes the event's waitDuration so far, so each attempt has twice the time of the last.
-func (t *chainTable) supersedeItem(key eventlog.EventKey, waitDuration time.Duration) {
+// includes the event's wait so far, so each attempt has twice the time of the last.
+func (t *chainTable) supersedeItem(now time.Time, key eventlog.EventKey) {
 	if earlier := t.unproposed[key]; earlier != nil {
 		t.config.Counters.SupersededCount++
-		delay := min(supersededDelay+waitDuration, idleTimeout)
+		delay := min(supersededDelay+now.Sub(earlier.pushTime), idleTimeout)
 		t.restartChain(earlier.chain, &wire.Restart{
 			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
 		})

@@ -15,7 +15,7 @@ func (s *scheduler) getNextSearchTime() time.Time {
 func (s *scheduler) getEvictionTime(c *chain) time.Time {
 	timeout := scaleDuration(s.links.thresholds.peak, c.timeoutFactor)
 	// A link that enters only during common delays would otherwise miss whenever one ends.
-	if c.link.missCount > toleratedMissCount {
+	if c.link.hasRepeatedTimeouts() {
 		timeout = max(timeout, scaleDuration(c.link.roundTrip, s.config.TimeoutFactor))
 	}
 	timeout = min(timeout, s.config.MaxTimeout)

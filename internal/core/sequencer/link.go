@@ -83,6 +83,9 @@ func (l *link) recordProgress() { l.missCount, l.wasRejected = 0, false }
 
 func (l *link) recordMiss(now time.Time) { l.missCount, l.missTime = l.missCount+1, now }
 
+// hasRepeatedTimeouts reports whether the client has had more timeouts in a row than a poor link explains.
+func (l *link) hasRepeatedTimeouts() bool { return l.missCount > toleratedMissCount }
+
 // growTimeout doubles timeout for each miss, up to limit.
 func (l *link) growTimeout(timeout, limit time.Duration) time.Duration {
 	return min(timeout<<min(l.missCount, 8), limit)

@@ -51,7 +51,7 @@ func (c *chain) predictDelay(now time.Time, threshold, maxTimeout time.Duration)
 // It reaches the link's average after SlowWait, so a varying link enters in a fast moment.
 func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Config) time.Duration {
 	wait := now.Sub(c.items[c.queuedCount].pushTime)
-	if c.link.missCount > toleratedMissCount {
+	if c.link.hasRepeatedTimeouts() {
 		wait = min(wait, now.Sub(c.link.missTime))
 	}
 	if planted.IsActive(planted.StarveSlowWriter) {
@@ -86,7 +86,7 @@ func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
 func (s *scheduler) isUncontended(c *chain, wasQueueEmpty bool) bool {
-	if c.link.missCount > toleratedMissCount {
+	if c.link.hasRepeatedTimeouts() {
 		return false // The queue may be empty because it has just been evicted.
 	}
 	if !wasQueueEmpty && !c.isContended {
