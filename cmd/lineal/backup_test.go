@@ -164,12 +164,12 @@ func TestDeletedStoreNeverReturns(t *testing.T) {
 	checkReplicas := func() {
 		for index := range 3 {
 			f.WaitUntil(func(ctx context.Context) error {
-				if replica, err := f.Node(index).DescribeReplica(ctx, "crew"); err != nil || !replica.IsDeleted || replica.SizeBytes > 0 {
+				if replica, err := f.Node(index).Status.DescribeReplica(ctx, "crew"); err != nil || !replica.IsDeleted || replica.SizeBytes > 0 {
 					return fmt.Errorf("node %d has %+v, error %v", index+1, replica, err) //nolint:errorlint // err may be nil.
 				}
 				return nil
 			})
-			_, err := f.Node(index).ReadLocalBlocks(t.Context(), "crew", 0, 1)
+			_, err := f.Node(index).Backend.ReadLocalBlocks(t.Context(), "crew", 0, 1)
 			assert.ErrorIs(t, err, backend.ErrStoreDeleted)
 			for _, path := range []string{blockPath, "/v1/stores/crew/blocks", "/v1/stores/crew/events", "/v1/stores/crew/events?local=true", "/v1/stores/crew/stream"} {
 				waitUntil(t, func(t *assert.CollectT) {

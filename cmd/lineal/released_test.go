@@ -65,5 +65,5 @@ func TestReleasedBackupRestores(t *testing.T) {
 	f.extractReleasedData()
 	f.mustRun("", "restore", "backup")
 	f.checkReleasedData(f.URL(0))
-	require.NoError(t, f.Node(0).VerifyReplicas(t.Context()))
+	require.NoError(t, f.Node(0).Maintenance.VerifyReplicas(t.Context()))
 }

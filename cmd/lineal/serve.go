@@ -105,7 +105,7 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	select {
 	case <-running.Done():
 		return running.Close()
-	case <-running.Removed():
+	case <-running.Membership.Removed():
 	case <-ctx.Done():
 	}
 	return running.Shutdown(context.WithoutCancel(ctx), c.DrainPeriod)

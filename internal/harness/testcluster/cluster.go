@@ -228,7 +228,7 @@ func (c *Cluster) WaitUntilReady() {
 	for _, checked := range c.members {
 		if checked.running != nil {
 			c.WaitUntil(func(ctx context.Context) error {
-				status, err := checked.running.DescribeNode(ctx)
+				status, err := checked.running.Status.DescribeNode(ctx)
 				return errors.Join(err, status.Replicas.CheckSettled())
 			})
 		}
@@ -244,7 +244,7 @@ func (c *Cluster) FindLeader(storeID string) (leaderIndex int) {
 			if asked.running == nil {
 				continue
 			}
-			if replica, err := asked.running.DescribeReplica(ctx, storeID); err == nil && replica.IsLeader && replica.Term > highestTerm {
+			if replica, err := asked.running.Status.DescribeReplica(ctx, storeID); err == nil && replica.IsLeader && replica.Term > highestTerm {
 				leaderIndex, highestTerm = index, replica.Term
 			}
 		}
@@ -278,7 +278,7 @@ func (c *Cluster) logTroubledReplicas() {
 	defer cancel()
 	for index, logged := range c.members {
 		if logged.running != nil {
-			status, err := logged.running.DescribeNode(ctx)
+			status, err := logged.running.Status.DescribeNode(ctx)
 			c.t.Logf("node %d leads %v, has the troubled replicas %+v, error %v", index+1, status.LedPartitions, status.TroubledReplicas, err)
 		}
 	}

@@ -45,7 +45,7 @@ func TestRestoreIntoAnotherClusterShapeKeepsEventsTombstonesAndDeletions(t *test
 		storeIDs = append(storeIDs, storeID)
 	}
 	source.appendEvents("deleted", newEvent("first", 10))
-	require.NoError(t, source.Node(0).DeleteStore(t.Context(), "deleted"))
+	require.NoError(t, source.Node(0).Backend.DeleteStore(t.Context(), "deleted"))
 
 	directory, manifest := source.createBackup()
 	assert.Equal(t, backup.Totals{StoreCount: 7, DeletedStoreCount: 1, EventCount: 3007, TombstoneCount: 6005, SizeBytes: manifest.SizeBytes}, manifest.Totals)
@@ -137,7 +137,7 @@ func TestHighlyCompressibleEventsAreRestoredInBoundedRequests(t *testing.T) {
 	require.NoError(t, err)
 	var previousSeq uint64
 	target.beforeRequest = func(*http.Request) error {
-		head, err := target.Node(0).ReadHead(t.Context(), "padded")
+		head, err := target.Node(0).Backend.ReadHead(t.Context(), "padded")
 		if err == nil {
 			assert.LessOrEqual(t, head.Seq-previousSeq, uint64(16), "events of 1 MiB in one request")
 			previousSeq = head.Seq
@@ -151,7 +151,7 @@ func TestHighlyCompressibleEventsAreRestoredInBoundedRequests(t *testing.T) {
 func TestStoreDeletedDuringABackupLeavesOnlyItsMarker(t *testing.T) {
 	source := startFixture(t, 1, 1)
 	source.importLargeStore("large")
-	source.interceptRequest(4, func() { assert.NoError(t, source.Node(0).DeleteStore(t.Context(), "large")) })
+	source.interceptRequest(4, func() { assert.NoError(t, source.Node(0).Backend.DeleteStore(t.Context(), "large")) })
 	_, manifest := source.createBackup()
 	assert.Equal(t, backup.Totals{DeletedStoreCount: 1, SizeBytes: manifest.SizeBytes}, manifest.Totals)
 	assert.Less(t, manifest.SizeBytes, uint64(100))
@@ -173,7 +173,7 @@ func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
 	directory, manifest := source.createBackup()
 	ctx, cancel = context.WithCancel(t.Context())
 	target.beforeRequest = func(request *http.Request) error {
-		if head, _ := target.Node(0).ReadHead(t.Context(), "large"); head.Seq > 0 {
+		if head, _ := target.Node(0).Backend.ReadHead(t.Context(), "large"); head.Seq > 0 {
 			cancel()
 		}
 		return request.Context().Err()
@@ -196,12 +196,12 @@ func TestRestoreNeverReplacesWhatTheClusterHas(t *testing.T) {
 		source.appendEvents(storeID, newEvent("a", 10), newEvent("b", 10), newTombstone("dropped"))
 	}
 	source.appendEvents("undropped", newTombstone("dropped"))
-	require.NoError(t, source.Node(0).DeleteStore(t.Context(), "deleted there"))
+	require.NoError(t, source.Node(0).Backend.DeleteStore(t.Context(), "deleted there"))
 	directory, manifest := source.createBackup()
 
 	target.appendEvents("ahead", newEvent("a", 10), newEvent("b", 10), newEvent("c", 10))
 	target.appendEvents("behind", newEvent("a", 10))
-	require.NoError(t, target.Node(0).DeleteStore(t.Context(), "deleted here"))
+	require.NoError(t, target.Node(0).Backend.DeleteStore(t.Context(), "deleted here"))
 	conflicting := []string{"deleted there", "diverged", "diverged large", "undropped"}
 	for _, storeID := range conflicting {
 		target.appendEvents(storeID, newEvent("dropped", 10))

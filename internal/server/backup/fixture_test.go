@@ -105,7 +105,7 @@ func (f *fixture) tryAppend(ctx context.Context, storeID string, events ...event
 	for index := range events {
 		records = eventlog.AppendRecord(records, &events[index])
 	}
-	return f.Node(0).StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
+	return f.Node(0).Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
 }
 
 func (f *fixture) appendEvents(storeID string, events ...eventlog.Event) (result sequencer.AppendResult) {

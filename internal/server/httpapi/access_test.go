@@ -92,7 +92,7 @@ func TestAccessMatrix(t *testing.T) {
 	f := startAuthenticatedFixture(t)
 	require.NoError(t, f.importEvents(0, generateEvents(1)))
 	blocks := buildBlocks(generateEvents(1), 1)
-	status, err := f.Node(0).DescribeNode(f.ctx)
+	status, err := f.Node(0).Status.DescribeNode(f.ctx)
 	require.NoError(t, err)
 	pageRequest, err := proto.Marshal(&backupwire.PageRequest{ClusterId: status.ClusterID})
 	require.NoError(t, err)

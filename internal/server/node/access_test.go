@@ -88,7 +88,7 @@ func TestClusterWithPeerCertificatesServesStoresThatANodeDoesNotHold(t *testing.
 		config.PeerTLS, err = certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, config.Logger)
 		require.NoError(t, err)
 	}})
-	store := c.Node(0).DescribeStore(t.Context(), testStoreID)
+	store := c.Node(0).Cluster.DescribeStore(t.Context(), testStoreID)
 	require.Len(t, store.Replicas, 3)
 	outsider := 0
 	for slices.Contains(store.Replicas, uint64(outsider+1)) {
@@ -98,12 +98,12 @@ func TestClusterWithPeerCertificatesServesStoresThatANodeDoesNotHold(t *testing.
 	c.Stop(c.FindLeader(testStoreID))
 	appendEvent(c, outsider, "second")
 
-	head, err := c.Node(outsider).ReadHead(t.Context(), testStoreID)
+	head, err := c.Node(outsider).Backend.ReadHead(t.Context(), testStoreID)
 	require.NoError(t, err)
-	eventIDs, err := readEventIDs(t.Context(), c.Node(outsider).ReadBlocks, testStoreID, head)
+	eventIDs, err := readEventIDs(t.Context(), c.Node(outsider).Backend.ReadBlocks, testStoreID, head)
 	require.NoError(t, err)
 	require.Equal(t, []string{"first", "second"}, eventIDs)
-	_, err = c.Node(outsider).ReadLocalHead(t.Context(), testStoreID)
+	_, err = c.Node(outsider).Backend.ReadLocalHead(t.Context(), testStoreID)
 	require.ErrorIs(t, err, backend.ErrNoReplica)
 }
 

@@ -31,8 +31,18 @@ type AssertionResult struct {
 	ResumedReplicaCount int `json:"resumed_replica_count"`
 }
 
-// adminAPI translates the HTTP requests of operators into calls of the node.
-type adminAPI struct{ node *Node }
+// adminAPI translates the HTTP requests of operators into calls of the node's components.
+type adminAPI struct {
+	*environment
+	backend    *Backend
+	disk       *disk
+	marks      *eventMarks
+	status     *StatusReporter
+	cluster    *ClusterInspector
+	membership *Membership
+	recovery   *Recovery
+	evictStore procedure[string, struct{}]
+}
 
 func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	mux := http.NewServeMux()
@@ -47,12 +57,12 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 			}
 		})
 	}
-	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return a.node.DescribeNode(request.Context()) })
-	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return a.node.DescribeCluster(request.Context()), nil })
+	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return a.status.DescribeNode(request.Context()) })
+	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return a.cluster.DescribeCluster(request.Context()), nil })
 	// A wildcard for one segment would not match the store ID "/".
 	route(http.MethodGet, "stores/{store...}", a.serveStoreStatus)
 	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
-		result, err := a.node.changeMembership(request.Context(), placement.ActionDescribe, placement.Node{})
+		result, err := a.membership.submitRequest(request.Context(), placement.ActionDescribe, placement.Node{})
 		return result.Status, err
 	})
 	route(http.MethodPost, "nodes", a.serveNodeAddition)
@@ -62,18 +72,18 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 			if err != nil {
 				return nil, err
 			}
-			return a.node.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
+			return a.membership.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
 		})
 	}
 	route(http.MethodPost, "nodes/{node}/assert-disk-current", a.serveDiskAssertion)
-	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return a.node.AssertDisksAreCurrent(request.Context()) })
+	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return a.recovery.AssertDisksAreCurrent(request.Context()) })
 	route(http.MethodPost, "accept-data-loss", a.serveLossAcceptance)
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
 	route(http.MethodGet, "backup", a.serveBackupSource)
-	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(a.node.ReadBackupPage))
+	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(a.backend.ReadBackupPage))
 	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(httpapi.RestoreTarget{
-		DeleteStore: a.node.DeleteStore, IsReleaseBehind: func() bool { return a.node.db.IsReleaseBehind() },
+		DeleteStore: a.backend.DeleteStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
 	}))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
@@ -91,7 +101,7 @@ func (a adminAPI) serveStoreStatus(request *http.Request) (any, error) {
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return nil, err
 	}
-	return a.node.InspectStore(request.Context(), storeID), nil
+	return a.cluster.InspectStore(request.Context(), storeID), nil
 }
 
 func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
@@ -102,13 +112,13 @@ func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
 	}
-	return a.node.ChangeNode(request.Context(), placement.ActionJoin, added)
+	return a.membership.ChangeNode(request.Context(), placement.ActionJoin, added)
 }
 
 // findRequestedNode returns the member that the request's path names.
 func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	nodeID, err := strconv.ParseUint(request.PathValue("node"), 10, 64)
-	if _, isMember := a.node.placement.Load().FindNode(nodeID); err != nil || !isMember {
+	if _, isMember := a.placement.Load().FindNode(nodeID); err != nil || !isMember {
 		return 0, newNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
 	}
 	return nodeID, nil
@@ -119,7 +129,7 @@ func (a adminAPI) serveDiskAssertion(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	count, err := a.node.operations.assertDisk(request.Context(), nodeID, struct{}{})
+	count, err := a.recovery.assertDisk(request.Context(), nodeID, struct{}{})
 	return AssertionResult{count}, err
 }
 
@@ -128,7 +138,7 @@ func (a adminAPI) serveLossAcceptance(request *http.Request) (any, error) {
 	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&decoded); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("decode the request (%w): %w", err, eventlog.ErrInvalid)
 	}
-	return a.node.AcceptDataLoss(request.Context(), decoded)
+	return a.recovery.AcceptDataLoss(request.Context(), decoded)
 }
 
 func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
@@ -139,11 +149,11 @@ func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
 	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
 		return nil, err
 	}
-	return mark, a.node.MarkEvent(request.Context(), mark)
+	return mark, a.marks.markEvent(request.Context(), mark)
 }
 
 func (a adminAPI) serveBackupSource(*http.Request) (any, error) {
-	current := a.node.placement.Load()
+	current := a.placement.Load()
 	return backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}, nil
 }
 

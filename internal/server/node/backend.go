@@ -20,35 +20,43 @@ const requestTimeout = 15 * time.Second
 var (
 	errRequestTimeout = fmt.Errorf("the leader did not answer within %v: %w", requestTimeout, backend.ErrUnavailable)
 
-	_ backend.Backend = (*Node)(nil)
+	_ backend.Backend = (*Backend)(nil)
 )
 
+// Backend reads and writes any store, wherever its replicas are.
+type Backend struct {
+	*environment
+	loop     *loop
+	calls    *peerCalls
+	replicas *replicaReader
+}
+
 // Subscribe implements backend.Backend.
-func (n *Node) Subscribe(storeID string, listener backend.Listener) (cancel func()) {
-	n.inbox.add(func(now time.Time) { n.engine.Relay.Subscribe(now, storeID, listener) })
+func (b *Backend) Subscribe(storeID string, listener backend.Listener) (cancel func()) {
+	b.loop.inbox.add(func(now time.Time) { b.loop.engine.Relay.Subscribe(now, storeID, listener) })
 	return sync.OnceFunc(func() {
-		n.inbox.add(func(time.Time) { n.engine.Relay.Unsubscribe(storeID) })
+		b.loop.inbox.add(func(time.Time) { b.loop.engine.Relay.Unsubscribe(storeID) })
 	})
 }
 
 // NewConnectionID implements backend.Backend.
-func (n *Node) NewConnectionID() uint64 { return n.lastID.Add(1) }
+func (b *Backend) NewConnectionID() uint64 { return b.lastID.Add(1) }
 
 // Send implements backend.Backend.
-func (n *Node) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
-	n.inbox.addOrMarkLoss(storeID, func(time.Time) { n.engine.Relay.Send(storeID, connection, message) }, message.SizeVT(), func() input {
-		return func(time.Time) { n.engine.Relay.Resubscribe(storeID) }
+func (b *Backend) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
+	b.loop.inbox.addOrMarkLoss(storeID, func(time.Time) { b.loop.engine.Relay.Send(storeID, connection, message) }, message.SizeVT(), func() input {
+		return func(time.Time) { b.loop.engine.Relay.Resubscribe(storeID) }
 	})
 }
 
 // Disconnect implements backend.Backend.
-func (n *Node) Disconnect(storeID string, connectionID uint64) {
-	n.inbox.add(func(time.Time) { n.engine.Relay.Disconnect(storeID, connectionID) })
+func (b *Backend) Disconnect(storeID string, connectionID uint64) {
+	b.loop.inbox.add(func(time.Time) { b.loop.engine.Relay.Disconnect(storeID, connectionID) })
 }
 
 // StartAppend implements backend.Backend.
-func (n *Node) StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error)) {
-	waitForResponse := n.startRequest(ctx, peerwire.NewAppendRequest(storeID, request))
+func (b *Backend) StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error)) {
+	waitForResponse := b.startRequest(ctx, peerwire.NewAppendRequest(storeID, request))
 	return func() (sequencer.AppendResult, error) {
 		response, err := waitForResponse()
 		if err != nil {
@@ -59,26 +67,26 @@ func (n *Node) StartAppend(ctx context.Context, storeID string, request sequence
 }
 
 // ReadHead implements backend.Backend.
-func (n *Node) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
-	response, err := n.startRequest(ctx, peerwire.NewReadHeadRequest(storeID))()
+func (b *Backend) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+	response, err := b.startRequest(ctx, peerwire.NewReadHeadRequest(storeID))()
 	return response.Head(), err
 }
 
 // DeleteStore deletes a store for ever, on every replica. It is idempotent.
-func (n *Node) DeleteStore(ctx context.Context, storeID string) error {
-	_, err := n.startRequest(ctx, peerwire.NewDeleteStoreRequest(storeID))()
+func (b *Backend) DeleteStore(ctx context.Context, storeID string) error {
+	_, err := b.startRequest(ctx, peerwire.NewDeleteStoreRequest(storeID))()
 	return err
 }
 
-func (n *Node) startRequest(ctx context.Context, request *peerwire.Request) (wait func() (*peerwire.Response, error)) {
+func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (wait func() (*peerwire.Response, error)) {
 	type answer struct {
 		response *peerwire.Response
 		err      error
 	}
 	answers := make(chan answer, 1)
 	var requestID uint64 // used on the loop only
-	n.inbox.add(func(now time.Time) {
-		requestID = n.engine.Relay.Submit(now, request, func(response *peerwire.Response, err error) { answers <- answer{response, err} })
+	b.loop.inbox.add(func(now time.Time) {
+		requestID = b.loop.engine.Relay.Submit(now, request, func(response *peerwire.Response, err error) { answers <- answer{response, err} })
 	})
 	return func() (*peerwire.Response, error) {
 		ctx := ctx
@@ -87,9 +95,9 @@ func (n *Node) startRequest(ctx context.Context, request *peerwire.Request) (wai
 			ctx, cancel = context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 			defer cancel()
 		}
-		received, err := receiveResult(ctx, n, answers)
+		received, err := receiveResult(ctx, b.environment, answers)
 		if err != nil {
-			n.inbox.add(func(time.Time) { n.engine.Relay.Withdraw(requestID) })
+			b.loop.inbox.add(func(time.Time) { b.loop.engine.Relay.Withdraw(requestID) })
 			return nil, err
 		}
 		return received.response, received.err

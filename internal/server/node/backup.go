@@ -17,13 +17,13 @@ const backupPageProcedure = "read_backup_page"
 
 // ReadBackupPage returns an encoded backupwire.Page from any replica that holds every
 // event that the partition acknowledged before the call. It modifies request.
-func (n *Node) ReadBackupPage(ctx context.Context, request *backupwire.PageRequest) ([]byte, error) {
+func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRequest) ([]byte, error) {
 	partition := request.GetPartition()
-	if current := n.placement.Load(); request.GetClusterId() != current.ClusterID || partition >= uint64(current.PartitionCount()) {
+	if current := b.placement.Load(); request.GetClusterId() != current.ClusterID || partition >= uint64(current.PartitionCount()) {
 		return nil, fmt.Errorf("partition %d of cluster %.64q was requested from cluster %q, which has %d partitions: %w",
 			partition, request.GetClusterId(), current.ClusterID, current.PartitionCount(), eventlog.ErrInvalid)
 	}
-	barrier, err := n.startRequest(ctx, peerwire.NewReadBarrierRequest(partition))()
+	barrier, err := b.startRequest(ctx, peerwire.NewReadBarrierRequest(partition))()
 	if err != nil {
 		return nil, fmt.Errorf("reach the leader of partition %d: %w", partition, err)
 	}
@@ -31,7 +31,7 @@ func (n *Node) ReadBackupPage(ctx context.Context, request *backupwire.PageReque
 		return nil, fmt.Errorf("the leader of partition %d runs a version without backups: %w", partition, backend.ErrUnavailable)
 	}
 	request.MinAppliedTerm, request.MinAppliedIndex = barrier.GetAppliedTerm(), barrier.GetAppliedIndex()
-	page, err := n.replicas.readBackupPage(request)
+	page, err := b.replicas.readBackupPage(request)
 	if err == nil {
 		return page, nil
 	}
@@ -40,9 +40,9 @@ func (n *Node) ReadBackupPage(ctx context.Context, request *backupwire.PageReque
 		return nil, encodingError
 	}
 	// The leader is among the replicas, and has passed the barrier.
-	for _, nodeID := range n.listRemoteReplicas(partition) {
+	for _, nodeID := range b.calls.listRemoteReplicas(partition) {
 		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: backupPageProcedure, Argument: argument}}}
-		reply, callError := n.callPeer(ctx, nodeID, blockCallTimeout, call)
+		reply, callError := b.calls.callPeer(ctx, nodeID, blockCallTimeout, call)
 		if callError == nil {
 			return reply.GetResult(), nil
 		}

@@ -52,7 +52,7 @@ func BenchmarkEventIDs(b *testing.B) {
 								event.Data = fmt.Appendf(event.Data[:0], `{"serial":"%x","note":%150q}`, serial[:], "text")
 								records = eventlog.AppendRecord(records, &event)
 							}
-							result, err := leader.StartAppend(b.Context(), testStoreID, sequencer.AppendRequest{Records: records})()
+							result, err := leader.Backend.StartAppend(b.Context(), testStoreID, sequencer.AppendRequest{Records: records})()
 							if err == nil && result.Status == sequencer.AppendCommitted {
 								committedCount.Add(pushEventCount)
 							}

@@ -5,11 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -75,27 +81,46 @@ func (t *callTable) failCalls(nodeID uint64) {
 	})
 }
 
+// peerCalls makes calls to other nodes and serves theirs, without the loop.
+type peerCalls struct {
+	*environment
+	callTable
+	transport   *peer.Transport // set before the first call
+	serveBlocks func(*peerwire.ReadBlocks) ([]*wire.Block, error)
+	procedures  map[string]func(ctx context.Context, argument []byte) ([]byte, error)
+	servedCalls errgroup.Group
+}
+
+func newPeerCalls(env *environment, replicas *replicaReader) *peerCalls {
+	c := &peerCalls{
+		environment: env, callTable: callTable{callees: map[uint64]*callee{}}, serveBlocks: replicas.serveBlocks,
+		procedures: map[string]func(context.Context, []byte) ([]byte, error){backupPageProcedure: replicas.serveBackupPage},
+	}
+	c.servedCalls.SetLimit(maxServedCallCount)
+	return c
+}
+
 // callPeer sends call over the bulk connection. The timeout starts once the call is sent.
-func (n *Node) callPeer(ctx context.Context, nodeID uint64, timeout time.Duration, call *peerwire.Call) (*peerwire.Reply, error) {
+func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Duration, call *peerwire.Call) (*peerwire.Reply, error) {
 	var slots chan struct{}
-	n.calls.update(nodeID, func(target *callee) { slots = target.slots })
+	c.update(nodeID, func(target *callee) { slots = target.slots })
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	call.Id = n.lastID.Add(1)
+	call.Id = c.lastID.Add(1)
 	replies := make(chan *peerwire.Reply, 1)
-	n.calls.update(nodeID, func(target *callee) { target.replies[call.GetId()] = replies })
-	n.sendBulk(nodeID, &peerwire.Envelope{Call: call})
+	c.update(nodeID, func(target *callee) { target.replies[call.GetId()] = replies })
+	c.sendBulk(nodeID, &peerwire.Envelope{Call: call})
 
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, err := receiveResult(callCtx, n, replies)
+	reply, err := receiveResult(callCtx, c.environment, replies)
 	switch {
 	case err != nil:
-		n.calls.update(nodeID, func(target *callee) {
+		c.update(nodeID, func(target *callee) {
 			if delete(target.replies, call.GetId()); ctx.Err() == nil {
 				target.failureTime = time.Now()
 				err = callError(fmt.Sprintf("node %d did not answer within %v", nodeID, timeout))
@@ -110,28 +135,36 @@ func (n *Node) callPeer(ctx context.Context, nodeID uint64, timeout time.Duratio
 	return reply, nil
 }
 
-func (n *Node) serveCall(from uint64, call *peerwire.Call) {
+// acceptCall serves call in the background. It waits while maxServedCallCount calls run.
+func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
+	c.servedCalls.Go(func() error {
+		c.serveCall(from, call)
+		return nil
+	})
+}
+
+func (c *peerCalls) serveCall(from uint64, call *peerwire.Call) {
 	reply := &peerwire.Reply{Id: call.GetId()}
 	var err error
 	if read := call.GetReadBlocks(); read != nil {
-		reply.Blocks, err = n.replicas.serveBlocks(read)
-	} else if serve := n.procedures[call.GetProcedure().GetName()]; serve != nil {
-		reply.Result, err = serve(n.ctx, call.GetProcedure().GetArgument())
+		reply.Blocks, err = c.serveBlocks(read)
+	} else if serve := c.procedures[call.GetProcedure().GetName()]; serve != nil {
+		reply.Result, err = serve(c.ctx, call.GetProcedure().GetArgument())
 	} else {
 		err = fmt.Errorf("unknown procedure %q", call.GetProcedure().GetName())
 	}
 	if err != nil {
 		reply.Error, reply.IsStoreDeleted = err.Error(), errors.Is(err, backend.ErrStoreDeleted)
 	}
-	n.sendBulk(from, &peerwire.Envelope{Reply: reply})
+	c.sendBulk(from, &peerwire.Envelope{Reply: reply})
 }
 
 // procedure runs a function on a chosen node.
 type procedure[A, R any] func(ctx context.Context, nodeID uint64, argument A) (R, error)
 
 // registerProcedure makes run available to peers. It must be called before the transport serves.
-func registerProcedure[A, R any](n *Node, name string, run func(context.Context, A) (R, error)) procedure[A, R] {
-	n.procedures[name] = func(ctx context.Context, data []byte) ([]byte, error) {
+func registerProcedure[A, R any](c *peerCalls, name string, run func(context.Context, A) (R, error)) procedure[A, R] {
+	c.procedures[name] = func(ctx context.Context, data []byte) ([]byte, error) {
 		var argument A
 		if err := json.Unmarshal(data, &argument); err != nil {
 			return nil, fmt.Errorf("decode the argument of %s: %w", name, err)
@@ -143,7 +176,7 @@ func registerProcedure[A, R any](n *Node, name string, run func(context.Context,
 		return json.Marshal(result)
 	}
 	return func(ctx context.Context, nodeID uint64, argument A) (result R, err error) {
-		if nodeID == n.config.NodeID {
+		if nodeID == c.config.NodeID {
 			return run(ctx, argument)
 		}
 		data, err := json.Marshal(argument)
@@ -151,7 +184,7 @@ func registerProcedure[A, R any](n *Node, name string, run func(context.Context,
 			return result, err
 		}
 		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: name, Argument: data}}}
-		reply, err := n.callPeer(ctx, nodeID, procedureTimeout, call)
+		reply, err := c.callPeer(ctx, nodeID, procedureTimeout, call)
 		if err != nil {
 			return result, err
 		}
@@ -160,44 +193,28 @@ func registerProcedure[A, R any](n *Node, name string, run func(context.Context,
 	}
 }
 
-// peerHandler implements peer.Handler.
-type peerHandler struct{ *Node }
-
-func (h peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
-	envelope := &peerwire.Envelope{}
-	if err := envelope.UnmarshalVT(data); err != nil {
-		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
+// sendBulk sends an envelope that bypasses the loop, around a cut link if there is one.
+func (c *peerCalls) sendBulk(to uint64, envelope *peerwire.Envelope) {
+	message := engine.Message{To: to, IsBulk: true, Envelope: envelope}
+	if via := c.health.findDetour(to); via != 0 {
+		message = engine.Forward(c.config.NodeID, via, message)
 	}
-	if forwarded := envelope.GetForwarded(); forwarded.GetTo() == h.config.NodeID {
-		if content := forwarded.GetEnvelope(); content.GetReply() != nil || content.GetCall() != nil {
-			from, envelope = forwarded.GetFrom(), content
-		}
-	}
-	switch {
-	case envelope.GetReply() != nil:
-		h.calls.deliverReply(from, envelope.GetReply())
-	case envelope.GetCall() != nil:
-		h.servedCalls.Go(func() error {
-			h.serveCall(from, envelope.GetCall())
-			return nil
-		})
-	default:
-		h.inbox.addBlocking(func(now time.Time) {
-			if err := h.engine.Receive(now, from, envelope); err != nil {
-				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
-			}
-		}, len(data))
-	}
-	return nil
+	c.transport.Send(message.To, peer.ClassBulk, message.Envelope)
 }
 
-func (h peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
-	if h.health.findDetour(nodeID) != 0 {
-		return
+// listRemoteReplicas returns the other replicas of a partition in random order, but
+// those that have failed a call recently last. It omits the silent ones: after a failover,
+// the events that only the old leader had applied soon appear on the others.
+func (c *peerCalls) listRemoteReplicas(partition uint64) []uint64 {
+	var healthy, suspect []uint64
+	for _, nodeID := range c.placement.Load().Replicas(partition) {
+		switch {
+		case nodeID == c.config.NodeID || slices.Contains(c.health.verdict.Load().SilentPeers, nodeID):
+		case c.isSuspect(nodeID):
+			suspect = append(suspect, nodeID)
+		default:
+			healthy = slices.Insert(healthy, rand.IntN(len(healthy)+1), nodeID)
+		}
 	}
-	if class == peer.ClassBulk {
-		h.calls.failCalls(nodeID)
-	} else {
-		h.inbox.addBlocking(func(now time.Time) { h.engine.ReportUnreachable(now, nodeID) }, 0)
-	}
+	return append(healthy, suspect...)
 }

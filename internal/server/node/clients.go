@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
@@ -28,16 +30,18 @@ const (
 
 // clientServer is everything behind the client listener.
 type clientServer struct {
-	node      *Node
-	gateway   *gateway.Gateway
-	stores    *httpapi.Server
-	http      *http.Server
-	snapshots *viewSnapshots
+	*environment
+	authenticator *auth.Authenticator
+	mux           *http.ServeMux
+	gateway       *gateway.Gateway
+	stores        *httpapi.Server
+	http          *http.Server
+	snapshots     *viewSnapshots
 }
 
-func newClientServer(n *Node) (*clientServer, error) {
-	config := n.config
-	authenticator, err := auth.New(n.ctx, config.Auth)
+func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registry, account *memory.Account) (*clientServer, error) {
+	config := b.config
+	authenticator, err := auth.New(b.ctx, config.Auth)
 	if err != nil {
 		return nil, err
 	}
@@ -45,61 +49,70 @@ func newClientServer(n *Node) (*clientServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, n.logger
-	config.Gateway.Registerer, config.Gateway.Memory = n.metrics.registry, n.memory
-	config.Gateway.GetNetworkDelay = func() time.Duration { return n.transport.GetQueueDelay() }
-	config.Gateway.ReadMarks = n.readMarks
-	config.Gateway.GetPeerCount = func() int { return int(n.membership.nodeCount.Load()) }
+	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.logger
+	config.Gateway.Registerer, config.Gateway.Memory = registry, account
+	config.Gateway.GetNetworkDelay = func() time.Duration { return b.calls.transport.GetQueueDelay() }
+	config.Gateway.ReadMarks = marks.readMarks
+	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
+	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
 	// A node answers its peers' steering whether or not it steers itself.
-	if deviceSteering := newSteering(n); config.SteersDevices {
+	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.GetLaneDelay() }); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering
 	}
-	s := &clientServer{node: n, gateway: gateway.New(n, config.Gateway), snapshots: newViewSnapshots(n)}
+	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b.environment, b.calls, b.replicas, marks)
 	s.stores = httpapi.New(httpapi.Config{
-		Backend: n, Gateway: s.gateway, Replica: n, Snapshots: s.snapshots, Authenticator: authenticator,
-		Logger: n.logger, Registerer: n.metrics.registry,
+		Backend: b, Gateway: s.gateway, Replica: b, Snapshots: s.snapshots, Authenticator: authenticator,
+		Logger: b.logger, Registerer: registry,
 	})
 
-	metricsHandler := promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	metricsHandler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 	if !config.HasPublicMetrics {
 		metricsHandler = httpapi.RequireAdmin(authenticator, metricsHandler)
 	}
-	adminHandler := httpapi.RequireAdmin(authenticator, adminAPI{n}.newHandler(s.stores))
-	mux := http.NewServeMux()
+	mux := s.mux
 	mux.Handle(wire.Path, s.gateway)
 	mux.Handle("/", s.stores)
-	lister := newStoreLister(n, authenticator)
+	lister := newStoreLister(b, s.gateway, authenticator)
 	mux.Handle("GET "+apiwire.StoreListPath, lister)
 	mux.Handle("GET "+apiwire.StoreChangesPath, lister)
-	mux.Handle(AdminPrefix, adminHandler)
-	mux.Handle(profilePrefix, adminHandler)
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
-	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {
-		writeProbeResult(response, request, n.checkHealth)
-	})
-	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
-		writeProbeResult(response, request, n.CheckReadiness)
-	})
 	s.http = &http.Server{
 		Handler: httpapi.GuardOrigin(origins, httpapi.ExpandStoreParameter(mux)), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
-		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(b.logger.Handler(), slog.LevelDebug),
 	}
 	return s, nil
 }
 
+// addOperatorRoutes must be called before serve.
+func (s *clientServer) addOperatorRoutes(admin adminAPI) {
+	adminHandler := httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores))
+	s.mux.Handle(AdminPrefix, adminHandler)
+	s.mux.Handle(profilePrefix, adminHandler)
+	s.mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {
+		writeProbeResult(response, request, admin.status.checkHealth)
+	})
+	s.mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
+		writeProbeResult(response, request, admin.status.CheckReadiness)
+	})
+}
+
+func (s *clientServer) evictStore(_ context.Context, storeID string) (struct{}, error) {
+	s.stores.EvictStore(storeID)
+	return struct{}{}, nil
+}
+
 func (s *clientServer) serve() {
-	n := s.node
-	listener := s.gateway.LimitListener(n.config.Listener)
-	if n.config.TLS != nil {
-		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), n.config.TLS)
+	listener := s.gateway.LimitListener(s.config.Listener)
+	if s.config.TLS != nil {
+		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), s.config.TLS)
 	}
-	n.goroutines.Go(s.snapshots.runCleanups)
-	n.goroutines.Go(func() {
+	s.goroutines.Go(s.snapshots.runCleanups)
+	s.goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			n.stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))
+			s.stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))
 		}
 	})
 }

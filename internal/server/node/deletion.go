@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,20 +24,15 @@ func (a adminAPI) serveStoreDeletion(request *http.Request) (any, error) {
 	if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
 		return nil, err
 	}
-	if err := a.node.DeleteStore(request.Context(), deletion.StoreID); err != nil {
+	if err := a.backend.DeleteStore(request.Context(), deletion.StoreID); err != nil {
 		return nil, err
 	}
-	a.node.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
+	a.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
 	// A node that misses this serves no new request from its cache either, because
 	// each one starts with a fresh head.
-	mapConcurrently(a.node.placement.Load().Nodes(), func(member placement.Node) error {
-		_, err := a.node.operations.evictStore(request.Context(), member.ID, deletion.StoreID)
+	mapConcurrently(a.placement.Load().Nodes(), func(member placement.Node) error {
+		_, err := a.evictStore(request.Context(), member.ID, deletion.StoreID)
 		return err
 	})
 	return deletion, nil
-}
-
-func (n *Node) evictStore(_ context.Context, storeID string) (struct{}, error) {
-	n.clients.stores.EvictStore(storeID)
-	return struct{}{}, nil
 }

@@ -35,23 +35,13 @@ func (l *DeviceList) sortAndTruncate() {
 	l.Devices = l.Devices[:min(len(l.Devices), maxListedDeviceCount)]
 }
 
-func (n *Node) listOwnDevices(_ context.Context, storeID string) (DeviceList, error) {
-	devices := n.clients.gateway.ListDevices(storeID)
-	for index := range devices {
-		devices[index].NodeID = n.config.NodeID
-	}
-	list := DeviceList{DeviceCount: len(devices), Devices: devices}
-	list.sortAndTruncate()
-	return list, nil
-}
-
 // listDevices asks every node, because any node accepts any device.
-func (n *Node) listDevices(ctx context.Context, storeID string) DeviceList {
+func (c *ClusterInspector) listDevices(ctx context.Context, storeID string) DeviceList {
 	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
 	defer cancel()
 	list := DeviceList{Devices: []gateway.Device{}}
-	for _, part := range mapConcurrently(n.placement.Load().Nodes(), func(member placement.Node) DeviceList {
-		part, err := n.operations.listDevices(ctx, member.ID, storeID)
+	for _, part := range mapConcurrently(c.placement.Load().Nodes(), func(member placement.Node) DeviceList {
+		part, err := c.listNodeDevices(ctx, member.ID, storeID)
 		if err != nil {
 			return DeviceList{UnlistedNodes: []uint64{member.ID}}
 		}
@@ -65,11 +55,11 @@ func (n *Node) listDevices(ctx context.Context, storeID string) DeviceList {
 }
 
 // InspectStore describes the replicas, the connected devices and the marked events of a store.
-func (n *Node) InspectStore(ctx context.Context, storeID string) (details StoreDetails) {
+func (c *ClusterInspector) InspectStore(ctx context.Context, storeID string) (details StoreDetails) {
 	var queries sync.WaitGroup
-	queries.Go(func() { details.DeviceList = n.listDevices(ctx, storeID) })
-	queries.Go(func() { details.MarkedSeqs, _ = n.readMarks(ctx, storeID, true) }) // Copies names the replicas that fail.
-	details.StoreStatus = n.DescribeStore(ctx, storeID)
+	queries.Go(func() { details.DeviceList = c.listDevices(ctx, storeID) })
+	queries.Go(func() { details.MarkedSeqs, _ = c.marks.readMarks(ctx, storeID, true) }) // Copies names the replicas that fail.
+	details.StoreStatus = c.DescribeStore(ctx, storeID)
 	queries.Wait()
 	return details
 }

@@ -91,8 +91,8 @@ func TestSteeredDevicesMeetOnReplicasAndOutliveOne(t *testing.T) {
 			}
 		}
 		var connectionCount int
-		for _, nodeID := range c.Node(0).DescribeStore(ctx, testStoreID).Replicas {
-			status, err := c.Node(int(nodeID - 1)).DescribeNode(ctx)
+		for _, nodeID := range c.Node(0).Cluster.DescribeStore(ctx, testStoreID).Replicas {
+			status, err := c.Node(int(nodeID - 1)).Status.DescribeNode(ctx)
 			if err != nil || status.ConnectionCount == 0 {
 				return errors.Join(err, fmt.Errorf("replica on node %d has no device", nodeID))
 			}

@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -80,39 +79,47 @@ func (d dataDirectory) readDamageMarker() error {
 	return fmt.Errorf("the file %s recorded %q: %w", d.getPath(damageMarkerName), bytes.TrimSpace(reason), eventlog.ErrCorrupt)
 }
 
-// openStorage opens or creates the database. A damaged one is replaced by an empty
-// one if the other nodes can refill it.
-func (n *Node) openStorage(ctx context.Context, rebuildRequest startup.Request) (startup.Stored, error) {
-	damage := n.directory.readDamageMarker()
+// disk holds the database of a node. pebble and db are nil before open.
+type disk struct {
+	*environment
+	directory dataDirectory
+	pebble    *pebblekv.Pebble
+	db        *storage.DB
+}
+
+// open opens or creates the database. A damaged one is replaced by an empty
+// one if requestRebuild confirms that the other nodes can refill it.
+func (d *disk) open(requestRebuild func() error) (startup.Stored, error) {
+	damage := d.directory.readDamageMarker()
 	if damage == nil {
-		stored, err := n.openDatabase()
+		stored, err := d.openDatabase()
 		if !errors.Is(err, eventlog.ErrCorrupt) {
 			return stored, err
 		}
-		closeErr := n.closeStorage()
-		n.pebble, n.db, damage = nil, nil, err
+		closeErr := d.close()
+		d.pebble, d.db, damage = nil, nil, err
 		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
-			return startup.Stored{}, n.directory.writeDamageMarker(damage)
+			return startup.Stored{}, d.directory.writeDamageMarker(damage)
 		}
 	}
-	n.logger.Error("the data directory is damaged", "directory", n.config.DataDirectory, "error", damage)
-	if _, err := n.askCluster(ctx, rebuildRequest); err != nil {
+	d.logger.Error("the data directory is damaged", "directory", d.config.DataDirectory, "error", damage)
+	if err := requestRebuild(); err != nil {
 		// A read error may pass, so the next start tries the database again.
-		err = errors.Join(err, n.config.FileSystem.RemoveAll(n.directory.getPath(damageMarkerName)))
+		err = errors.Join(err, d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)))
 		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
-			n.config.DataDirectory, damage, err)
+			d.config.DataDirectory, damage, err)
 	}
-	if err := n.directory.quarantineDatabase(); err != nil {
-		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", n.config.DataDirectory, err)
+	if err := d.directory.quarantineDatabase(); err != nil {
+		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", d.config.DataDirectory, err)
 	}
-	n.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", n.directory.getPath(quarantineName))
-	return n.openDatabase()
+	d.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", d.directory.getPath(quarantineName))
+	return d.openDatabase()
 }
 
-func (n *Node) openDatabase() (stored startup.Stored, err error) {
-	config := &n.config
-	n.pebble, err = pebblekv.Open(n.directory.getPath(databaseName), pebblekv.Options{
-		Logger: n.logger, FS: config.FileSystem,
+func (d *disk) openDatabase() (stored startup.Stored, err error) {
+	config := &d.config
+	d.pebble, err = pebblekv.Open(d.directory.getPath(databaseName), pebblekv.Options{
+		Logger: d.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
 	})
 	if errors.Is(err, syscall.EAGAIN) {
@@ -121,18 +128,18 @@ func (n *Node) openDatabase() (stored startup.Stored, err error) {
 	if err != nil {
 		return stored, err
 	}
-	if n.db, err = storage.Open(n.pebble, config.Storage); err != nil {
+	if d.db, err = storage.Open(d.pebble, config.Storage); err != nil {
 		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	return startup.Load(n.db)
+	return startup.Load(d.db)
 }
 
-func (n *Node) closeStorage() error {
+func (d *disk) close() error {
 	switch {
-	case n.db != nil:
-		return n.db.Close()
-	case n.pebble != nil:
-		return n.pebble.Close()
+	case d.db != nil:
+		return d.db.Close()
+	case d.pebble != nil:
+		return d.pebble.Close()
 	}
 	return nil
 }

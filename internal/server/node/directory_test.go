@@ -94,8 +94,8 @@ func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 						c.Restart(1)
 					default:
 					}
-					verifyErr := c.Node(1).VerifyReplicas(ctx)
-					status, err := c.Node(1).DescribeNode(ctx)
+					verifyErr := c.Node(1).Maintenance.VerifyReplicas(ctx)
+					status, err := c.Node(1).Status.DescribeNode(ctx)
 					if status.Disk.Damage != "" {
 						return errors.New(status.Disk.Damage)
 					}

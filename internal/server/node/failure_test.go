@@ -59,7 +59,7 @@ func TestPushToIsolatedLeaderIsStoredOnce(t *testing.T) {
 func moveLeadership(c *testcluster.Cluster, storeID string, index int) {
 	c.WaitUntil(func(ctx context.Context) error {
 		if leader := c.FindLeader(storeID); leader != index {
-			return errors.Join(fmt.Errorf("node %d leads", leader+1), c.Node(leader).TransferLeadership(ctx, storeID, uint64(index+1)))
+			return errors.Join(fmt.Errorf("node %d leads", leader+1), c.Node(leader).Leadership.TransferLeadership(ctx, storeID, uint64(index+1)))
 		}
 		return nil
 	})
@@ -96,9 +96,9 @@ func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 	c.Restart(1)
 
 	// Node 2 cannot know that its disk is current, and node 3 lacks the events.
-	_, err := c.Node(2).ReadHead(t.Context(), "store-0")
+	_, err := c.Node(2).Backend.ReadHead(t.Context(), "store-0")
 	require.ErrorIs(t, err, backend.ErrUnavailable)
-	status := c.Node(2).DescribeCluster(t.Context())
+	status := c.Node(2).Cluster.DescribeCluster(t.Context())
 	require.Len(t, status.UnavailablePartitions, status.PartitionCount)
 	require.Contains(t, strings.Join(status.Problems, "\n"), "lineal admin assert-disk-current")
 	require.Contains(t, strings.Join(status.Problems, "\n"), "Node 2 has restarted")
@@ -121,12 +121,12 @@ func TestWipedReplicaDoesNotElectLaggingOne(t *testing.T) {
 	c.Restart(1)
 	c.Heal()
 
-	count, err := c.Node(1).AssertDiskIsCurrent(t.Context())
+	count, err := c.Node(1).Recovery.AssertDiskIsCurrent(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, count, "an empty disk cannot be current")
 	_, _, err = tryAppend(t.Context(), c.Node(2), "store-0", "early")
 	require.ErrorIs(t, err, backend.ErrUnavailable)
-	_, err = c.Node(1).ReadHead(t.Context(), "store-1")
+	_, err = c.Node(1).Backend.ReadHead(t.Context(), "store-1")
 	require.ErrorIs(t, err, backend.ErrUnavailable)
 	code, _ := sendRequest(t, http.MethodGet, c.URL(1)+"/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
@@ -178,13 +178,13 @@ func TestIsolatedLeaderServesNoStaleHead(t *testing.T) {
 	c.Isolate(oldLeader)
 	seq, _ := appendEvent(c, (oldLeader+1)%3, "second")
 
-	_, err := c.Node(oldLeader).ReadHead(t.Context(), testStoreID)
+	_, err := c.Node(oldLeader).Backend.ReadHead(t.Context(), testStoreID)
 	require.ErrorIs(t, err, backend.ErrUnavailable)
 	c.Heal()
 	c.WaitUntil(func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		head, err := c.Node(oldLeader).ReadHead(ctx, testStoreID)
+		head, err := c.Node(oldLeader).Backend.ReadHead(ctx, testStoreID)
 		if err == nil {
 			require.Equal(t, seq, head.Seq)
 		}

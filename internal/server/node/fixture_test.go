@@ -28,7 +28,7 @@ func newAppend(eventID string) sequencer.AppendRequest {
 
 // tryAppend makes one attempt and returns the event's sequence number.
 func tryAppend(ctx context.Context, target *node.Node, storeID, eventID string) (seq uint64, isDuplicate bool, err error) {
-	result, err := target.StartAppend(ctx, storeID, newAppend(eventID))()
+	result, err := target.Backend.StartAppend(ctx, storeID, newAppend(eventID))()
 	switch {
 	case err != nil:
 		return 0, false, err
@@ -77,13 +77,13 @@ func readAgreedLog(t *testing.T, c *testcluster.Cluster, storeID string, indexes
 	t.Helper()
 	var head eventlog.Cursor
 	c.WaitUntil(func(ctx context.Context) (err error) {
-		head, err = c.Node(indexes[0]).ReadHead(ctx, storeID)
+		head, err = c.Node(indexes[0]).Backend.ReadHead(ctx, storeID)
 		return err
 	})
 	for _, index := range indexes {
 		var localIDs []string
 		c.WaitUntil(func(ctx context.Context) (err error) {
-			localIDs, err = readEventIDs(ctx, c.Node(index).ReadLocalBlocks, storeID, head)
+			localIDs, err = readEventIDs(ctx, c.Node(index).Backend.ReadLocalBlocks, storeID, head)
 			return err
 		})
 		if eventIDs != nil {

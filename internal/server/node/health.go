@@ -1,18 +1,11 @@
 package node
 
 import (
-	"context"
-	"fmt"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/health"
-	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/server/peer"
 )
 
 // HealthStatus is a node's comparison of itself with its peers.
@@ -49,45 +42,6 @@ func (s *healthState) findDetour(to uint64) uint64 {
 		}
 	}
 	return 0
-}
-
-// qualifyUnavailability keeps a fault of this node, or a late answer, from being reported as an outage of the cluster.
-func (n *Node) qualifyUnavailability(ctx context.Context, status *ClusterStatus) {
-	if len(status.UnavailablePartitions) == 0 {
-		return
-	}
-	livePeers, _ := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.Status().LivePeers }) // After an error, nobody reads status.
-	n.markUnknownPartitions(status, livePeers)
-}
-
-func (n *Node) markUnknownPartitions(status *ClusterStatus, livePeers []uint64) {
-	verdict, current, isLate := n.health.verdict.Load(), n.placement.Load(), map[uint64]bool{}
-	for _, member := range status.Nodes {
-		isLate[member.NodeID] = member.Status == nil && (verdict.AvoidsLeadership || slices.Contains(livePeers, member.NodeID))
-	}
-	status.UnavailablePartitions = slices.DeleteFunc(status.UnavailablePartitions, func(partition uint64) bool {
-		isUnknown := slices.ContainsFunc(current.Replicas(partition), func(nodeID uint64) bool { return isLate[nodeID] })
-		if isUnknown {
-			status.UnknownPartitions = append(status.UnknownPartitions, partition)
-		}
-		return isUnknown
-	})
-	if count := len(status.UnknownPartitions); count > 0 {
-		status.Problems = slices.Insert(status.Problems, 0,
-			fmt.Sprintf("The state of %d partitions is unknown, because node %d got no answer in time from their replicas. Ask another node.", count, n.config.NodeID))
-	} else if verdict.State == health.CutOff {
-		status.Problems = append(status.Problems,
-			fmt.Sprintf("This is the view of node %d, which is cut off. If other nodes run, they may serve these partitions.", n.config.NodeID))
-	}
-}
-
-// sendBulk sends an envelope that bypasses the loop, around a cut link if there is one.
-func (n *Node) sendBulk(to uint64, envelope *peerwire.Envelope) {
-	message := engine.Message{To: to, IsBulk: true, Envelope: envelope}
-	if via := n.health.findDetour(to); via != 0 {
-		message = engine.Forward(n.config.NodeID, via, message)
-	}
-	n.transport.Send(message.To, peer.ClassBulk, message.Envelope)
 }
 
 // Describe declares nothing, like that of stateCollector.

@@ -20,7 +20,7 @@ import (
 
 func waitForStatus(c *testcluster.Cluster, index int, isExpected func(node.Status) bool) {
 	c.WaitUntil(func(ctx context.Context) error {
-		status, err := c.Node(index).DescribeNode(ctx)
+		status, err := c.Node(index).Status.DescribeNode(ctx)
 		if err == nil && !isExpected(status) {
 			err = fmt.Errorf("status is %+v", status)
 		}
@@ -83,11 +83,11 @@ func TestDevicesLeaveANodeThatCannotSend(t *testing.T) {
 	waitForStatus(c, cutIndex, func(status node.Status) bool {
 		return status.Health.State == health.CutOff && status.ConnectionCount == 0
 	})
-	require.ErrorContains(t, c.Node(cutIndex).CheckReadiness(t.Context()), "is cut off from the nodes")
+	require.ErrorContains(t, c.Node(cutIndex).Status.CheckReadiness(t.Context()), "is cut off from the nodes")
 	_, err := commitEvent(t.Context(), device)
 	require.NoError(t, err)
 	c.Heal()
-	c.WaitUntil(c.Node(cutIndex).CheckReadiness)
+	c.WaitUntil(c.Node(cutIndex).Status.CheckReadiness)
 }
 
 func TestAllStoresWorkThroughBothEndsOfACutLink(t *testing.T) {

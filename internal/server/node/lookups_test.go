@@ -53,7 +53,7 @@ func startColdCluster(t *testing.T, fileSystem vfs.FS) *testcluster.Cluster {
 // submitAppend retries until request has a result other than AppendUnavailable.
 func submitAppend(c *testcluster.Cluster, request sequencer.AppendRequest) (result sequencer.AppendResult) {
 	c.WaitUntil(func(ctx context.Context) (err error) {
-		if result, err = c.Node(0).StartAppend(ctx, testStoreID, request)(); result.Status == sequencer.AppendUnavailable {
+		if result, err = c.Node(0).Backend.StartAppend(ctx, testStoreID, request)(); result.Status == sequencer.AppendUnavailable {
 			err = fmt.Errorf("append is unavailable: %s", result.Message)
 		}
 		return err
@@ -97,7 +97,7 @@ func TestStalledReadDelaysNoOtherStore(t *testing.T) {
 	}
 	c.WaitUntil(writeNeighbor)
 	isArmed.Store(true)
-	wait := c.Node(0).StartAppend(t.Context(), testStoreID, sequencer.AppendRequest{Records: appendClaim(nil, "claim-5", 5)})
+	wait := c.Node(0).Backend.StartAppend(t.Context(), testStoreID, sequencer.AppendRequest{Records: appendClaim(nil, "claim-5", 5)})
 	select {
 	case <-started:
 	case <-time.After(testcluster.Timeout):

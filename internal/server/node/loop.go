@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -9,6 +10,10 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/leader"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -130,40 +135,69 @@ func (i *inbox) close() {
 	i.hasRoom.Broadcast()
 }
 
-// startLoop drives the engine until the node stops.
-func (n *Node) startLoop() {
+// loop owns the engine, and executes its output.
+type loop struct {
+	*environment
+	metrics *metrics
+	disk    *disk
+	inbox   *inbox
+
+	// These are set before start.
+	engine    *engine.Engine // used in iterations only
+	transport *peer.Transport
+	// observeMembership gets the new map of an iteration, or nil, and the results of membership requests.
+	observeMembership func(*placement.Map, []placement.Result)
+
+	diskTasks  [replication.WorkerCount]chan *replication.Task
+	storeReads chan *leader.StoreRead
+}
+
+// start drives the engine until the node stops.
+func (l *loop) start() {
+	for worker := range l.diskTasks {
+		l.diskTasks[worker] = make(chan *replication.Task, 1)
+		l.goroutines.Go(func() { l.runDiskWorker(worker) })
+	}
+	l.storeReads = make(chan *leader.StoreRead, leader.MaxStoreReadCount)
+	for range leader.MaxStoreReadCount {
+		l.goroutines.Go(l.runStoreReads)
+	}
+	l.startIterations()
+}
+
+func (l *loop) startIterations() {
 	timer := time.NewTimer(0)
 	var inputs []input
 	var timerDeadline time.Time
 	iterations := newIterationRunner(func(now time.Time) {
-		if n.ctx.Err() != nil {
+		if l.ctx.Err() != nil {
 			return
 		}
-		inputs = n.inbox.take(inputs)
+		inputs = l.inbox.take(inputs)
 		for _, next := range inputs {
 			next(now)
 		}
 		// After a disk failure nothing more may be acknowledged.
-		if n.ctx.Err() != nil {
+		if l.ctx.Err() != nil {
 			return
 		}
-		n.dispatchOutput(n.engine.Flush(now))
-		n.inbox.iterations.minInterval.Store(int64(n.engine.Leader.GetIterationInterval()))
+		l.dispatchOutput(l.engine.Flush(now))
+		l.inbox.iterations.minInterval.Store(int64(l.engine.Leader.GetIterationInterval()))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
-		if next := n.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
+		if next := l.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
 			timer.Reset(time.Until(next))
 		}
-	}, func(duration time.Duration) { n.metrics.iterationDuration.Observe(duration.Seconds()) })
-	n.inbox.iterations = iterations
-	n.goroutines.Go(func() {
+	}, func(duration time.Duration) { l.metrics.iterationDuration.Observe(duration.Seconds()) })
+	l.inbox.iterations = iterations
+	l.goroutines.Go(func() {
 		defer iterations.close()
-		defer n.inbox.close()
+		defer l.inbox.close()
 		for {
 			select {
-			case <-n.inbox.wake:
+			case <-l.inbox.wake:
 			case <-timer.C:
-			case <-n.ctx.Done():
+			case <-l.ctx.Done():
 				return
 			}
 			iterations.run()
@@ -171,54 +205,47 @@ func (n *Node) startLoop() {
 	})
 }
 
-func (n *Node) dispatchOutput(output engine.Output) {
+func (l *loop) dispatchOutput(output engine.Output) {
 	for _, task := range output.Tasks {
-		n.diskTasks[task.Worker] <- task
+		l.diskTasks[task.Worker] <- task
 	}
 	for _, read := range output.Reads {
-		n.storeReads <- read
+		l.storeReads <- read
 	}
 	// A busy loop has no time for writes, and many writes are faster in parallel.
-	canWrite := !n.inbox.iterations.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
+	canWrite := !l.inbox.iterations.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount
 	for _, message := range output.Messages {
 		class := peer.ClassLive
 		if message.IsBulk {
 			class = peer.ClassBulk
 		}
 		if canWrite && class == peer.ClassLive {
-			n.transport.SendDirectly(message.To, message.Envelope)
+			l.transport.SendDirectly(message.To, message.Envelope)
 		} else {
-			n.transport.Send(message.To, class, message.Envelope)
+			l.transport.Send(message.To, class, message.Envelope)
 		}
 	}
 	if output.Health != nil {
-		n.health.publishVerdict(output.Health)
+		l.health.publishVerdict(output.Health)
 	}
-	if output.Placement != nil {
-		n.publishPlacement(output.Placement)
-		signal(n.membership.changed)
-	}
-	for _, result := range output.Results {
-		n.membership.waiters[result.RequestID] <- result
-		delete(n.membership.waiters, result.RequestID)
-	}
+	l.observeMembership(output.Placement, output.Results)
 }
 
 // runDiskWorker runs the tasks of one worker. The engine issues the next one only after
 // the last is complete, and puts everything that accumulated meanwhile into it.
-func (n *Node) runDiskWorker(worker int) {
-	durations := n.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(worker))
+func (l *loop) runDiskWorker(worker int) {
+	durations := l.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(worker))
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-l.ctx.Done():
 			return
-		case task := <-n.diskTasks[worker]:
+		case task := <-l.diskTasks[worker]:
 			start := time.Now()
-			n.engine.Disk.Run(task)
+			l.engine.Disk.Run(task)
 			durations.Observe(time.Since(start).Seconds())
-			n.inbox.addAndRun(func(now time.Time) {
-				if err := n.engine.Complete(now, task); err != nil {
-					n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
+			l.inbox.addAndRun(func(now time.Time) {
+				if err := l.engine.Complete(now, task); err != nil {
+					l.stop(fmt.Errorf("data directory %s: %w", l.config.DataDirectory, err))
 				}
 			})
 		}
@@ -226,35 +253,37 @@ func (n *Node) runDiskWorker(worker int) {
 }
 
 // runStoreReads runs one read at a time. Each outstanding read has such a goroutine, so none waits for another.
-func (n *Node) runStoreReads() {
-	durations := n.metrics.diskTaskDuration.WithLabelValues("read")
+func (l *loop) runStoreReads() {
+	durations := l.metrics.diskTaskDuration.WithLabelValues("read")
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-l.ctx.Done():
 			return
-		case read := <-n.storeReads:
+		case read := <-l.storeReads:
 			start := time.Now()
-			read.Run(n.db)
+			read.Run(l.disk.db)
 			durations.Observe(time.Since(start).Seconds())
-			n.inbox.addAndRun(func(now time.Time) { n.engine.Leader.CompleteStoreRead(now, read) })
+			l.inbox.addAndRun(func(now time.Time) { l.engine.Leader.CompleteStoreRead(now, read) })
 		}
 	}
 }
 
 // runOnLoop returns the result of query, which may use the engine.
-func runOnLoop[T any](ctx context.Context, n *Node, query func(now time.Time) T) (T, error) {
+func runOnLoop[T any](ctx context.Context, l *loop, query func(now time.Time) T) (T, error) {
 	results := make(chan T, 1)
-	n.inbox.add(func(now time.Time) { results <- query(now) })
-	return receiveResult(ctx, n, results)
+	l.inbox.add(func(now time.Time) { results <- query(now) })
+	return receiveResult(ctx, l.environment, results)
 }
 
-func receiveResult[T any](ctx context.Context, n *Node, results <-chan T) (result T, err error) {
-	select {
-	case result = <-results:
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case <-n.ctx.Done():
-		err = errStopped
+// reportDamage has a replica rebuilt from its peers if err shows that it is damaged.
+func (l *loop) reportDamage(group uint64, err error) {
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		l.metrics.damageCount.Inc()
+		l.inbox.add(func(time.Time) { l.engine.Host.ReportDamage(group, err) })
 	}
-	return result, err
+}
+
+// isServing reports whether this node can commit for group. It must run on the loop.
+func (l *loop) isServing(group uint64) bool {
+	return l.engine.Host.Leadership(group).IsReady && l.engine.Host.HasMajorityContact(group)
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -33,31 +31,37 @@ const (
 	maxScrubSnapshotAge = 5 * time.Second
 )
 
-// sleep reports whether the node is still running after duration.
-func (n *Node) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return n.ctx.Err() == nil
-	case <-n.ctx.Done():
-		return false
-	}
+// Maintenance does the background work on this node's storage.
+type Maintenance struct {
+	*environment
+	loop       *loop
+	disk       *disk
+	leadership *Leadership
+	// canRebuild reports whether a damaged database may be replaced now.
+	canRebuild func() bool
 }
 
-// runMaintenance seals blocks and releases the memory of idle stores.
-func (n *Node) runMaintenance() {
-	for pause := maintenanceInterval; n.sleep(pause); {
+func (m *Maintenance) start() {
+	m.goroutines.Go(m.maintainStorage)
+	m.goroutines.Go(m.monitorDisk)
+	m.goroutines.Go(m.runScrubber)
+}
+
+// maintainStorage seals blocks and releases the memory of idle stores.
+func (m *Maintenance) maintainStorage() {
+	for pause := maintenanceInterval; m.sleep(pause); {
 		start := time.Now()
-		hasMore, err := n.db.Maintain(start)
+		hasMore, err := m.disk.db.Maintain(start)
 		if groupErr, isGroupError := errors.AsType[*storage.GroupError](err); isGroupError {
-			n.reportDamage(groupErr.Group, err)
+			m.loop.reportDamage(groupErr.Group, err)
 		} else if err != nil {
-			n.logger.Error("storage maintenance failed", "error", err)
+			m.logger.Error("storage maintenance failed", "error", err)
 			hasMore = false
 		}
 		switch {
 		case !hasMore:
 			pause = maintenanceInterval
-		case n.db.IsMaintenanceOverdue():
+		case m.disk.db.IsMaintenanceOverdue():
 			pause = 0
 		default:
 			pause = min(maintenancePauseFactor*time.Since(start), maintenanceInterval)
@@ -65,56 +69,39 @@ func (n *Node) runMaintenance() {
 	}
 }
 
-// reportDamage has a replica rebuilt from its peers if err shows that it is damaged.
-func (n *Node) reportDamage(group uint64, err error) {
-	if errors.Is(err, eventlog.ErrCorrupt) {
-		n.metrics.damageCount.Inc()
-		n.inbox.add(func(time.Time) { n.engine.Host.ReportDamage(group, err) })
-	}
-}
-
-// canRebuild reports whether this running node should replace its database now. Until
-// then it serves what is intact. Of several damaged nodes, the lowest ID goes first.
-func (n *Node) canRebuild() bool {
-	others := n.describeClusterWithout(n.ctx, n.config.NodeID)
-	return n.checkRebuild(others, n.config.NodeID) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
-		return other.NodeID < n.config.NodeID && other.Status != nil && other.Disk.Damage != ""
-	})
-}
-
 // monitorDisk stops the node when its disk fails or a damaged file can be replaced. It
 // moves leaderships away before the disk is full, so that the stop causes no election.
-func (n *Node) monitorDisk() {
+func (m *Maintenance) monitorDisk() {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-m.ctx.Done():
 			return
-		case <-n.pebble.Failed():
-			n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, n.pebble.Err()))
+		case <-m.disk.pebble.Failed():
+			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.pebble.Err()))
 			return
 		case <-ticker.C:
 		}
-		if damage := n.pebble.Damage(); damage != nil && n.canRebuild() {
-			n.stop(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, damage))
+		if damage := m.disk.pebble.Damage(); damage != nil && m.canRebuild() {
+			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, damage))
 		}
-		usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory)
-		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; n.isDiskFull.Swap(isFull) != isFull {
-			n.logger.Warn("free disk space crossed the minimum for leadership", "free_bytes", usage.AvailBytes, "minimum_bytes", minFreeDiskSize, "is_below", isFull)
-			n.inbox.add(n.updateLeadershipPolicy)
+		usage, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory)
+		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; m.leadership.isDiskFull.Swap(isFull) != isFull {
+			m.logger.Warn("free disk space crossed the minimum for leadership", "free_bytes", usage.AvailBytes, "minimum_bytes", minFreeDiskSize, "is_below", isFull)
+			m.loop.inbox.add(m.leadership.updateLeadershipPolicy)
 		}
 	}
 }
 
 // runScrubber finds damage in data that nobody reads, while its other replicas are intact.
-func (n *Node) runScrubber() {
-	for delay := firstScrubDelay; n.sleep(delay); delay = scrubInterval {
+func (m *Maintenance) runScrubber() {
+	for delay := firstScrubDelay; m.sleep(delay); delay = scrubInterval {
 		sliceStart, reopenTime := time.Now(), time.Now()
 		// It pauses within a partition too, since a large store takes a processor for minutes.
-		err := n.verifyReplicas(n.ctx, func() (shouldReopen bool) {
+		err := m.verifyReplicas(m.ctx, func() (shouldReopen bool) {
 			if duration := time.Since(sliceStart); duration >= scrubSlice {
-				n.sleep(min(duration*scrubPauseFactor, maxScrubPause))
+				m.sleep(min(duration*scrubPauseFactor, maxScrubPause))
 				sliceStart = time.Now()
 			}
 			if shouldReopen = time.Since(reopenTime) >= maxScrubSnapshotAge; shouldReopen {
@@ -122,26 +109,26 @@ func (n *Node) runScrubber() {
 			}
 			return shouldReopen
 		})
-		if err != nil && n.ctx.Err() == nil {
-			n.logger.Error("verification of the stored data failed", "error", err)
+		if err != nil && m.ctx.Err() == nil {
+			m.logger.Error("verification of the stored data failed", "error", err)
 		}
 	}
 }
 
 // VerifyReplicas reads everything that this node stores. It starts the repair of each
 // damaged replica and returns the first error.
-func (n *Node) VerifyReplicas(ctx context.Context) error {
-	return n.verifyReplicas(ctx, func() bool { return false })
+func (m *Maintenance) VerifyReplicas(ctx context.Context) error {
+	return m.verifyReplicas(ctx, func() bool { return false })
 }
 
-func (n *Node) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
-	groups, firstErr := runOnLoop(ctx, n, func(time.Time) []uint64 { return n.engine.Host.ListGroups() })
+func (m *Maintenance) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
+	groups, firstErr := runOnLoop(ctx, m.loop, func(time.Time) []uint64 { return m.loop.engine.Host.ListGroups() })
 	for _, group := range groups {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		err := n.db.VerifyPaced(ctx, group, pause)
-		n.reportDamage(group, err)
+		err := m.disk.db.VerifyPaced(ctx, group, pause)
+		m.loop.reportDamage(group, err)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr

@@ -18,7 +18,7 @@ import (
 
 func changeNode(c *testcluster.Cluster, askedIndex int, action placement.Action, changedIndex int) {
 	c.WaitUntil(func(ctx context.Context) error {
-		_, err := c.Node(askedIndex).ChangeNode(ctx, action, placement.Node{ID: uint64(changedIndex + 1)})
+		_, err := c.Node(askedIndex).Membership.ChangeNode(ctx, action, placement.Node{ID: uint64(changedIndex + 1)})
 		return err
 	})
 }
@@ -26,7 +26,7 @@ func changeNode(c *testcluster.Cluster, askedIndex int, action placement.Action,
 // waitUntilHeldBy waits until each of the given nodes holds every group, and no other node any.
 func waitUntilHeldBy(c *testcluster.Cluster, indexes ...int) {
 	c.WaitUntil(func(ctx context.Context) error {
-		status := c.Node(indexes[0]).DescribeCluster(ctx)
+		status := c.Node(indexes[0]).Cluster.DescribeCluster(ctx)
 		for _, member := range status.Nodes {
 			expectedCount := 0
 			if slices.Contains(indexes, int(member.NodeID-1)) {
@@ -43,7 +43,7 @@ func waitUntilHeldBy(c *testcluster.Cluster, indexes ...int) {
 func TestEveryInitialNodeIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, writes := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3}), newLoad()
-	_, err := c.Node(0).ChangeNode(t.Context(), placement.ActionDrain, placement.Node{ID: 1})
+	_, err := c.Node(0).Membership.ChangeNode(t.Context(), placement.ActionDrain, placement.Node{ID: 1})
 	require.ErrorContains(t, err, "add a node first")
 	for index := 3; index < 6; index++ {
 		c.Restart(index)
@@ -56,7 +56,7 @@ func TestEveryInitialNodeIsReplacedUnderLoad(t *testing.T) {
 	waitUntilHeldBy(c, 3, 4, 5)
 	for index := range 3 {
 		changeNode(c, 4, placement.ActionRemove, index)
-		<-c.Node(index).Removed()
+		<-c.Node(index).Membership.Removed()
 		c.ShutDown(index)
 	}
 	writes.waitForProgress(c)
@@ -79,7 +79,7 @@ func TestMovesMakeNoPartitionUnavailable(t *testing.T) {
 	// WaitUntil would poll too rarely to see a handover.
 	for isDrained, start := false, time.Now(); !isDrained; {
 		require.Less(t, time.Since(start), testcluster.Timeout)
-		status := c.Node(1).DescribeCluster(t.Context())
+		status := c.Node(1).Cluster.DescribeCluster(t.Context())
 		require.Empty(t, status.UnavailablePartitions)
 		isDrained = status.Nodes[0].AssignedReplicaCount == 0
 	}
@@ -105,7 +105,7 @@ func TestLostNodeIsRebuiltAfterTheDelay(t *testing.T) {
 	c.Restart(0)
 	c.WaitUntil(func(context.Context) error {
 		select {
-		case <-c.Node(0).Removed():
+		case <-c.Node(0).Membership.Removed():
 			return nil
 		default:
 			return errors.New("node 1 has not learned of its removal")
@@ -147,7 +147,7 @@ func TestSingleNodeGrowsAndNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
 	damageLargestFile(t, c.DataDirectory(2), "*.sst", truncateHalf)
 	c.Restart(2)
 	writes.verify(t, c, 0, 1, 2)
-	require.Len(t, c.Node(2).DescribeCluster(t.Context()).Nodes, 3)
+	require.Len(t, c.Node(2).Cluster.DescribeCluster(t.Context()).Nodes, 3)
 }
 
 func TestJoinWithTheIDOfAnotherNodeIsRefused(t *testing.T) {

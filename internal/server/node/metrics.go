@@ -18,9 +18,9 @@ type metrics struct {
 	damageCount       prometheus.Counter
 }
 
-func newMetrics(n *Node) *metrics {
+func newMetrics() *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n}, n.health, memoryCollector{n.memory})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory, buckets := promauto.With(registry), prometheus.ExponentialBuckets(0.000125, 2, 17)
 	return &metrics{
 		registry: registry,
@@ -40,16 +40,20 @@ func newMetrics(n *Node) *metrics {
 }
 
 // stateCollector exports the counts that the loop and the transport keep anyway.
-type stateCollector struct{ node *Node }
+type stateCollector struct {
+	*environment
+	loop   *loop
+	status *StatusReporter
+}
 
 // Describe declares nothing, so that registration does not need a running node.
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(c.node.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
-	collected, _ := runOnLoop(ctx, c.node, func(time.Time) []prometheus.Metric { return c.collectEngine() }) // /healthz reports a stalled loop.
-	counters, disk := &c.node.transport.Counters, c.node.measureDisk()
+	collected, _ := runOnLoop(ctx, c.loop, func(time.Time) []prometheus.Metric { return c.collectEngine() }) // /healthz reports a stalled loop.
+	counters, disk := &c.loop.transport.Counters, c.status.measureDisk()
 	for _, metric := range append(collected,
 		newCounter("peer_sent_bytes", "Bytes sent to other nodes.", counters.SentBytes.Load()),
 		newCounter("peer_writes", "Writes to the sockets of other nodes.", counters.Writes.Load()),
@@ -59,15 +63,15 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		newGauge("peer_connections", "Open connections to and from other nodes.", counters.OpenConnections.Load()),
 		newGauge("disk_used_bytes", "Size of the data directory's files.", disk.UsedBytes),
 		newGauge("disk_free_bytes", "Free space on the data directory's file system.", disk.FreeBytes),
-		newGauge("memory_budget_bytes", "The configured memory budget.", c.node.config.MemoryBudget),
+		newGauge("memory_budget_bytes", "The configured memory budget.", c.config.MemoryBudget),
 	) {
 		output <- metric
 	}
 }
 
 func (c stateCollector) collectEngine() []prometheus.Metric {
-	events, replicas := c.node.config.Sequencer.Counters, c.node.countReplicas()
-	leader, relay := c.node.engine.Leader.Stats(), c.node.engine.Relay.Stats()
+	events, replicas := c.config.Sequencer.Counters, c.status.countReplicas()
+	leader, relay := c.loop.engine.Leader.Stats(), c.loop.engine.Relay.Stats()
 	return []prometheus.Metric{
 		newCounter("events_confirmed", "Events that this node has confirmed as their leader.", events.ConfirmedEventCount),
 		newCounter("events_dropped", "Tombstones that this node has committed as their leader.", events.DroppedEventCount),
@@ -78,8 +82,8 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 		newCounter("queue_replacements", "Queued events that their author changed on replay.", events.ReplacementCount),
 		newCounter("queue_evictions", "Evictions from rebase queues after a missed timeout.", events.EvictionCount),
 		newCounter("queue_turns", "Exclusive turns that were granted.", events.TurnCount),
-		newCounter("leadership_transfers", "Handovers of a leadership that this node began.", c.node.engine.Host.Counters().TransferCount),
-		newCounter("elections_won", "Elections that this node has won, those after a handover included.", c.node.engine.Host.Counters().ElectionCount),
+		newCounter("leadership_transfers", "Handovers of a leadership that this node began.", c.loop.engine.Host.Counters().TransferCount),
+		newCounter("elections_won", "Elections that this node has won, those after a handover included.", c.loop.engine.Host.Counters().ElectionCount),
 		newCounter("relay_link_failures", "Links to leaders that ended by a lost message, a timeout or a failed connection.", relay.LinkFailureCount),
 		newGauge("queue_depth_events", "Events that are pushed but not proposed.", leader.QueueDepth),
 		newGauge("unapplied_bytes", "Size of the commits that are sequenced but not applied.", leader.UnappliedSize),

@@ -7,83 +7,51 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
-	"github.com/wistera/lineal/internal/core/leader"
-	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/peer"
-	"github.com/wistera/lineal/internal/storage"
-	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // errClosed is the cause of an orderly stop.
 var errClosed = errors.New("node closed")
 
-// Node is a running server. It implements backend.Backend.
+// Node is a running server. It creates, starts and stops its components, none of which refers to it.
 type Node struct {
-	config    Config
-	logger    *slog.Logger
-	metrics   *metrics
+	*environment
+	Backend     *Backend
+	Status      *StatusReporter
+	Cluster     *ClusterInspector
+	Membership  *Membership
+	Leadership  *Leadership
+	Recovery    *Recovery
+	Maintenance *Maintenance
+
 	memory    *memory.Account
-	startTime time.Time
-	// ctx ends when the node is closed or has failed.
-	ctx        context.Context
-	stop       context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	closeOnce  func() error
-
-	directory  dataDirectory
-	pebble     *pebblekv.Pebble
-	db         *storage.DB
-	replicas   replicaReader
-	engine     *engine.Engine // used on the loop only
-	inbox      *inbox
-	diskTasks  [replication.WorkerCount]chan *replication.Task
-	storeReads chan *leader.StoreRead
-	placement  atomic.Pointer[placement.Map]
-	membership membership
-	// lastID numbers connections and calls. It starts at a random value in every process.
-	lastID atomic.Uint64
-
-	transport   *peer.Transport
-	calls       callTable
-	servedCalls errgroup.Group
-	procedures  map[string]func(ctx context.Context, argument []byte) ([]byte, error)
-	operations  operations
-
-	clients    *clientServer
-	health     *healthState
-	readiness  readinessCache
-	wasReady   atomic.Bool
-	isStopping atomic.Bool
-	isDiskFull atomic.Bool
+	disk      *disk
+	loop      *loop
+	calls     *peerCalls
+	clients   *clientServer
+	transport *peer.Transport
+	closeOnce func() error
 }
 
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
-	n := &Node{
-		startTime: time.Now(), membership: newMembership(), health: newHealthState(), calls: callTable{callees: map[uint64]*callee{}},
-		procedures: map[string]func(context.Context, []byte) ([]byte, error){},
-	}
+	env := &environment{health: newHealthState()}
+	n := &Node{environment: env, disk: &disk{environment: env}}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.closeOnce = sync.OnceValue(n.close)
 	defer func() {
-		if n.db != nil && errors.Is(err, eventlog.ErrCorrupt) {
+		if n.disk.db != nil && errors.Is(err, eventlog.ErrCorrupt) {
 			// The database opened, so the next start needs the marker that Close writes.
 			n.stop(err)
 			err = n.Close()
@@ -94,14 +62,9 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if n.config, err = config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	n.logger, n.inbox = n.config.Logger, newInbox(int(n.config.MemoryBudget/inboxDivisor))
-	n.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
+	n.logger = n.config.Logger
 	n.lastID.Store(rand.Uint64() >> 1)
-	n.servedCalls.SetLimit(maxServedCallCount)
-	n.memory = n.config.newMemoryAccount()
-	n.metrics = newMetrics(n)
-	n.operations = registerOperations(n)
-	if n.clients, err = newClientServer(n); err != nil {
+	if err := n.createComponents(); err != nil {
 		return nil, err
 	}
 	if err := n.openEngine(ctx); err != nil {
@@ -112,59 +75,77 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	return n, nil
 }
 
+// createComponents does not touch the data directory, so that a wrong setting leaves it unchanged.
+func (n *Node) createComponents() (err error) {
+	env, metrics, startTime := n.environment, newMetrics(), time.Now()
+	n.memory = n.config.newMemoryAccount()
+	n.disk.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
+	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
+	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
+	n.calls = newPeerCalls(env, replicas)
+	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
+	marks := &eventMarks{environment: env, backend: n.Backend, listMarks: registerProcedure(n.calls, "list_marks", replicas.listMarks)}
+	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
+		return err
+	}
+
+	n.Membership = newMembership(env, n.loop, n.disk)
+	n.loop.observeMembership = n.Membership.applyOutput
+	n.Leadership = &Leadership{environment: env, loop: n.loop}
+	n.Recovery = newRecovery(env, n.loop, n.calls)
+	n.Status = &StatusReporter{
+		environment: env, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
+	}
+	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
+	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
+
+	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory})
+	n.clients.addOperatorRoutes(adminAPI{
+		environment: env, backend: n.Backend, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
+		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore),
+	})
+	return nil
+}
+
 func (n *Node) openEngine(ctx context.Context) error {
 	config := &n.config
-	member, err := n.openMembership(ctx)
+	member, err := n.Membership.establishIdentity(ctx)
 	if err != nil {
 		return err
 	}
 	config.NodeID = member.NodeID
-	n.replicas = replicaReader{nodeID: config.NodeID, db: n.db, placement: &n.placement, reportDamage: n.reportDamage}
-	n.engine, err = engine.New(time.Now(), engine.Config{
+	n.loop.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
-		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.db, Sequencer: config.Sequencer,
+		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
 		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.ConnectionCount,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
-		ObserveCommit:     func(latency time.Duration) { n.metrics.commitLatency.Observe(latency.Seconds()) },
+		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	n.publishPlacement(n.engine.Placement())
+	n.publishPlacement(n.loop.engine.Placement())
 	return nil
 }
 
 func (n *Node) startGoroutines() {
+	handler := &peerHandler{environment: n.environment, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
-		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: peerHandler{n}, Logger: n.logger,
+		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
 	})
-	for worker := range n.diskTasks {
-		n.diskTasks[worker] = make(chan *replication.Task, 1)
-		n.goroutines.Go(func() { n.runDiskWorker(worker) })
-	}
-	n.storeReads = make(chan *leader.StoreRead, leader.MaxStoreReadCount)
-	for range leader.MaxStoreReadCount {
-		n.goroutines.Go(n.runStoreReads)
-	}
-	n.startLoop()
-	n.goroutines.Go(n.runMaintenance)
-	n.goroutines.Go(n.monitorDisk)
-	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.membership.nodeCount, logger: n.logger}
+	n.loop.transport, n.calls.transport = n.transport, n.transport
+	n.loop.start()
+	n.Maintenance.start()
+	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
-	n.goroutines.Go(n.runScrubber)
-	n.goroutines.Go(n.storePlacements)
+	n.goroutines.Go(n.Membership.storePlacements)
 	if n.config.PeerListener != nil {
 		n.transport.Serve(n.config.PeerListener)
 	}
 	n.clients.serve()
-}
-
-func (n *Node) resolveAddress(nodeID uint64) string {
-	member, _ := n.placement.Load().FindNode(nodeID)
-	return cmp.Or(n.config.DialAddresses[nodeID], member.PeerAddress)
 }
 
 // URL returns the address of the node for clients.
@@ -187,21 +168,21 @@ func (n *Node) close() error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- n.releaseResources() }()
 	var diskFailed <-chan struct{}
-	if n.pebble != nil {
-		diskFailed = n.pebble.Failed()
+	if n.disk.pebble != nil {
+		diskFailed = n.disk.pebble.Failed()
 	}
 	var err error
 	select {
 	case err = <-stopped:
 	case <-diskFailed:
 		// Operations on a failed disk may never return.
-		err = n.pebble.Err()
+		err = n.disk.pebble.Err()
 	}
 	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {
 		err = cause
 	}
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		return n.directory.writeDamageMarker(err)
+		return n.disk.directory.writeDamageMarker(err)
 	}
 	return err
 }
@@ -215,6 +196,8 @@ func (n *Node) releaseResources() error {
 		n.clients.close()
 	}
 	n.goroutines.Wait()
-	_ = n.servedCalls.Wait() // Calls report their errors to the caller.
-	return n.closeStorage()
+	if n.calls != nil {
+		_ = n.calls.servedCalls.Wait() // Calls report their errors to the caller.
+	}
+	return n.disk.close()
 }

@@ -36,18 +36,45 @@ type nodeSurvey struct {
 	err       error
 }
 
-func (n *Node) surveyNode(ctx context.Context, _ struct{}) (nodeSurvey, error) {
-	return runOnLoop(ctx, n, func(time.Time) nodeSurvey {
-		return nodeSurvey{Placement: n.engine.Placement(), Replicas: n.engine.DescribeReplicas().Groups}
+// Recovery executes an operator's commands that resume stopped partitions.
+type Recovery struct {
+	*environment
+	loop        *loop
+	surveyNode  procedure[struct{}, nodeSurvey]
+	resetGroups procedure[outage.Order, int]
+	assertDisk  procedure[struct{}, int]
+}
+
+func newRecovery(env *environment, loop *loop, calls *peerCalls) *Recovery {
+	r := &Recovery{environment: env, loop: loop}
+	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
+	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
+	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return r.AssertDiskIsCurrent(ctx) })
+	return r
+}
+
+// AssertDiskIsCurrent states that this node's disk is not a restored copy, so that its
+// replicas stop waiting for peers that are gone. It returns the number of those replicas.
+func (r *Recovery) AssertDiskIsCurrent(ctx context.Context) (int, error) {
+	return runOnLoop(ctx, r.loop, func(time.Time) int {
+		count := r.loop.engine.Host.AssertDiskIsCurrent()
+		r.logger.Warn("an operator asserted that the disk is current", "replica_count", count)
+		return count
+	})
+}
+
+func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurvey, error) {
+	return runOnLoop(ctx, r.loop, func(time.Time) nodeSurvey {
+		return nodeSurvey{Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups}
 	})
 }
 
 // surveyCluster asks the nodes of the newest map that any of them has, and returns the errors by node.
-func (n *Node) surveyCluster(ctx context.Context) (*outage.Survey, map[uint64]error) {
-	for current := n.placement.Load(); ; {
+func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, map[uint64]error) {
+	for current := r.placement.Load(); ; {
 		survey, failures, members := outage.NewSurvey(current), map[uint64]error{}, current.Nodes()
 		answers := mapConcurrently(members, func(member placement.Node) nodeSurvey {
-			answer, err := n.operations.surveyNode(ctx, member.ID, struct{}{})
+			answer, err := r.surveyNode(ctx, member.ID, struct{}{})
 			answer.err = err
 			return answer
 		})
@@ -76,17 +103,17 @@ func (s *ClusterStatus) buildSurvey(current *placement.Map) *outage.Survey {
 	return survey
 }
 
-func (n *Node) resetGroups(ctx context.Context, order outage.Order) (int, error) {
-	return runOnLoop(ctx, n, func(time.Time) int {
-		groupCount := order.Execute(n.engine.Manager)
-		n.logger.Warn("an operator reset groups to the replicas of this node", "group_count", groupCount)
+func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int, error) {
+	return runOnLoop(ctx, r.loop, func(time.Time) int {
+		groupCount := order.Execute(r.loop.engine.Manager)
+		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", groupCount)
 		return groupCount
 	})
 }
 
-func (n *Node) executeOrders(ctx context.Context, orders []outage.Order) error {
+func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) error {
 	return errors.Join(mapConcurrently(orders, func(order outage.Order) error {
-		startedCount, err := n.operations.resetGroups(ctx, order.NodeID, order)
+		startedCount, err := r.resetGroups(ctx, order.NodeID, order)
 		if err == nil && startedCount < len(order.Resets) {
 			return fmt.Errorf("%d replicas on node %d changed during the command; repeat it: %w", len(order.Resets)-startedCount, order.NodeID, backend.ErrUnavailable)
 		}
@@ -96,8 +123,8 @@ func (n *Node) executeOrders(ctx context.Context, orders []outage.Order) error {
 
 // AcceptDataLoss returns the losses that have stopped partitions. If request is confirmed,
 // each of them continues from its most complete remaining replica.
-func (n *Node) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
-	survey, failures := n.surveyCluster(ctx)
+func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+	survey, failures := r.surveyCluster(ctx)
 	for _, nodeID := range request.GoneNodes {
 		if member, isMember := survey.Map.FindNode(nodeID); !isMember || (member.State != placement.NodeRemoved && failures[nodeID] == nil) {
 			return LossResult{}, fmt.Errorf("node %d is named as gone, but it answers or is not in the cluster: %w", nodeID, placement.ErrInvalid)
@@ -113,21 +140,21 @@ func (n *Node) AcceptDataLoss(ctx context.Context, request LossRequest) (LossRes
 	if !request.IsConfirmed {
 		orders = nil
 	}
-	return LossResult{losses}, n.executeOrders(ctx, orders)
+	return LossResult{losses}, r.executeOrders(ctx, orders)
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups
 // that have a majority of their replicas running continue without the silent nodes.
-func (n *Node) AssertDisksAreCurrent(ctx context.Context) (AssertionResult, error) {
-	survey, failures := n.surveyCluster(ctx)
+func (r *Recovery) AssertDisksAreCurrent(ctx context.Context) (AssertionResult, error) {
+	survey, failures := r.surveyCluster(ctx)
 	_, orders := survey.PlanResumption()
 	var resumedCount atomic.Int64
 	for _, order := range orders {
 		resumedCount.Add(int64(len(order.Resets)))
 	}
-	err := errors.Join(n.executeOrders(ctx, orders), errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
+	err := errors.Join(r.executeOrders(ctx, orders), errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
 		// A node of an earlier version fails the survey, but knows this call.
-		count, err := n.operations.assertDisk(ctx, member.ID, struct{}{})
+		count, err := r.assertDisk(ctx, member.ID, struct{}{})
 		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
 			return nil
 		}

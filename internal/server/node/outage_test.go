@@ -36,7 +36,7 @@ func mountDisk(t *testing.T, c *testcluster.Cluster, index int) {
 
 func waitForProblem(c *testcluster.Cluster, askedIndex int, expected string) {
 	c.WaitUntil(func(ctx context.Context) error {
-		if problems := strings.Join(c.Node(askedIndex).DescribeCluster(ctx).Problems, "\n"); !strings.Contains(problems, expected) {
+		if problems := strings.Join(c.Node(askedIndex).Cluster.DescribeCluster(ctx).Problems, "\n"); !strings.Contains(problems, expected) {
 			return fmt.Errorf("problems are %q, expected %q", problems, expected)
 		}
 		return nil
@@ -46,10 +46,10 @@ func waitForProblem(c *testcluster.Cluster, askedIndex int, expected string) {
 // acceptDataLoss repeats the command until all partitions are available, as a node may still be starting.
 func acceptDataLoss(c *testcluster.Cluster, askedIndex int, goneNodes ...uint64) {
 	c.WaitUntil(func(ctx context.Context) error {
-		if _, err := c.Node(askedIndex).AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true}); err != nil {
+		if _, err := c.Node(askedIndex).Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true}); err != nil {
 			return err
 		}
-		if status := c.Node(askedIndex).DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.Losses) > 0 {
+		if status := c.Node(askedIndex).Cluster.DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.Losses) > 0 {
 			return fmt.Errorf("partitions %v are unavailable: %v", status.UnavailablePartitions, status.Problems)
 		}
 		return nil
@@ -86,7 +86,7 @@ func TestAcceptedLossLeavesNoLostEventInACache(t *testing.T) {
 	var replicaIndexes []int
 	readerIndex := 0
 	for index := range 4 {
-		if slices.Contains(c.Node(0).DescribeStore(t.Context(), testStoreID).Replicas, uint64(index+1)) {
+		if slices.Contains(c.Node(0).Cluster.DescribeStore(t.Context(), testStoreID).Replicas, uint64(index+1)) {
 			replicaIndexes = append(replicaIndexes, index)
 		} else {
 			readerIndex = index
@@ -97,7 +97,7 @@ func TestAcceptedLossLeavesNoLostEventInACache(t *testing.T) {
 			appendEvent(c, readerIndex, fmt.Sprint(prefix, number))
 		}
 		c.WaitUntil(func(ctx context.Context) error {
-			if blocks, err := c.Node(readerIndex).ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
+			if blocks, err := c.Node(readerIndex).Backend.ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
 				return fmt.Errorf("the first block is not sealed: %w", err)
 			}
 			return nil
@@ -121,9 +121,9 @@ func TestLossIsAcceptedOnlyWithAnAnswerFromEveryNodeThatIsNotGone(t *testing.T) 
 	writes.verify(t, c, 0, 1, 2)
 	c.Stop(0)
 	c.Stop(1)
-	_, err := c.Node(2).AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1}, IsConfirmed: true})
+	_, err := c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1}, IsConfirmed: true})
 	require.ErrorContains(t, err, "node 2 may hold newer data but does not answer")
-	_, err = c.Node(2).AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1, 2, 3}, IsConfirmed: true})
+	_, err = c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1, 2, 3}, IsConfirmed: true})
 	require.ErrorContains(t, err, "node 3 is named as gone, but it answers")
 	acceptDataLoss(c, 2, 1, 2)
 	writes.verify(t, c, 2)
@@ -178,7 +178,7 @@ func TestRestartedNodeDoesNotWaitForARemovedOne(t *testing.T) {
 	changeNode(c, 2, placement.ActionRemove, 0)
 	c.Restart(1)
 	c.WaitUntil(func(ctx context.Context) error {
-		if status := c.Node(2).DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.PartitionsAtRisk) > 0 {
+		if status := c.Node(2).Cluster.DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.PartitionsAtRisk) > 0 {
 			return fmt.Errorf("partitions %v are unavailable and %v at risk: %v", status.UnavailablePartitions, status.PartitionsAtRisk, status.Problems)
 		}
 		return nil

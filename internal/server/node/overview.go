@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -70,47 +71,23 @@ type StoreStatus struct {
 	Copies  []StoreReplica `json:"copies"`
 }
 
-// operations holds the functions that one node can run on another.
-type operations struct {
+// ClusterInspector combines what the nodes report about themselves.
+type ClusterInspector struct {
+	*environment
+	loop            *loop
+	marks           *eventMarks
 	describeNode    procedure[struct{}, Status]
 	describeReplica procedure[string, StoreReplica]
-	assertDisk      procedure[struct{}, int]
-	surveyNode      procedure[struct{}, nodeSurvey]
-	resetGroups     procedure[outage.Order, int]
-	listMarks       procedure[string, []uint64]
-	listDevices     procedure[string, DeviceList]
-	evictStore      procedure[string, struct{}]
+	listNodeDevices procedure[string, DeviceList]
 }
 
-func registerOperations(n *Node) operations {
-	n.procedures[backupPageProcedure] = n.replicas.serveBackupPage
-	return operations{
-		listMarks:       registerProcedure(n, "list_marks", n.replicas.listMarks),
-		listDevices:     registerProcedure(n, "list_devices", n.listOwnDevices),
-		evictStore:      registerProcedure(n, "evict_store", n.evictStore),
-		describeNode:    registerProcedure(n, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return n.DescribeNode(ctx) }),
-		surveyNode:      registerProcedure(n, "survey_node", n.surveyNode),
-		resetGroups:     registerProcedure(n, "reset_groups", n.resetGroups),
-		describeReplica: registerProcedure(n, "describe_replica", n.DescribeReplica),
-		assertDisk:      registerProcedure(n, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return n.AssertDiskIsCurrent(ctx) }),
+func newClusterInspector(env *environment, loop *loop, calls *peerCalls, own *StatusReporter, marks *eventMarks) *ClusterInspector {
+	return &ClusterInspector{
+		environment: env, loop: loop, marks: marks,
+		describeNode:    registerProcedure(calls, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return own.DescribeNode(ctx) }),
+		describeReplica: registerProcedure(calls, "describe_replica", own.DescribeReplica),
+		listNodeDevices: registerProcedure(calls, "list_devices", own.listOwnDevices),
 	}
-}
-
-// AssertDiskIsCurrent states that this node's disk is not a restored copy, so that its
-// replicas stop waiting for peers that are gone. It returns the number of those replicas.
-func (n *Node) AssertDiskIsCurrent(ctx context.Context) (int, error) {
-	return runOnLoop(ctx, n, func(time.Time) int {
-		count := n.engine.Host.AssertDiskIsCurrent()
-		n.logger.Warn("an operator asserted that the disk is current", "replica_count", count)
-		return count
-	})
-}
-
-// TransferLeadership starts to hand the partition of a store, which this node must lead, to another replica.
-func (n *Node) TransferLeadership(ctx context.Context, storeID string, nodeID uint64) error {
-	partition := n.placement.Load().FindPartition(storeID)
-	refusal, err := runOnLoop(ctx, n, func(time.Time) error { return n.engine.Host.TransferLeadership(partition, nodeID) })
-	return cmp.Or(err, refusal)
 }
 
 // mapConcurrently returns the result of query for each of inputs.
@@ -129,14 +106,14 @@ func mapConcurrently[I, R any](inputs []I, query func(I) R) []R {
 }
 
 // DescribeStore asks the replicas of a store.
-func (n *Node) DescribeStore(ctx context.Context, storeID string) StoreStatus {
+func (c *ClusterInspector) DescribeStore(ctx context.Context, storeID string) StoreStatus {
 	ctx, cancel := context.WithTimeoutCause(ctx, storeQueryTimeout, fmt.Errorf("no answer within %v", storeQueryTimeout))
 	defer cancel()
-	current := n.placement.Load()
+	current := c.placement.Load()
 	status := StoreStatus{StoreID: storeID, Partition: current.FindPartition(storeID)}
 	status.Replicas = slices.Sorted(slices.Values(current.Replicas(status.Partition)))
 	status.Copies = mapConcurrently(status.Replicas, func(nodeID uint64) StoreReplica {
-		replica, err := n.operations.describeReplica(ctx, nodeID, storeID)
+		replica, err := c.describeReplica(ctx, nodeID, storeID)
 		if err != nil {
 			return StoreReplica{NodeID: nodeID, Error: err.Error()}
 		}
@@ -153,14 +130,14 @@ func (n *Node) DescribeStore(ctx context.Context, storeID string) StoreStatus {
 }
 
 // DescribeCluster asks every node. Those that do not answer are reported as such.
-func (n *Node) DescribeCluster(ctx context.Context) ClusterStatus {
-	status := n.describeClusterWithout(ctx, 0)
-	n.qualifyUnavailability(ctx, &status)
+func (c *ClusterInspector) DescribeCluster(ctx context.Context) ClusterStatus {
+	status := c.describeClusterWithout(ctx, 0)
+	c.qualifyUnavailability(ctx, &status)
 	return status
 }
 
-func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) ClusterStatus {
-	current := n.placement.Load()
+func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID uint64) ClusterStatus {
+	current := c.placement.Load()
 	status := ClusterStatus{
 		ClusterID: current.ClusterID, PartitionCount: current.PartitionCount(),
 		UnavailablePartitions: []uint64{}, PartitionsAtRisk: []uint64{}, BusiestStores: []leader.StoreActivity{}, Problems: []string{},
@@ -169,7 +146,7 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 	for _, member := range members {
 		status.Nodes = append(status.Nodes, MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain, State: member.State})
 	}
-	isLed, isTroubled := n.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}
+	isLed, isTroubled := c.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}
 	assignedCounts := countAssignedReplicas(current)
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
@@ -198,18 +175,18 @@ func (n *Node) describeClusterWithout(ctx context.Context, omittedID uint64) Clu
 // queryMembers sets the Status or the Error of each member, and reports which partitions had a
 // leader. Nodes answer at different times, and a partition has no leader during a handover,
 // so the replicas of such a partition are asked again for as long as a handover may take.
-func (n *Node) queryMembers(ctx context.Context, current *placement.Map, members []MemberStatus) (isLed map[uint64]bool) {
+func (c *ClusterInspector) queryMembers(ctx context.Context, current *placement.Map, members []MemberStatus) (isLed map[uint64]bool) {
 	isLed = map[uint64]bool{}
 	var queried []*MemberStatus
 	for index := range members {
 		queried = append(queried, &members[index])
 	}
-	endTime := time.Now().Add(cmp.Or(n.config.Replication.PeerTimeout, replication.DefaultPeerTimeout))
+	endTime := time.Now().Add(cmp.Or(c.config.Replication.PeerTimeout, replication.DefaultPeerTimeout))
 	for delay := time.Duration(0); len(queried) > 0; delay = max(2*delay, firstRequeryDelay) {
 		time.Sleep(min(delay, time.Until(endTime)))
 		// A node that does not answer can make the first round outlast endTime.
 		isLastRound := delay > 0 && !time.Now().Before(endTime)
-		for _, ledPartitions := range mapConcurrently(queried, func(member *MemberStatus) []uint64 { return n.queryMember(ctx, member) }) {
+		for _, ledPartitions := range mapConcurrently(queried, func(member *MemberStatus) []uint64 { return c.queryMember(ctx, member) }) {
 			for _, partition := range ledPartitions {
 				isLed[partition] = true
 			}
@@ -226,12 +203,56 @@ func (n *Node) queryMembers(ctx context.Context, current *placement.Map, members
 }
 
 // queryMember returns the partitions that member leads.
-func (n *Node) queryMember(ctx context.Context, member *MemberStatus) []uint64 {
-	own, err := n.operations.describeNode(ctx, member.NodeID, struct{}{})
+func (c *ClusterInspector) queryMember(ctx context.Context, member *MemberStatus) []uint64 {
+	own, err := c.describeNode(ctx, member.NodeID, struct{}{})
 	if member.Status = &own; err != nil {
 		member.Status, member.Error = nil, err.Error()
 	}
 	return own.LedPartitions
+}
+
+// qualifyUnavailability keeps a fault of this node, or a late answer, from being reported as an outage of the cluster.
+func (c *ClusterInspector) qualifyUnavailability(ctx context.Context, status *ClusterStatus) {
+	if len(status.UnavailablePartitions) == 0 {
+		return
+	}
+	livePeers, _ := runOnLoop(ctx, c.loop, func(time.Time) []uint64 { return c.loop.engine.Host.Status().LivePeers }) // After an error, nobody reads status.
+	c.markUnknownPartitions(status, livePeers)
+}
+
+func (c *ClusterInspector) markUnknownPartitions(status *ClusterStatus, livePeers []uint64) {
+	verdict, current, isLate := c.health.verdict.Load(), c.placement.Load(), map[uint64]bool{}
+	for _, member := range status.Nodes {
+		isLate[member.NodeID] = member.Status == nil && (verdict.AvoidsLeadership || slices.Contains(livePeers, member.NodeID))
+	}
+	status.UnavailablePartitions = slices.DeleteFunc(status.UnavailablePartitions, func(partition uint64) bool {
+		isUnknown := slices.ContainsFunc(current.Replicas(partition), func(nodeID uint64) bool { return isLate[nodeID] })
+		if isUnknown {
+			status.UnknownPartitions = append(status.UnknownPartitions, partition)
+		}
+		return isUnknown
+	})
+	if count := len(status.UnknownPartitions); count > 0 {
+		status.Problems = slices.Insert(status.Problems, 0,
+			fmt.Sprintf("The state of %d partitions is unknown, because node %d got no answer in time from their replicas. Ask another node.", count, c.config.NodeID))
+	} else if verdict.State == health.CutOff {
+		status.Problems = append(status.Problems,
+			fmt.Sprintf("This is the view of node %d, which is cut off. If other nodes run, they may serve these partitions.", c.config.NodeID))
+	}
+}
+
+// checkRebuild returns nil if the other nodes hold every event that damagedID holds.
+func (c *ClusterInspector) checkRebuild(others ClusterStatus, damagedID uint64) error {
+	return others.buildSurvey(c.placement.Load()).CheckRebuild(damagedID, others.UnavailablePartitions)
+}
+
+// canRebuild reports whether this running node should replace its database now. Until
+// then it serves what is intact. Of several damaged nodes, the lowest ID goes first.
+func (c *ClusterInspector) canRebuild() bool {
+	others := c.describeClusterWithout(c.ctx, c.config.NodeID)
+	return c.checkRebuild(others, c.config.NodeID) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
+		return other.NodeID < c.config.NodeID && other.Status != nil && other.Disk.Damage != ""
+	})
 }
 
 func countAssignedReplicas(current *placement.Map) map[uint64]int {

@@ -36,37 +36,37 @@ func writeProbeResult(response http.ResponseWriter, request *http.Request, check
 	httpapi.WriteJSON(response, map[string]string{"status": "ok"})
 }
 
-func (n *Node) checkHealth(ctx context.Context) error {
-	_, err := runOnLoop(ctx, n, func(time.Time) struct{} { return struct{}{} })
+func (s *StatusReporter) checkHealth(ctx context.Context) error {
+	_, err := runOnLoop(ctx, s.loop, func(time.Time) struct{} { return struct{}{} })
 	return err
 }
 
 // CheckReadiness returns nil if clients should be sent to this node. After a start,
 // that is when every replica on it votes and has a leader. Later, half of them suffice,
 // or one lost partition would take all its nodes out of a load balancer.
-func (n *Node) CheckReadiness(ctx context.Context) error {
-	counts, err := runOnLoop(ctx, n, func(now time.Time) ReplicaCounts {
-		if now.Sub(n.readiness.time) >= readinessLifetime {
-			n.readiness = readinessCache{n.countReplicas(), now}
+func (s *StatusReporter) CheckReadiness(ctx context.Context) error {
+	counts, err := runOnLoop(ctx, s.loop, func(now time.Time) ReplicaCounts {
+		if now.Sub(s.readiness.time) >= readinessLifetime {
+			s.readiness = readinessCache{s.countReplicas(), now}
 		}
-		return n.readiness.counts
+		return s.readiness.counts
 	})
 	if err != nil {
 		return err
 	}
-	return n.judgeReadiness(counts)
+	return s.judgeReadiness(counts)
 }
 
-func (n *Node) judgeReadiness(counts ReplicaCounts) error {
-	err, verdict := counts.CheckSettled(), n.health.verdict.Load()
+func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
+	err, verdict := counts.CheckSettled(), s.health.verdict.Load()
 	switch {
-	case n.isStopping.Load():
+	case s.leadership.isStopping.Load():
 		return errStopped
 	case verdict.State.ShedsDevices():
-		return callError(fmt.Sprintf("node %d %s", n.config.NodeID, verdict.Describe()))
+		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
 	case err == nil:
-		n.wasReady.Store(true)
-	case (n.wasReady.Load() || time.Since(n.startTime) >= startupPeriod) && counts.Leaderless <= counts.Total/2:
+		s.wasReady.Store(true)
+	case (s.wasReady.Load() || time.Since(s.startTime) >= startupPeriod) && counts.Leaderless <= counts.Total/2:
 		return nil
 	}
 	return err

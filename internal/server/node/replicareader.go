@@ -3,34 +3,30 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/backup/pager"
-	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 // replicaReader reads this node's own replicas, on any goroutine and without the loop.
 type replicaReader struct {
-	nodeID       uint64
-	db           *storage.DB
-	placement    *atomic.Pointer[placement.Map]
+	*environment
+	disk         *disk
 	reportDamage func(group uint64, err error)
 }
 
 // readBlocks returns no blocks if this node lacks event afterSeq+1.
 func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	partition := r.placement.Load().FindPartition(storeID)
-	blocks, err := r.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
+	blocks, err := r.disk.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -51,7 +47,7 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks) ([]*wire.Block, e
 
 func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
 	partition := r.placement.Load().FindPartition(storeID)
-	head, err := r.db.ReadHead(partition, storeID)
+	head, err := r.disk.db.ReadHead(partition, storeID)
 	switch {
 	case err != nil:
 		return eventlog.Cursor{}, r.convertReadError(partition, err)
@@ -63,7 +59,7 @@ func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
 
 func (r *replicaReader) listMarks(_ context.Context, storeID string) ([]uint64, error) {
 	partition := r.placement.Load().FindPartition(storeID)
-	seqs, err := r.db.ListMarks(partition, storeID)
+	seqs, err := r.disk.db.ListMarks(partition, storeID)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -86,7 +82,7 @@ func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwi
 		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: events.ClientID, ID: id}})
 	}
 	partition := r.placement.Load().FindPartition(storeID)
-	if err := r.db.RunLookup(partition, storeID, &batch); err != nil {
+	if err := r.disk.db.RunLookup(partition, storeID, &batch); err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
 	for _, query := range batch.Events {
@@ -100,7 +96,7 @@ func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwi
 
 func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte, error) {
 	partition := request.GetPartition()
-	snapshot, err := r.db.OpenSnapshot(partition)
+	snapshot, err := r.disk.db.OpenSnapshot(partition)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -108,7 +104,7 @@ func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte,
 	// A node without a replica has applied nothing.
 	if applied := snapshot.Applied; applied.Term < request.GetMinAppliedTerm() || applied.Index < request.GetMinAppliedIndex() {
 		return nil, fmt.Errorf("partition %d on node %d has applied entry %d of term %d, expected at least entry %d and term %d: %w",
-			partition, r.nodeID, applied.Index, applied.Term, request.GetMinAppliedIndex(), request.GetMinAppliedTerm(), backend.ErrUnavailable)
+			partition, r.config.NodeID, applied.Index, applied.Term, request.GetMinAppliedIndex(), request.GetMinAppliedTerm(), backend.ErrUnavailable)
 	}
 	page, err := pager.ReadPage(snapshot, request.GetPosition(), maxForwardedReadSize)
 	if err != nil {
@@ -128,5 +124,5 @@ func (r *replicaReader) serveBackupPage(_ context.Context, argument []byte) ([]b
 // convertReadError also starts the repair of a damaged replica.
 func (r *replicaReader) convertReadError(partition uint64, err error) error {
 	r.reportDamage(partition, err)
-	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, r.nodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
+	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, r.config.NodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
 }

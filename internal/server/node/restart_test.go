@@ -15,7 +15,7 @@ func excludeQuickly(config *node.Config) { config.Replication.ExclusionDelay = 2
 // waitForExclusion waits until all partitions are available and none counts on a silent node.
 func waitForExclusion(c *testcluster.Cluster, askedIndex int) {
 	c.WaitUntil(func(ctx context.Context) error {
-		status := c.Node(askedIndex).DescribeCluster(ctx)
+		status := c.Node(askedIndex).Cluster.DescribeCluster(ctx)
 		if len(status.UnavailablePartitions) > 0 || len(status.Problems) != 1 {
 			return fmt.Errorf("partitions %v are unavailable, and the problems are %q", status.UnavailablePartitions, status.Problems)
 		}
@@ -57,10 +57,10 @@ func TestAssertionResumesBesideAnExcludedNodeAndLasts(t *testing.T) {
 	c.Restart(2)
 	waitForProblem(c, 2, "run: lineal admin assert-disk-current")
 	c.WaitUntil(func(ctx context.Context) error {
-		if _, err := c.Node(2).AssertDisksAreCurrent(ctx); err != nil {
+		if _, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx); err != nil {
 			return err
 		}
-		return c.Node(2).CheckReadiness(ctx)
+		return c.Node(2).Status.CheckReadiness(ctx)
 	})
 	waitForExclusion(c, 2)
 	c.Restart(1)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -12,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/server/gateway"
 )
 
 const maxBusyStoreCount = 10
@@ -77,49 +79,57 @@ type StoreReplica struct {
 	Queue *sequencer.Stats `json:"queue,omitempty"`
 }
 
-// DescribeNode returns the status of this node without asking any other.
-func (n *Node) DescribeNode(ctx context.Context) (Status, error) {
-	status, err := runOnLoop(ctx, n, n.describeEngine)
+// StatusReporter describes this node, without asking any other.
+type StatusReporter struct {
+	*environment
+	loop       *loop
+	disk       *disk
+	replicas   *replicaReader
+	leadership *Leadership
+	gateway    *gateway.Gateway
+	startTime  time.Time
+	readiness  readinessCache
+	wasReady   atomic.Bool
+}
+
+// DescribeNode returns the status of this node.
+func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
+	status, err := runOnLoop(ctx, s.loop, s.describeEngine)
 	if err != nil {
 		return Status{}, err
 	}
-	status.NodeID, status.ClusterID, status.URL = n.config.NodeID, n.placement.Load().ClusterID, n.config.URL
-	status.Version, status.UptimeSeconds = GetVersion(), time.Since(n.startTime).Seconds()
-	status.IsStopping, status.ConnectionCount = n.isStopping.Load(), n.clients.gateway.ConnectionCount()
-	status.IsReady = n.judgeReadiness(status.Replicas) == nil
-	verdict := n.health.verdict.Load()
+	status.NodeID, status.ClusterID, status.URL = s.config.NodeID, s.placement.Load().ClusterID, s.config.URL
+	status.Version, status.UptimeSeconds = GetVersion(), time.Since(s.startTime).Seconds()
+	status.IsStopping, status.ConnectionCount = s.leadership.isStopping.Load(), s.gateway.ConnectionCount()
+	status.IsReady = s.judgeReadiness(status.Replicas) == nil
+	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	status.Disk = n.measureDisk()
+	status.Disk = s.measureDisk()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource == health.Disk
 	return status, nil
 }
 
-func (n *Node) describeEngine(now time.Time) Status {
-	host := n.engine.DescribeReplicas()
-	status := Status{Counters: host.Counters, BusiestStores: n.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
-	status.Replicas, status.TroubledReplicas = n.classifyReplicas(host.Groups)
-	status.LedPartitions = slices.DeleteFunc(n.engine.Leader.ListPartitions(), func(partition uint64) bool { return !n.isServing(partition) })
+func (s *StatusReporter) describeEngine(now time.Time) Status {
+	host := s.loop.engine.DescribeReplicas()
+	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
+	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
+	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return !s.loop.isServing(partition) })
 	return status
 }
 
-// isServing reports whether this node can commit for group. It must run on the loop.
-func (n *Node) isServing(group uint64) bool {
-	return n.engine.Host.Leadership(group).IsReady && n.engine.Host.HasMajorityContact(group)
-}
-
 // countReplicas must run on the loop.
-func (n *Node) countReplicas() ReplicaCounts {
-	counts, _ := n.classifyReplicas(n.engine.DescribeReplicas().Groups)
+func (s *StatusReporter) countReplicas() ReplicaCounts {
+	counts, _ := s.classifyReplicas(s.loop.engine.DescribeReplicas().Groups)
 	return counts
 }
 
-func (n *Node) classifyReplicas(groups []replication.GroupStatus) (counts ReplicaCounts, troubled []replication.GroupStatus) {
+func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (counts ReplicaCounts, troubled []replication.GroupStatus) {
 	counts.Total = len(groups)
-	expectedVoterCount := min(n.engine.Placement().ReplicaCount, len(n.engine.Placement().Nodes()))
+	expectedVoterCount := min(s.loop.engine.Placement().ReplicaCount, len(s.loop.engine.Placement().Nodes()))
 	for _, group := range groups {
 		before := counts
 		isLeader := group.State == replication.StateLeader
-		if group.Leader == 0 || (isLeader && !n.isServing(group.Group)) {
+		if group.Leader == 0 || (isLeader && !s.loop.isServing(group.Group)) {
 			counts.Leaderless++
 		}
 		if !isLeader && group.State != replication.StateFollower && group.State != replication.StateElecting {
@@ -137,27 +147,27 @@ func (n *Node) classifyReplicas(groups []replication.GroupStatus) (counts Replic
 }
 
 // measureDisk reports 0 for a size that cannot be read.
-func (n *Node) measureDisk() DiskStatus {
-	usedSize, _ := n.pebble.DiskUsage()
-	usage, _ := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory)
-	status := DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: n.isDiskFull.Load()}
-	if damage := n.pebble.Damage(); damage != nil {
+func (s *StatusReporter) measureDisk() DiskStatus {
+	usedSize, _ := s.disk.pebble.DiskUsage()
+	usage, _ := s.config.FileSystem.GetDiskUsage(s.config.DataDirectory)
+	status := DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: s.leadership.isDiskFull.Load()}
+	if damage := s.disk.pebble.Damage(); damage != nil {
 		status.Damage = damage.Error()
 	}
 	return status
 }
 
 // DescribeReplica returns the state of this node's copy of a store.
-func (n *Node) DescribeReplica(ctx context.Context, storeID string) (StoreReplica, error) {
-	partition := n.placement.Load().FindPartition(storeID)
-	replica, err := runOnLoop(ctx, n, func(time.Time) *StoreReplica {
-		host := n.engine.Host
+func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (StoreReplica, error) {
+	partition := s.placement.Load().FindPartition(storeID)
+	replica, err := runOnLoop(ctx, s.loop, func(time.Time) *StoreReplica {
+		host := s.loop.engine.Host
 		if !host.HasReplica(partition) {
 			return nil
 		}
-		described := &StoreReplica{NodeID: n.config.NodeID, Term: host.Leadership(partition).Term, IsLeader: n.isServing(partition)}
+		described := &StoreReplica{NodeID: s.config.NodeID, Term: host.Leadership(partition).Term, IsLeader: s.loop.isServing(partition)}
 		if described.IsLeader {
-			described.Queue = new(n.engine.Leader.GetQueue(partition, storeID))
+			described.Queue = new(s.loop.engine.Leader.GetQueue(partition, storeID))
 		}
 		return described
 	})
@@ -165,17 +175,27 @@ func (n *Node) DescribeReplica(ctx context.Context, storeID string) (StoreReplic
 		return StoreReplica{}, err
 	}
 	if replica == nil {
-		return StoreReplica{}, fmt.Errorf("store %q on node %d: %w", storeID, n.config.NodeID, backend.ErrNoReplica)
+		return StoreReplica{}, fmt.Errorf("store %q on node %d: %w", storeID, s.config.NodeID, backend.ErrNoReplica)
 	}
-	head, err := n.db.ReadHead(partition, storeID)
+	head, err := s.disk.db.ReadHead(partition, storeID)
 	if err != nil {
-		return StoreReplica{}, n.replicas.convertReadError(partition, err)
+		return StoreReplica{}, s.replicas.convertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
 	if head.Seq > 0 {
-		replica.DiskBytes, _ = n.db.EstimateStoreSize(partition, storeID, n.pebble.EstimateRangeSize) // 0 stands for unknown.
+		replica.DiskBytes, _ = s.disk.db.EstimateStoreSize(partition, storeID, s.disk.pebble.EstimateRangeSize) // 0 stands for unknown.
 	}
 	return *replica, nil
+}
+
+func (s *StatusReporter) listOwnDevices(_ context.Context, storeID string) (DeviceList, error) {
+	devices := s.gateway.ListDevices(storeID)
+	for index := range devices {
+		devices[index].NodeID = s.config.NodeID
+	}
+	list := DeviceList{DeviceCount: len(devices), Devices: devices}
+	list.sortAndTruncate()
+	return list, nil
 }
 
 // GetVersion returns the version of the running program.

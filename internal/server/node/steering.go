@@ -22,27 +22,27 @@ type peerLane struct {
 
 // steering implements gateway.Steering. It spreads a store's devices over its replicas.
 type steering struct {
-	node         *Node
+	*environment
 	getLaneDelay procedure[struct{}, time.Duration]
 
 	mutex sync.Mutex
 	lanes map[uint64]*peerLane
 }
 
-func newSteering(n *Node) *steering {
-	getLaneDelay := registerProcedure(n, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
-		if n.health.verdict.Load().State.ShedsDevices() {
+func newSteering(env *environment, calls *peerCalls, getOwnLaneDelay func() time.Duration) *steering {
+	getLaneDelay := registerProcedure(calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
+		if env.health.verdict.Load().State.ShedsDevices() {
 			// Its idle lane would attract devices.
 			return 0, callError("the node sheds its devices")
 		}
-		return n.clients.gateway.GetLaneDelay(), nil
+		return getOwnLaneDelay(), nil
 	})
-	return &steering{node: n, getLaneDelay: getLaneDelay, lanes: map[uint64]*peerLane{}}
+	return &steering{environment: env, getLaneDelay: getLaneDelay, lanes: map[uint64]*peerLane{}}
 }
 
 // listTargets returns the active replicas of a store, this node included.
 func (s *steering) listTargets(storeID string) []placement.Node {
-	current := s.node.placement.Load()
+	current := s.placement.Load()
 	var targets []placement.Node
 	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
 		if member, _ := current.FindNode(nodeID); member.State == placement.NodeActive {
@@ -54,7 +54,7 @@ func (s *steering) listTargets(storeID string) []placement.Node {
 
 // isOwnURL also holds for the nodes that share a load balancer with this one.
 func (s *steering) isOwnURL(member placement.Node) bool {
-	return member.ID == s.node.config.NodeID || member.URL == s.node.config.URL
+	return member.ID == s.config.NodeID || member.URL == s.config.URL
 }
 
 func (s *steering) FindReplicaURL(storeID string) string {
@@ -70,7 +70,7 @@ func (s *steering) FindOtherURL(storeID string) string {
 		return ""
 	}
 	// A node that is cut off itself finds all its peers silent, and still names one.
-	silentPeers := s.node.health.verdict.Load().SilentPeers
+	silentPeers := s.health.verdict.Load().SilentPeers
 	isSilent := func(member placement.Node) bool { return slices.Contains(silentPeers, member.ID) }
 	if liveTargets := slices.DeleteFunc(slices.Clone(targets), isSilent); len(liveTargets) > 0 {
 		targets = liveTargets
@@ -105,7 +105,7 @@ func (s *steering) lookUpLaneDelay(nodeID uint64) (delay time.Duration, isKnown 
 	if time.Since(lane.requestTime) >= laneDelayRefreshInterval {
 		lane.requestTime = time.Now()
 		go func() {
-			if answer, err := s.getLaneDelay(s.node.ctx, nodeID, struct{}{}); err == nil {
+			if answer, err := s.getLaneDelay(s.ctx, nodeID, struct{}{}); err == nil {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				lane.delay, lane.answerTime = answer, time.Now()

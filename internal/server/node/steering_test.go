@@ -14,13 +14,13 @@ func TestSteeringAvoidsSilentNodes(t *testing.T) {
 		{ID: 1, PeerAddress: "a:1", URL: "http://a"}, {ID: 2, PeerAddress: "b:1", URL: "http://b"}, {ID: 3, PeerAddress: "c:1", URL: "http://c"},
 	}, 1, 3)
 	require.NoError(t, err)
-	s := &steering{node: &Node{config: Config{NodeID: 4, URL: "http://d"}, health: newHealthState()}}
-	s.node.placement.Store(replicas)
+	s := &steering{environment: &environment{config: Config{NodeID: 4, URL: "http://d"}, health: newHealthState()}}
+	s.placement.Store(replicas)
 
-	s.node.health.publishVerdict(&health.Verdict{SilentPeers: []uint64{1, 3}})
+	s.health.publishVerdict(&health.Verdict{SilentPeers: []uint64{1, 3}})
 	for range 50 {
 		require.Equal(t, "http://b", s.FindReplicaURL("store"))
 	}
-	s.node.health.publishVerdict(&health.Verdict{State: health.CutOff, SilentPeers: []uint64{1, 2, 3}})
+	s.health.publishVerdict(&health.Verdict{State: health.CutOff, SilentPeers: []uint64{1, 2, 3}})
 	require.NotEmpty(t, s.FindOtherURL("store"))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
 )
 
@@ -27,7 +28,10 @@ const (
 // each partition. A leader that does not know a position lists its stores again, so the feed
 // needs no replicated state and still misses nothing.
 type storeLister struct {
-	node          *Node
+	*environment
+	loop          *loop
+	replicas      *replicaReader
+	gateway       *gateway.Gateway
 	authenticator *auth.Authenticator
 	readStores    procedure[storeCall, storeResult]
 }
@@ -44,9 +48,9 @@ type storeResult struct {
 	Positions map[uint64]*partitionPosition `json:"positions"`
 }
 
-func newStoreLister(n *Node, authenticator *auth.Authenticator) *storeLister {
-	lister := &storeLister{node: n, authenticator: authenticator}
-	lister.readStores = registerProcedure(n, "read_stores", lister.readOwnStores)
+func newStoreLister(b *Backend, gateway *gateway.Gateway, authenticator *auth.Authenticator) *storeLister {
+	lister := &storeLister{environment: b.environment, loop: b.loop, replicas: b.replicas, gateway: gateway, authenticator: authenticator}
+	lister.readStores = registerProcedure(b.calls, "read_stores", lister.readOwnStores)
 	return lister
 }
 
@@ -67,12 +71,12 @@ func (s *storeLister) readPage(request *http.Request) (page apiwire.StorePage, _
 	if err = cmp.Or(err, grant.CheckPrefix(query.Prefix)); err != nil {
 		return page, err
 	}
-	release, err := s.node.clients.gateway.AdmitReader("")
+	release, err := s.gateway.AdmitReader("")
 	if err != nil {
 		return page, err
 	}
 	defer release()
-	cursor := storeCursor{storeCursorVersion, request.URL.Path == apiwire.StoreChangesPath, query.Prefix, make([]partitionPosition, s.node.placement.Load().PartitionCount())}
+	cursor := storeCursor{storeCursorVersion, request.URL.Path == apiwire.StoreChangesPath, query.Prefix, make([]partitionPosition, s.placement.Load().PartitionCount())}
 	if query.Cursor != "" {
 		if err := cursor.resumeAt(query.Cursor); err != nil {
 			return page, err
@@ -81,7 +85,7 @@ func (s *storeLister) readPage(request *http.Request) (page apiwire.StorePage, _
 	if !grant.ExpiresAt.IsZero() {
 		query.Wait = min(query.Wait, time.Until(grant.ExpiresAt))
 	}
-	for endTime := time.Now().Add(query.Wait); err == nil; _, err = receiveResult(request.Context(), s.node, time.After(storePollInterval)) {
+	for endTime := time.Now().Add(query.Wait); err == nil; _, err = receiveResult(request.Context(), s.environment, time.After(storePollInterval)) {
 		page, err := s.advanceCursor(request.Context(), &cursor, min(cmp.Or(query.Limit, defaultStoreLimit), maxStoreLimit))
 		if err != nil || len(page.Stores) > 0 || page.HasMore || !cursor.IsFeed || time.Until(endTime) < storePollInterval {
 			page.Cursor = cursor.String()
@@ -92,7 +96,7 @@ func (s *storeLister) readPage(request *http.Request) (page apiwire.StorePage, _
 }
 
 func (s *storeLister) advanceCursor(ctx context.Context, cursor *storeCursor, limit int) (apiwire.StorePage, error) {
-	current, positions := s.node.placement.Load(), map[uint64]map[uint64]*partitionPosition{}
+	current, positions := s.placement.Load(), map[uint64]map[uint64]*partitionPosition{}
 	unanswered := map[uint64]bool{}
 	for partition := range uint64(len(cursor.Partitions)) {
 		if position := cursor.Partitions[partition]; cursor.IsFeed || !position.IsListed {
@@ -130,15 +134,15 @@ func (s *storeLister) readOwnStores(ctx context.Context, call storeCall) (storeR
 	// A random order keeps busy partitions from starving the others.
 	partitions := slices.Collect(maps.Keys(call.Positions))
 	rand.Shuffle(len(partitions), func(a, b int) { partitions[a], partitions[b] = partitions[b], partitions[a] })
-	result, err := runOnLoop(ctx, s.node, func(time.Time) storeResult { return s.readChanges(call, partitions) })
+	result, err := runOnLoop(ctx, s.loop, func(time.Time) storeResult { return s.readChanges(call, partitions) })
 	for _, partition := range partitions {
 		position, maxCount := result.Positions[partition], call.MaxCount-len(result.Stores)
 		if position == nil || position.IsListed || maxCount == 0 {
 			continue
 		}
-		stores, err := s.node.db.ListStores(partition, position.AfterStoreID, maxCount)
+		stores, err := s.replicas.disk.db.ListStores(partition, position.AfterStoreID, maxCount)
 		if err != nil {
-			return storeResult{}, s.node.replicas.convertReadError(partition, err)
+			return storeResult{}, s.replicas.convertReadError(partition, err)
 		}
 		for _, store := range stores {
 			result.Stores, position.AfterStoreID = append(result.Stores, apiwire.StoreHead{StoreID: store.ID, HeadSeq: store.Head.Seq, IsDeleted: store.Head.IsDeleted}), store.ID
@@ -151,9 +155,9 @@ func (s *storeLister) readOwnStores(ctx context.Context, call storeCall) (storeR
 		return storeResult{}, err
 	}
 	// A replica that was removed meanwhile has listed nothing.
-	return runOnLoop(ctx, s.node, func(time.Time) storeResult {
+	return runOnLoop(ctx, s.loop, func(time.Time) storeResult {
 		for partition := range result.Positions {
-			if !s.node.engine.Leader.IsServing(partition) {
+			if !s.loop.engine.Leader.IsServing(partition) {
 				return storeResult{}
 			}
 		}
@@ -163,7 +167,7 @@ func (s *storeLister) readOwnStores(ctx context.Context, call storeCall) (storeR
 
 // readChanges runs on the loop.
 func (s *storeLister) readChanges(call storeCall, partitions []uint64) storeResult {
-	led, result := s.node.engine.Leader, storeResult{Positions: map[uint64]*partitionPosition{}}
+	led, result := s.loop.engine.Leader, storeResult{Positions: map[uint64]*partitionPosition{}}
 	for _, partition := range partitions {
 		if !led.IsServing(partition) {
 			continue

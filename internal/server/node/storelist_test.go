@@ -66,7 +66,7 @@ func TestStoreListAndFeedMissNoStore(t *testing.T) {
 		c.WaitUntilReady()
 		readToEnd(feed)
 	}
-	require.NoError(t, c.Node(0).DeleteStore(t.Context(), "crew/0"))
+	require.NoError(t, c.Node(0).Backend.DeleteStore(t.Context(), "crew/0"))
 	delete(expected, "crew/0")
 	readToEnd(feed)
 	require.Equal(t, len(expected), readToEnd(&reader{path: apiwire.StoreListPath, heads: map[string]uint64{}}))

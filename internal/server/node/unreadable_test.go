@@ -120,7 +120,7 @@ func TestReadErrorOfARunningNodeIsRepairedFromPeers(t *testing.T) {
 		case <-c.Node(1).Done():
 			return nil
 		default:
-			return errors.Join(errors.New("node 2 still runs"), c.Node(1).VerifyReplicas(ctx))
+			return errors.Join(errors.New("node 2 still runs"), c.Node(1).Maintenance.VerifyReplicas(ctx))
 		}
 	})
 	require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)

@@ -9,18 +9,18 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 )
 
-// newJudgedNode returns node 1 of three, which hold one partition.
-func newJudgedNode(t *testing.T, verdict health.Verdict) *Node {
+// newJudgedEnvironment returns that of node 1 of three, which hold one partition.
+func newJudgedEnvironment(t *testing.T, verdict health.Verdict) *environment {
 	current, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "a:1"}, {ID: 2, PeerAddress: "b:1"}, {ID: 3, PeerAddress: "c:1"}}, 1, 3)
 	require.NoError(t, err)
-	n := &Node{config: Config{NodeID: 1}, health: newHealthState(), calls: callTable{callees: map[uint64]*callee{}}}
-	n.placement.Store(current)
-	n.health.publishVerdict(&verdict)
-	return n
+	env := &environment{config: Config{NodeID: 1}, health: newHealthState()}
+	env.placement.Store(current)
+	env.health.publishVerdict(&verdict)
+	return env
 }
 
 func TestBlockReadsSkipASilentReplica(t *testing.T) {
-	require.Equal(t, []uint64{2}, newJudgedNode(t, health.Verdict{SilentPeers: []uint64{3}}).listRemoteReplicas(0))
+	require.Equal(t, []uint64{2}, newPeerCalls(newJudgedEnvironment(t, health.Verdict{SilentPeers: []uint64{3}}), nil).listRemoteReplicas(0))
 }
 
 func TestLateAnswersAreNoOutage(t *testing.T) {
@@ -35,7 +35,8 @@ func TestLateAnswersAreNoOutage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			status := ClusterStatus{Nodes: []MemberStatus{{NodeID: 1, Status: &Status{}}, {NodeID: 2}, {NodeID: 3}}, UnavailablePartitions: []uint64{0}}
-			newJudgedNode(t, test.verdict).markUnknownPartitions(&status, test.livePeers)
+			cluster := &ClusterInspector{environment: newJudgedEnvironment(t, test.verdict)}
+			cluster.markUnknownPartitions(&status, test.livePeers)
 			require.Len(t, status.UnknownPartitions, test.expectedUnknownCount)
 			require.Len(t, status.UnavailablePartitions, 1-test.expectedUnknownCount)
 		})

@@ -23,7 +23,10 @@ const (
 
 // viewSnapshots implements httpapi.Snapshots.
 type viewSnapshots struct {
-	node         *Node
+	*environment
+	calls        *peerCalls
+	replicas     *replicaReader
+	marks        *eventMarks
 	files        *snapshotstore.Store
 	readManifest procedure[snapshotCall, *viewsnapshot.Manifest]
 	readPart     procedure[snapshotCall, []byte]
@@ -43,40 +46,40 @@ type snapshotCall struct {
 	Events         apiwire.OutcomeRequest `json:"events,omitzero"`
 }
 
-func newViewSnapshots(n *Node) *viewSnapshots {
-	files := snapshotstore.New(filepath.Join(n.config.DataDirectory, snapshotDirectoryName))
+func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReader, marks *eventMarks) *viewSnapshots {
+	files := snapshotstore.New(filepath.Join(env.config.DataDirectory, snapshotDirectoryName))
 	return &viewSnapshots{
-		node: n, files: files,
-		readManifest: registerProcedure(n, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
+		environment: env, calls: calls, replicas: replicas, marks: marks, files: files,
+		readManifest: registerProcedure(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
 			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
 		}),
-		readPart: registerProcedure(n, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
+		readPart: registerProcedure(calls, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
 			return files.ReadPart(call.StoreID, call.PartID), nil
 		}),
-		writePart: registerProcedure(n, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
-			if _, err := n.replicas.readHead(call.StoreID); err != nil {
+		writePart: registerProcedure(calls, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
+			if _, err := replicas.readHead(call.StoreID); err != nil {
 				return struct{}{}, err
 			}
-			if usage, err := n.config.FileSystem.GetDiskUsage(n.config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
+			if usage, err := env.config.FileSystem.GetDiskUsage(env.config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
 				return struct{}{}, fmt.Errorf("the disk has %d free bytes, but snapshots need %d", usage.AvailBytes, minSnapshotFreeSize)
 			}
 			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
 		}),
-		publish: registerProcedure(n, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
+		publish: registerProcedure(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
 		}),
-		findOutcomes: registerProcedure(n, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
-			return n.replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
+		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
+			return replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
 		}),
 	}
 }
 
 // listReplicas returns this node first, and the replicas that have failed a call recently last.
 func (v *viewSnapshots) listReplicas(storeID string) []uint64 {
-	current := v.node.placement.Load()
+	current := v.placement.Load()
 	partition := current.FindPartition(storeID)
-	nodeIDs := v.node.listRemoteReplicas(partition)
-	if self := v.node.config.NodeID; slices.Contains(current.Replicas(partition), self) {
+	nodeIDs := v.calls.listRemoteReplicas(partition)
+	if self := v.config.NodeID; slices.Contains(current.Replicas(partition), self) {
 		return slices.Insert(nodeIDs, 0, self)
 	}
 	return nodeIDs
@@ -90,7 +93,7 @@ func callReplicas[R any](ctx context.Context, v *viewSnapshots, run procedure[sn
 		err    error
 	}
 	nodeIDs := v.listReplicas(call.StoreID)
-	if index := slices.IndexFunc(nodeIDs, v.node.calls.isSuspect); index > 0 {
+	if index := slices.IndexFunc(nodeIDs, v.calls.isSuspect); index > 0 {
 		nodeIDs = nodeIDs[:index]
 	}
 	for _, received := range mapConcurrently(nodeIDs, func(nodeID uint64) answer {
@@ -159,20 +162,20 @@ func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, maxSeq
 // removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.
 func (v *viewSnapshots) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
-		_, err := v.node.replicas.readHead(storeID)
-		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.listReplicas(storeID), v.node.config.NodeID)
+		_, err := v.replicas.readHead(storeID)
+		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.listReplicas(storeID), v.config.NodeID)
 	})
 	if err != nil {
-		v.node.logger.Warn("cannot remove old view snapshots", "error", err)
+		v.logger.Warn("cannot remove old view snapshots", "error", err)
 	}
 }
 
 func (v *viewSnapshots) runCleanups() {
-	for v.node.sleep(snapshotCleanupInterval) {
+	for v.sleep(snapshotCleanupInterval) {
 		v.removeUnusedFiles()
 	}
 }
 
 func (v *viewSnapshots) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
-	return v.node.readMarks(ctx, storeID, true)
+	return v.marks.readMarks(ctx, storeID, true)
 }

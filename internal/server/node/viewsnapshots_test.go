@@ -84,7 +84,7 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 		require.Equal(t, []apiwire.LoggedEvent{{ID: "p.1", Seq: 1}, {ID: "other", Seq: 2}}, outcomes)
 	}
 
-	require.NoError(t, c.Node((stoppedIndex+1)%4).DeleteStore(ctx, testStoreID))
+	require.NoError(t, c.Node((stoppedIndex+1)%4).Backend.DeleteStore(ctx, testStoreID))
 	_, err = writer.ReadSnapshotPart(ctx, testStoreID, id)
 	require.ErrorContains(t, err, "deleted")
 }

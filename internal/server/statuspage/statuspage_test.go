@@ -159,7 +159,7 @@ func TestPageShowsAClusterAndKeepsMarkupAsText(t *testing.T) {
 
 	page.perform(chromedp.Reload())
 	page.waitForText("events", "12345678901234567890123")
-	require.NoError(t, c.Node(0).DeleteStore(t.Context(), storeID))
+	require.NoError(t, c.Node(0).Backend.DeleteStore(t.Context(), storeID))
 	page.waitForText("store-summary", "This store was deleted")
 	page.perform(chromedp.Click(chromedp.CSS("#sign-out")))
 	page.waitForText("sign-in", "Sign in")

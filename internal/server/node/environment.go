@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/placement"
+)
+
+// environment is what the components of a node share: its settings, its lifetime and what the loop publishes.
+type environment struct {
+	config Config
+	logger *slog.Logger
+	// ctx ends when the node is closed or has failed.
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// lastID numbers connections and calls. It starts at a random value in every process.
+	lastID atomic.Uint64
+
+	placement atomic.Pointer[placement.Map]
+	nodeCount atomic.Int64
+	health    *healthState
+}
+
+func (e *environment) publishPlacement(current *placement.Map) {
+	e.placement.Store(current)
+	e.nodeCount.Store(int64(len(current.Nodes())))
+}
+
+func (e *environment) resolveAddress(nodeID uint64) string {
+	member, _ := e.placement.Load().FindNode(nodeID)
+	return cmp.Or(e.config.DialAddresses[nodeID], member.PeerAddress)
+}
+
+// sleep reports whether the node is still running after duration.
+func (e *environment) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return e.ctx.Err() == nil
+	case <-e.ctx.Done():
+		return false
+	}
+}
+
+func receiveResult[T any](ctx context.Context, e *environment, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-e.ctx.Done():
+		err = errStopped
+	}
+	return result, err
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// handoverLingerTime lets the peers read the last answers before they see a connection close.
+	handoverLingerTime   = 100 * time.Millisecond
+	handoverPollInterval = 5 * time.Millisecond
+	// handoverStallTimeout ends a handover that makes no progress, as when the other
+	// replicas are down.
+	handoverStallTimeout = time.Second
+)
+
+// Leadership moves the leaderships of this node to other nodes.
+type Leadership struct {
+	*environment
+	loop *loop
+	// The node avoids leadership while either of these is set.
+	isStopping, isDiskFull atomic.Bool
+}
+
+// TransferLeadership starts to hand the partition of a store, which this node must lead, to another replica.
+func (l *Leadership) TransferLeadership(ctx context.Context, storeID string, nodeID uint64) error {
+	partition := l.placement.Load().FindPartition(storeID)
+	refusal, err := runOnLoop(ctx, l.loop, func(time.Time) error { return l.loop.engine.Host.TransferLeadership(partition, nodeID) })
+	return cmp.Or(err, refusal)
+}
+
+func (l *Leadership) updateLeadershipPolicy(time.Time) {
+	l.loop.engine.SetAvoidLeadership(l.isStopping.Load() || l.isDiskFull.Load())
+}
+
+// handOverLeaderships returns when this node leads nothing, or no other replica takes over.
+func (l *Leadership) handOverLeaderships(ctx context.Context) {
+	if l.nodeCount.Load() == 1 {
+		return
+	}
+	l.loop.inbox.add(l.updateLeadershipPolicy)
+	lowestCount := math.MaxInt
+	// Counting polls instead of reading the clock excludes the time for which this process was not running.
+	for waited := time.Duration(0); waited < handoverStallTimeout; waited += handoverPollInterval {
+		// The Leader keeps a partition until it has answered the last appends.
+		count, err := runOnLoop(ctx, l.loop, func(time.Time) int {
+			return max(l.loop.engine.Host.LeaderCount(), len(l.loop.engine.Leader.ListPartitions()))
+		})
+		if err != nil {
+			return
+		}
+		if count == 0 {
+			l.sleep(handoverLingerTime)
+			return
+		}
+		if count < lowestCount {
+			lowestCount, waited = count, 0
+		}
+		l.sleep(handoverPollInterval)
+	}
+	l.logger.Warn("no other replica took over some partitions", "partition_count", lowestCount)
+}

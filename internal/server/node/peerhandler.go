@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/peer"
+)
+
+// peerHandler implements peer.Handler.
+type peerHandler struct {
+	*environment
+	loop       *loop
+	calls      *peerCalls
+	membership *Membership
+	cluster    *ClusterInspector
+}
+
+func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
+	envelope := &peerwire.Envelope{}
+	if err := envelope.UnmarshalVT(data); err != nil {
+		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
+	}
+	if forwarded := envelope.GetForwarded(); forwarded.GetTo() == h.config.NodeID {
+		if content := forwarded.GetEnvelope(); content.GetReply() != nil || content.GetCall() != nil {
+			from, envelope = forwarded.GetFrom(), content
+		}
+	}
+	switch {
+	case envelope.GetReply() != nil:
+		h.calls.deliverReply(from, envelope.GetReply())
+	case envelope.GetCall() != nil:
+		h.calls.acceptCall(from, envelope.GetCall())
+	default:
+		h.loop.inbox.addBlocking(func(now time.Time) {
+			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
+				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
+			}
+		}, len(data))
+	}
+	return nil
+}
+
+func (h *peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
+	if h.health.findDetour(nodeID) != 0 {
+		return
+	}
+	if class == peer.ClassBulk {
+		h.calls.failCalls(nodeID)
+	} else {
+		h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportUnreachable(now, nodeID) }, 0)
+	}
+}
+
+func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
+	var request startup.Request
+	if err := json.Unmarshal(data, &request); err != nil {
+		return nil, fmt.Errorf("decode a starting node's request: %w", err)
+	}
+	senderID, err := request.Check(h.placement.Load())
+	if err != nil {
+		return nil, err
+	}
+	if request.Kind == startup.KindRebuild {
+		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID)
+	}
+	result, err := h.membership.submitRequest(ctx, placement.ActionJoin, request.Node)
+	result.Err = err
+	return startup.EncodeJoinResponse(result)
+}
