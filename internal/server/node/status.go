@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/release"
 	"github.com/wistera/lineal/internal/server/gateway"
 )
 
@@ -24,6 +24,7 @@ type Status struct {
 	ClusterID       string       `json:"cluster_id"`
 	URL             string       `json:"url"`
 	Version         string       `json:"version"`
+	Commit          string       `json:"commit,omitempty"`
 	UptimeSeconds   float64      `json:"uptime_s"`
 	IsReady         bool         `json:"is_ready"`
 	IsStopping      bool         `json:"is_stopping"`
@@ -99,7 +100,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	status.NodeID, status.ClusterID, status.URL = s.config.NodeID, s.placement.Load().ClusterID, s.config.URL
-	status.Version, status.UptimeSeconds = GetVersion(), time.Since(s.startTime).Seconds()
+	status.Version, status.Commit, status.UptimeSeconds = release.Version, release.GetCommit(), time.Since(s.startTime).Seconds()
 	status.IsStopping, status.ConnectionCount = s.leadership.isStopping.Load(), s.gateway.ConnectionCount()
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
@@ -196,12 +197,4 @@ func (s *StatusReporter) listOwnDevices(_ context.Context, storeID string) (Devi
 	list := DeviceList{DeviceCount: len(devices), Devices: devices}
 	list.sortAndTruncate()
 	return list, nil
-}
-
-// GetVersion returns the version of the running program.
-func GetVersion() string {
-	if info, isKnown := debug.ReadBuildInfo(); isKnown && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
 }

@@ -1,18 +1,27 @@
-package main
+package release
 
 import (
 	"os"
 	"runtime/debug"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestReleaseEqualsPackageVersions(t *testing.T) {
-	for _, directory := range []string{".", "sdk/client", "sdk/livestore"} {
-		manifest, err := os.ReadFile("../../" + directory + "/package.json")
-		require.NoError(t, err)
-		require.Contains(t, string(manifest), `"version": "`+release+`"`, directory)
+func TestOtherFilesNameTheVersion(t *testing.T) {
+	for prefix, paths := range map[string][]string{
+		`"version": "`:        {"package.json", "sdk/client/package.json", "sdk/livestore/package.json"},
+		`"@lineal/client": "`: {"sdk/livestore/package.json", "examples/dispatch-board/package.json"},
+		"lineal:":             {"deploy/kubernetes.yaml", "docs/deployment.md"},
+		"lineal-client-":      {"docs/typescript-sdk.md", "docs/livestore.md"},
+		"\n## ":               {"CHANGELOG.md"},
+	} {
+		for _, path := range paths {
+			content, err := os.ReadFile("../../../" + path)
+			require.NoError(t, err)
+			require.True(t, strings.Contains(string(content), prefix+Version), "%s lacks %q", path, prefix+Version)
+		}
 	}
 }
 
