@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,4 +153,21 @@ func TestFollowerForgetsRestartedLeaderDespiteLateMessages(t *testing.T) {
 		c.Run(20 * time.Millisecond)
 		require.NotEqual(t, leader.ID, getGroupStatus(follower, 0).Leader, "seed %d", seed)
 	}
+}
+
+func TestDelayedEnvelopeOfAnEarlierProcessDoesNotReviveAStoppedNode(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	leader := c.FindLeader(0)
+	stopped := c.GetNode(leader.ID%3 + 1)
+	stopped.Host.SendControl(leader.ID, []byte("delayed"))
+	envelopes := stopped.Host.Flush(stopped.Now()).Envelopes
+	delayed := envelopes[slices.IndexFunc(envelopes, func(sent replication.Envelope) bool { return sent.To == leader.ID })]
+	c.Run(500 * time.Millisecond)
+	restartWithDisk(stopped, stopped.Engine.Crash(0))
+	waitForConvergence(t, c, 0)
+	stopped.Crash(true)
+	c.Run(100 * time.Millisecond)
+	require.NoError(t, leader.Host.Receive(leader.Now(), stopped.ID, delayed.Data))
+	require.Equal(t, []uint64{stopped.ID}, getGroupStatus(leader, 0).BlockingNodes)
 }

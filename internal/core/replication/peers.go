@@ -20,9 +20,8 @@ const (
 // peer is the liveness and the outbox of another node. Liveness is measured
 // once per node, so that quiescent groups need no heartbeats.
 type peer struct {
-	nodeID      uint64
-	incarnation uint64
-	sequence    uint64
+	nodeID       uint64
+	incarnations incarnationList
 	// isReceiving: envelopes from the peer arrive. isLive: the peer also receives ours.
 	isReceiving bool
 	isLive      bool
@@ -100,12 +99,17 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 	}
 	p.isLive = isLive
 	h.logger.Debug("peer liveness changed", "peer", p.nodeID, "is_live", isLive)
+	h.handlePeerChange(p)
+}
+
+// handlePeerChange updates the replicas after p has restarted or its liveness has changed.
+func (h *Host) handlePeerChange(p *peer) {
 	for _, r := range h.replicas.values {
 		if r.leader != nil {
 			r.leader.resetFollower(p.nodeID)
-		} else if r.leaderID.nodeID() == p.nodeID && !isLive {
+		} else if r.leaderID.nodeID() == p.nodeID && !p.isLive {
 			r.election.forgetLeader()
-		} else if r.leaderID == 0 && isLive {
+		} else if r.leaderID == 0 && p.isLive {
 			r.recovery.probeTime = h.scheduleScan(h.now)
 			r.recovery.probeCount = 0
 		}
@@ -148,7 +152,7 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.peers.getPeer(from)
-	if !h.origin.checkPeer(from, envelope) {
+	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(from, envelope) {
 		return nil
 	}
 	h.peers.receiveHeader(p, envelope)
@@ -177,25 +181,20 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 }
 
 func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
-	isRestart := envelope.Incarnation != p.incarnation
-	if envelope.Sequence == 0 || (!isRestart && envelope.Sequence <= p.sequence) {
+	isNew, isRestart := p.incarnations.recordHeader(envelope)
+	if !isNew {
 		return
 	}
 	if isRestart {
-		t.host.setPeerLive(p, false)
-		// A late message of the previous process may have named it the leader after it was no longer live.
-		for _, r := range t.host.replicas.values {
-			if r.leaderID.nodeID() == p.nodeID {
-				r.election.forgetLeader()
-			}
-		}
-		p.incarnation, p.holdTime = envelope.Incarnation, 0
+		// Even a peer that is not live may be a replica's leader, after a late message.
+		p.isLive, p.holdTime = false, 0
+		t.host.handlePeerChange(p)
 	}
 	if (isRestart || !p.isReceiving) && (envelope.IsWatching || t.isWatching(p)) {
 		// The peer counts this node as live only once it knows that it is heard.
 		t.reserveOutbox(p, 0)
 	}
-	p.sequence, p.isReceiving, p.receiveTime = envelope.Sequence, true, t.host.now
+	p.isReceiving, p.receiveTime = true, t.host.now
 	t.host.origin.receiveHeader(p, envelope)
 	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership = envelope.AvoidsLeadership
