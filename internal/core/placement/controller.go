@@ -44,11 +44,12 @@ type nodeHealth struct {
 }
 
 type groupHealth struct {
-	leader      uint64
-	reportTime  time.Duration
-	load        float64
-	isDegraded  bool
-	neededNodes []uint64
+	leader        uint64
+	reportTime    time.Duration
+	load          float64
+	isDegraded    bool
+	neededNodes   []uint64
+	incomingNodes []uint64
 	// arrivedVersion is the version of the map whose target the group has reached.
 	arrivedVersion uint64
 	// Load does not move the group again before cooldownTime.
@@ -115,6 +116,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		weight := min(1, float64(now-group.reportTime)/float64(loadTimeConstant))
 		group.load += weight * (float64(led.Load) - group.load)
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
+		group.incomingNodes = led.IncomingNodes
 		if led.HasArrived {
 			group.arrivedVersion = incoming.MapVersion
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)

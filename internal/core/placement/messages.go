@@ -30,6 +30,8 @@ type groupReport struct {
 	IsDegraded bool `json:"d,omitempty"`
 	// NeededNodes lists the nodes that must not be removed: both of two voters, or those that are yet to be excluded.
 	NeededNodes []uint64 `json:"x,omitempty"`
+	// IncomingNodes lists the members and destinations that are not settled replicas in the reporter's map.
+	IncomingNodes []uint64 `json:"i,omitempty"`
 }
 
 // instruction answers a report, or passes on a change at once.

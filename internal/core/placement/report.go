@@ -29,6 +29,9 @@ func (m *Manager) sendReport(isDue bool) {
 		} else if leader.CanExclude {
 			group.NeededNodes = leader.BlockingNodes
 		}
+		if !isPlaced || assigned.Target != nil {
+			group.IncomingNodes = assigned.listIncomingNodes(slices.Concat(leader.Voters, leader.Learners))
+		}
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
 		isDue = isDue || (group.HasArrived && m.attemptCount == 0)
 	}
@@ -43,6 +46,12 @@ func (m *Manager) sendReport(isDue bool) {
 	}
 	m.attemptCount = m.attemptCount%maxAttemptCount + 1
 	m.sendMessage(m.controllerID, message{Report: outgoing})
+}
+
+// listIncomingNodes returns the nodes in members and a.Target that are not in a.Replicas.
+func (a assignment) listIncomingNodes(members []uint64) []uint64 {
+	nodeIDs := slices.Compact(slices.Sorted(slices.Values(append(members, a.Target...))))
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(a.Replicas, nodeID) })
 }
 
 // maxAttemptCount keeps the backoff's shift in range.

@@ -92,9 +92,8 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 	downTime := c.getNodeHealth(now, nodeID).reportTime + c.getSilenceLimit()
 	for index, group := range next.groups {
 		if !slices.Contains(next.Replicas(next.getGroupID(index)), nodeID) {
-			// A cancelled move may have left the node a voter outside the map.
-			if group.Version > 1 && now-c.groups[index].reportTime >= c.getSilenceLimit() {
-				return fmt.Errorf("group %d has no leader and may need it after a cancelled move; keep it running, with an empty disk if its data is lost", next.getGroupID(index))
+			if err := c.checkCancelledMove(now, next, index, nodeID); err != nil {
+				return err
 			}
 			continue
 		}
@@ -111,6 +110,19 @@ func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) e
 		if slices.Contains(health.neededNodes, nodeID) || health.reportTime-c.getNodeHealth(now, health.leader).liveTime < 3*replication.DefaultPeerTimeout {
 			return fmt.Errorf("group %d still counts on it; repeat the command in a few seconds", next.getGroupID(index))
 		}
+	}
+	return nil
+}
+
+// checkCancelledMove refuses to remove a node that a cancelled move may have left in the group at
+// index, although the map does not list it. Only a leader's report to this controller rules that out.
+func (c *controller) checkCancelledMove(now time.Duration, next *Map, index int, nodeID uint64) error {
+	switch health := c.groups[index]; {
+	case next.groups[index].Version <= 1:
+	case health.leader == 0 || now-health.reportTime >= c.getSilenceLimit():
+		return fmt.Errorf("group %d has no leader and may need it after a cancelled move; keep it running, with an empty disk if its data is lost", next.getGroupID(index))
+	case slices.Contains(health.incomingNodes, nodeID):
+		return fmt.Errorf("group %d still has it as a member after a cancelled move; repeat the command in a few seconds", next.getGroupID(index))
 	}
 	return nil
 }

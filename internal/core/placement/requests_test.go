@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDestinationOfACancelledMoveIsRemovedOnlyOnceTheGroupHasALeader(t *testing.T) {
+func TestDestinationOfACancelledMoveIsRemovedOnlyOnceItHasLeftTheGroup(t *testing.T) {
 	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}, {ID: 3, PeerAddress: "c"}}, 1, 0)
 	require.NoError(t, err)
 	current = current.clone(current.Version + 1)
@@ -15,7 +15,14 @@ func TestDestinationOfACancelledMoveIsRemovedOnlyOnceTheGroupHasALeader(t *testi
 	current.updateGroup(0, current.groups[0].Replicas, nil)
 	c := newController(0, 1, current, Config{})
 	c.getNodeHealth(0, 4)
+	require.ErrorContains(t, c.checkRemoval(0, current, 4), "has no leader", "a new controller has no report")
 	require.ErrorContains(t, c.checkRemoval(time.Minute, current, 4), "has no leader")
-	c.groups[0].reportTime = time.Minute
+	reportMembers := func(members ...uint64) {
+		c.receiveReport(time.Minute, 1, &report{LedGroups: []groupReport{{IncomingNodes: current.groups[0].listIncomingNodes(members)}}})
+	}
+	reportMembers(1, 4)
+	require.ErrorContains(t, c.checkRemoval(time.Minute, current, 4), "still has it as a member")
+	reportMembers(1, 2, 3)
 	require.NoError(t, c.checkRemoval(time.Minute, current, 4))
+	require.ErrorContains(t, c.checkRemoval(2*time.Minute, current, 4), "has no leader")
 }
