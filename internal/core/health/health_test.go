@@ -205,8 +205,13 @@ func TestDetourFollowsACutLink(t *testing.T) {
 				c.isCut = nil
 				exchangePings(400 * ms)
 				require.Zero(t, sender.monitor.FindDetour(2), "a brief cut leaves no detour")
+				c.isCut = isCut
+				exchangePings(900 * ms)
+				c.isCut = nil
+				exchangePings(400 * ms)
+				require.NotZero(t, sender.monitor.FindDetour(2), "an intermittent link keeps its detour")
 
-				exchangePings(time.Second)
+				exchangePings(4 * time.Second)
 				c.isCut = isCut
 				exchangePings(900 * ms)
 				via := sender.monitor.FindDetour(2)

@@ -47,8 +47,9 @@ type link struct {
 	losses               lossMeter
 	gauge                gauge
 
-	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
-	cutStartTime, cutEndTime time.Duration
+	// Until cutEndTime, the direct link counts as cut, because the peer has said so. A report
+	// before holdEndTime continues the cut from cutStartTime, even if that has ended early.
+	cutStartTime, cutEndTime, holdEndTime time.Duration
 	// via is the last node through which a probe was answered, at viaTime.
 	via     uint64
 	viaTime time.Duration
@@ -134,10 +135,10 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 			l.via, l.viaTime, l.contactTime = via, m.now, m.now
 		}
 		if !probe.GetIsReceiving() {
-			if m.now >= l.cutEndTime {
+			if m.now >= l.holdEndTime {
 				l.cutStartTime = m.now
 			}
-			l.cutEndTime = m.now + detourHoldTime
+			l.cutEndTime, l.holdEndTime = m.now+detourHoldTime, m.now+detourHoldTime
 		}
 	}
 	if probe.GetIsRequest() {
