@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 
 	"github.com/wistera/lineal/internal/harness/runner"
 )
@@ -15,26 +14,14 @@ import (
 type runCommand struct {
 	runner.Config `embed:""`
 	reportFlags
-	CPUProfilePath string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile of this process."`
 }
 
 func (c *runCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	for _, path := range []string{c.ReportPath, c.HTMLPath, c.HistoryPath} {
+	for _, path := range []string{c.ReportPath, c.HTMLPath, c.HistoryPath, c.CPUProfilePath, c.HeapProfilePath} {
 		// A long run must not be lost to a misspelled directory.
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
 			return fmt.Errorf("check the directory of %s: %w", path, err)
 		}
-	}
-	if c.CPUProfilePath != "" {
-		file, err := os.Create(c.CPUProfilePath)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
 	}
 	result, err := runner.Run(ctx, c.Config, logger)
 	if errors.Is(err, context.Canceled) {

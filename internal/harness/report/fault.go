@@ -46,3 +46,17 @@ func (f *Fault) summarizeWaits(group *Group, disturbances []Period) {
 		}
 	}
 }
+
+// SetFaultPeriods replaces the faults with external ones. If r lists as many, only their times change.
+func (r *Report) SetFaultPeriods(periods []Period) {
+	if len(r.Faults) != len(periods) {
+		fault := Fault{Action: "fault", IsExternal: true}
+		if shares := r.Generator.Shares; len(shares) > 0 {
+			fault.Group = shares[0].Groups[0]
+		}
+		r.Faults = slices.Repeat([]Fault{fault}, len(periods))
+	}
+	for index, period := range periods {
+		r.Faults[index].AtS, r.Faults[index].ForS = period.StartS, period.EndS-period.StartS
+	}
+}

@@ -46,6 +46,14 @@ type Window struct {
 	MaxLagMs float64 `json:"max_lag_ms"`
 }
 
+// Merge adds the statistics of other to w.
+func (w *Window) Merge(other *Window) {
+	w.Counts.Merge(other.Counts)
+	w.Latencies.Merge(&other.Latencies)
+	w.AcknowledgedCount += other.AcknowledgedCount
+	w.MaxLagMs = max(w.MaxLagMs, other.MaxLagMs)
+}
+
 // AckGap is an interval in which a store confirmed nothing, although an event had
 // had the time to reach the cluster.
 type AckGap struct {
@@ -76,7 +84,7 @@ func (r *Readers) Merge(other *Readers) {
 }
 
 // Group holds the statistics of one group of stores. Except for Windows, they
-// exclude the warm-up. Report.Finish computes the first six fields.
+// exclude the warm-up. Report.Finish computes the fields up to AllNetworks.
 type Group struct {
 	ScheduledPerS float64 `json:"scheduled_per_s"`
 	ConfirmedPerS float64 `json:"confirmed_per_s"`
@@ -86,6 +94,10 @@ type Group struct {
 	WorstWindow      WorstWindow `json:"worst_window"`
 	// SteadyExcessMs covers the windows without a fault and without catch-up in any group.
 	SteadyExcessMs Distribution `json:"steady_excess_ms"`
+	// CatchUpExcessMs covers the windows with catch-up in any group, faults included.
+	CatchUpExcessMs Distribution `json:"catch_up_excess_ms"`
+	// AllNetworks is not limited to Run.ReportNetworks.
+	AllNetworks Latencies `json:"all_networks"`
 
 	// SnapshotCount is the number of snapshots that devices installed.
 	SnapshotCount int `json:"snapshot_count,omitempty"`
@@ -131,7 +143,9 @@ func (g *Group) summarizeWriters() {
 	for _, writers := range g.Writers {
 		writers.Latencies = Latencies{}
 	}
+	g.AllNetworks = Latencies{}
 	for pair, latencies := range g.Networks {
+		g.AllNetworks.Merge(latencies)
 		name, _, _ := strings.Cut(pair, ">")
 		g.GetWriterNetwork(name).Merge(latencies)
 	}
@@ -174,11 +188,7 @@ func (g *Group) Merge(other *Group) {
 		getOrCreate(&g.Networks, pair).Merge(latencies)
 	}
 	for index, window := range other.Windows {
-		total := g.GetWindow(time.Duration(index) * WindowDuration)
-		total.Counts.Merge(window.Counts)
-		total.Latencies.Merge(&window.Latencies)
-		total.AcknowledgedCount += window.AcknowledgedCount
-		total.MaxLagMs = max(total.MaxLagMs, window.MaxLagMs)
+		g.GetWindow(time.Duration(index) * WindowDuration).Merge(window)
 	}
 }
 

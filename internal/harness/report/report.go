@@ -5,9 +5,6 @@
 package report
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -92,7 +89,7 @@ type NodeWindow struct {
 func (r *Report) GetGroup(name string) *Group { return getOrCreate(&r.Groups, name) }
 
 // Merge adds the report of another process of the same run. Server figures and
-// totals are summed, so only one process may report each node, store and fault.
+// totals are summed, so only one process may report each node, store and injected fault.
 func (r *Report) Merge(other *Report) {
 	r.Result.Merge(&other.Result)
 	run := other.Run
@@ -114,7 +111,10 @@ func (r *Report) Merge(other *Report) {
 	for name, group := range other.Groups {
 		r.GetGroup(name).Merge(group)
 	}
-	r.Faults = append(r.Faults, other.Faults...)
+	// Every generator lists the same external faults.
+	if len(r.Faults) == 0 || !r.Faults[0].IsExternal {
+		r.Faults = append(r.Faults, other.Faults...)
+	}
 	for _, note := range other.Notes {
 		if !slices.Contains(r.Notes, note) {
 			r.Notes = append(r.Notes, note)
@@ -132,7 +132,7 @@ func (r *Report) Finish() {
 	disturbances := r.listDisturbances()
 	for _, group := range r.Groups {
 		group.computeRates(r.Run.DurationS - r.Run.WarmupS)
-		group.summarizeWindows(r.Run.WarmupS, disturbances)
+		group.summarizeWindows(r.Run.WarmupS, disturbances, r.listCatchUpPeriods())
 		group.summarizeWriters()
 		group.Slowest.computeMeans()
 	}
@@ -141,35 +141,6 @@ func (r *Report) Finish() {
 			r.Faults[index].summarizeWaits(group, disturbances)
 		}
 	}
-}
-
-// WriteFile calls Finish and writes the JSON form to path.
-func (r *Report) WriteFile(path string) error {
-	r.Finish()
-	data, err := json.MarshalIndent(r, "", "  ")
-	if err == nil {
-		err = os.WriteFile(path, append(data, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("write report: %w", err)
-	}
-	return nil
-}
-
-// ReadFile reads the result of WriteFile.
-func ReadFile(path string) (*Report, error) {
-	report := new(Report)
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(data, report)
-	}
-	if err == nil && report.FormatVersion != FormatVersion {
-		err = fmt.Errorf("format_version is %d, expected %d", report.FormatVersion, FormatVersion)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read report %s: %w", path, err)
-	}
-	return report, nil
 }
 
 func getOrCreate[T any](values *map[string]*T, name string) *T {

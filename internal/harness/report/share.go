@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -10,12 +11,15 @@ const partialNotePrefix = "The report covers only "
 
 // Share describes one generator process.
 type Share struct {
-	// The process ran share Index, of Count, of the stores of Groups.
-	Groups      []string `json:"groups"`
-	Index       int      `json:"index"`
-	Count       int      `json:"count"`
-	StoreCount  int      `json:"store_count"`
-	DeviceCount int      `json:"device_count"`
+	// The process ran part ProcessIndex of share Index, of Count, of the stores of Groups.
+	Groups       []string `json:"groups"`
+	Index        int      `json:"index"`
+	Count        int      `json:"count"`
+	ProcessIndex int      `json:"process_index"`
+	StoreCount   int      `json:"store_count"`
+	DeviceCount  int      `json:"device_count"`
+	// EstimatedCores is the load by which the stores were divided. It includes the network stack.
+	EstimatedCores float64 `json:"estimated_cores"`
 	// CPUCores is the mean use of CoreCount cores in the measured interval.
 	CPUCores  float64 `json:"cpu_cores"`
 	CoreCount int     `json:"core_count"`
@@ -25,13 +29,13 @@ type Share struct {
 }
 
 func (s Share) String() string {
-	return fmt.Sprintf("generator %d of %d for %s", s.Index, s.Count, strings.Join(s.Groups, ","))
+	return fmt.Sprintf("generator %d of %d for %s, process %d", s.Index, s.Count, strings.Join(s.Groups, ","), s.ProcessIndex)
 }
 
 // overlaps reports whether s and other may have a store in common.
 func (s Share) overlaps(other Share) bool {
 	if slices.Equal(s.Groups, other.Groups) && s.Count == other.Count {
-		return s.Index == other.Index
+		return s.Index == other.Index && s.ProcessIndex == other.ProcessIndex
 	}
 	return slices.ContainsFunc(s.Groups, func(name string) bool { return slices.Contains(other.Groups, name) })
 }
@@ -58,6 +62,26 @@ func (r *Report) MergeShares(other *Report) error {
 func (r *Report) updatePartialNote() {
 	r.Notes = slices.DeleteFunc(r.Notes, func(note string) bool { return strings.HasPrefix(note, partialNotePrefix) })
 	if run := &r.Run; run.StoreCount < run.WorkloadStoreCount {
-		r.Notes = append(r.Notes, fmt.Sprintf("%s%d of the workload's %d stores.", partialNotePrefix, run.StoreCount, run.WorkloadStoreCount))
+		r.Notes = append(r.Notes, fmt.Sprintf("%s%d of the workload's %d stores%s.", partialNotePrefix, run.StoreCount, run.WorkloadStoreCount, r.describeMissingShares()))
 	}
+}
+
+// describeMissingShares can name only those of groups for which some share is present.
+func (r *Report) describeMissingShares() (text string) {
+	missing := map[string][]int{}
+	for _, share := range r.Generator.Shares {
+		groups := strings.Join(share.Groups, ",")
+		if _, isFound := missing[groups]; !isFound {
+			for index := range share.Count {
+				missing[groups] = append(missing[groups], index)
+			}
+		}
+		missing[groups] = slices.DeleteFunc(missing[groups], func(index int) bool { return index == share.Index })
+	}
+	for _, groups := range slices.Sorted(maps.Keys(missing)) {
+		if len(missing[groups]) > 0 {
+			text += fmt.Sprintf("; generators %v for %s are missing", missing[groups], groups)
+		}
+	}
+	return text
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,6 +33,9 @@ func (r *Report) FormatSummary() string {
 	if !r.OK {
 		verdict = "FAILED"
 	}
+	if r.Run.StoreCount < r.Run.WorkloadStoreCount {
+		verdict += fmt.Sprintf(" for %d of %d stores", r.Run.StoreCount, r.Run.WorkloadStoreCount)
+	}
 	fmt.Fprintf(&text, "%s: %d checks, %d violations\n", verdict, checkCount, violationCount)
 	return text.String()
 }
@@ -45,6 +49,9 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 		r.Groups[name].writeSummary(text, name, run.ReportNetworks)
 	}
 	fmt.Fprintln(text)
+	if len(r.Groups) > 1 {
+		r.writeOverview(text)
+	}
 	for _, fault := range r.Faults {
 		nodes := fmt.Sprintf("node indexes %v", fault.Nodes)
 		if fault.IsExternal {
@@ -57,12 +64,47 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, "Servers: %.2f cores, %d MiB peak memory (largest node %d MiB), %d MiB on disk\n",
 		r.Server.CPUCores, r.Server.PeakRSSBytes/mebibyte, r.Server.MaxNodeRSSBytes/mebibyte, r.Server.DiskBytes/mebibyte)
-	var peakSize int64
+	var peakSize, totalSize int64
+	var slowest Share
 	for _, share := range r.Generator.Shares {
-		peakSize = max(peakSize, share.PeakRSSBytes)
+		if peakSize, totalSize = max(peakSize, share.PeakRSSBytes), totalSize+share.PeakRSSBytes; share.LagP99Ms >= slowest.LagP99Ms {
+			slowest = share
+		}
 	}
 	fmt.Fprintf(text, "Generator: %.2f cores, %d MiB in the largest process, lag p99 %.1f ms, maximum %.1f ms; preload took %.1f s\n",
 		r.Generator.CPUCores, peakSize/mebibyte, r.Generator.LagMs.Quantile(0.99), r.Generator.LagMs.Max(), run.PreloadS)
+	if len(r.Generator.Shares) > 1 {
+		fmt.Fprintf(text, "  %d processes with %d MiB; highest lag p99 %.1f ms, in %v\n", len(r.Generator.Shares), totalSize/mebibyte, slowest.LagP99Ms, slowest)
+	}
+}
+
+// writeOverview writes one row for each group.
+func (r *Report) writeOverview(text *strings.Builder) {
+	var catchUp Period
+	for _, group := range r.Groups {
+		catchUp.Extend(group.CatchUpPeriod)
+	}
+	fmt.Fprintf(text, "p99 by group; excess on %s links; catch-up from %.0f to %.0f s\n", formatNetworks(r.Run.ReportNetworks), catchUp.StartS, catchUp.EndS)
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "group\texcess ms\tsteady\tduring catch-up\tworst window\tlatency ms, all links\tcatch-up s\tgenerator lag ms\t")
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		g := r.Groups[name]
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%s\t\n", name, formatP99(&g.ExcessMs), formatP99(&g.SteadyExcessMs), formatP99(&g.CatchUpExcessMs),
+			g.WorstWindow.ExcessP99Ms, formatP99(&g.AllNetworks.LatencyMs), formatP99(&g.CatchUpS), formatP99(&g.LagMs))
+	}
+	fmt.Fprintln(table)
+	_ = table.Flush() // A strings.Builder does not fail.
+}
+
+func formatP99(distribution *Distribution) string {
+	if distribution.Count() == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", distribution.Quantile(0.99))
+}
+
+func formatNetworks(reportNetworks []string) string {
+	return cmp.Or(strings.Join(reportNetworks, ","), "all")
 }
 
 func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks []string) {
@@ -108,10 +150,10 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 		fmt.Fprintln(table)
 	}
 	fmt.Fprintln(table, "writer>receiver\tsamples\tp50 ms\tp99\tmax\texcess p50\tp99\tmax\tlimit p50\tp99\t")
-	if len(reportNetworks) == 0 {
-		reportNetworks = []string{"all"}
+	writeRow(formatNetworks(reportNetworks), &g.Latencies, &g.LimitMs)
+	if len(reportNetworks) > 0 {
+		writeRow("all", &g.AllNetworks, nil)
 	}
-	writeRow(strings.Join(reportNetworks, ","), &g.Latencies, &g.LimitMs)
 	for _, network := range slices.Sorted(maps.Keys(g.Writers)) {
 		writeRow(network+">all", &g.Writers[network].Latencies, &g.Writers[network].LimitMs)
 	}

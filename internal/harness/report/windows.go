@@ -40,6 +40,10 @@ func (r *Report) listDisturbances() (periods []Period) {
 	for _, fault := range r.Faults {
 		periods = append(periods, fault.getDisturbance())
 	}
+	return append(periods, r.listCatchUpPeriods()...)
+}
+
+func (r *Report) listCatchUpPeriods() (periods []Period) {
 	for _, group := range r.Groups {
 		if period := group.CatchUpPeriod; period != (Period{}) {
 			periods = append(periods, Period{period.StartS - leadS, period.EndS})
@@ -48,14 +52,17 @@ func (r *Report) listDisturbances() (periods []Period) {
 	return periods
 }
 
-func (g *Group) summarizeWindows(warmupS float64, disturbances []Period) {
-	g.WorstWindow, g.SteadyExcessMs = WorstWindow{}, Distribution{}
+func (g *Group) summarizeWindows(warmupS float64, disturbances, catchUpPeriods []Period) {
+	g.WorstWindow, g.SteadyExcessMs, g.CatchUpExcessMs = WorstWindow{}, Distribution{}, Distribution{}
 	for _, window := range g.Windows {
 		if window.StartS+WindowDuration.Seconds() > warmupS {
 			g.WorstWindow.addWindow(window)
 		}
 		if window.StartS >= warmupS && !slices.ContainsFunc(disturbances, window.overlaps) {
 			g.SteadyExcessMs.Merge(&window.ExcessMs)
+		}
+		if slices.ContainsFunc(catchUpPeriods, window.overlaps) {
+			g.CatchUpExcessMs.Merge(&window.ExcessMs)
 		}
 	}
 }

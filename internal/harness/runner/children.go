@@ -19,15 +19,20 @@ import (
 
 // ChildCommandName is the subcommand of this program that must call RunChild.
 //
-// The parent writes a Config to the child's input. The child writes one byte when it
+// The parent writes a childInput to the child's input. The child writes one byte when it
 // is ready, reads the start time, runs and checks its share, writes its report and exits.
 const ChildCommandName = "generator"
 
-// childGroup runs all shares of a workload in child processes, since one process
-// has a limited number of descriptors.
+// childGroup runs each assignment in a child process.
 type childGroup struct {
-	parent   *run
-	children []*child
+	parent      *run
+	assignments []assignment
+	children    []*child
+}
+
+type childInput struct {
+	Config     Config
+	Assignment assignment
 }
 
 type child struct {
@@ -38,9 +43,9 @@ type child struct {
 }
 
 func (g *childGroup) prepare(ctx context.Context) error {
-	for index := range g.parent.config.GeneratorCount {
+	for index := range g.assignments {
 		if err := g.startChild(index); err != nil {
-			return fmt.Errorf("start generator %d: %w", index, err)
+			return fmt.Errorf("start %v: %w", g.assignments[index].Share, err)
 		}
 	}
 	return g.waitForChildren(ctx, func(c *child) error {
@@ -57,9 +62,10 @@ func (g *childGroup) startChild(index int) error {
 		return err
 	}
 	config := *g.parent.config
-	config.GeneratorIndex = &index
-	if config.HistoryPath != "" {
-		config.HistoryPath += fmt.Sprintf(".%d", index)
+	for _, path := range []*string{&config.HistoryPath, &config.CPUProfilePath, &config.HeapProfilePath} {
+		if *path != "" {
+			*path += fmt.Sprintf(".%d", index)
+		}
 	}
 
 	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName)}
@@ -73,7 +79,7 @@ func (g *childGroup) startChild(index int) error {
 		return err
 	}
 	g.children = append(g.children, c)
-	return c.input.Encode(config)
+	return c.input.Encode(childInput{config, g.assignments[index]})
 }
 
 // waitForChildren kills all children if wait fails for one or ctx ends.
@@ -84,7 +90,7 @@ func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) erro
 		group.Go(func() error {
 			err := wait(c)
 			if err != nil {
-				g.parent.abort(fmt.Errorf("generator %d: %w", index, err))
+				g.parent.abort(fmt.Errorf("%v: %w", g.assignments[index].Share, err))
 			}
 			return err
 		})
@@ -122,18 +128,25 @@ func (g *childGroup) close() {
 func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Logger) (err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r, decoder := &run{logger: logger, abort: abort}, json.NewDecoder(input)
-	if err := decoder.Decode(&r.config); err != nil {
+	var work childInput
+	decoder := json.NewDecoder(input)
+	if err := decoder.Decode(&work); err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
+	share := &work.Assignment.Share
+	r := &run{config: &work.Config, logger: logger.With("process", fmt.Sprintf("%d.%d", share.Index, share.ProcessIndex)), abort: abort}
 	if r.workload, err = r.config.loadWorkload(); err != nil {
 		return err
 	}
 	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {
 		return err
 	}
-	g := newGenerator(r)
-	g.logger = logger.With("generator_index", g.share.Index)
+	stopProfile, err := startCPUProfile(r.config.CPUProfilePath)
+	if err != nil {
+		return err
+	}
+	defer stopProfile()
+	g := newGenerator(r, work.Assignment)
 	result, err := r.runWithinMemory(ctx, func() (*report.Report, error) { return g.runForParent(ctx, decoder, output) })
 	if err != nil || result == nil {
 		return err

@@ -17,6 +17,8 @@ type Config struct {
 	ConflictScope      app.ConflictScope `default:"store" enum:"store,keys" help:"With keys, a conditional event names its job and the others an empty list."`
 	ReportNetworks     []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
 	HistoryPath        string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
+	CPUProfilePath     string            `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile of each generator process."`
+	HeapProfilePath    string            `name:"heap-profile" placeholder:"FILE" help:"Write a heap profile of each generator process after the drain."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`
 	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
@@ -24,7 +26,7 @@ type Config struct {
 	Overrides    `embed:"" group:"Overrides of the workload"`
 	LocalCluster `embed:"" group:"Local cluster"`
 	Target       `embed:"" group:"Existing cluster"`
-	Share        `embed:"" group:"Several generator processes"`
+	Share        `embed:"" group:"Several generators"`
 }
 
 // Overrides change a workload without an edit of its file.
@@ -58,12 +60,12 @@ type Target struct {
 	CertificatePath string   `name:"tls-ca" placeholder:"FILE" help:"PEM file with the root certificates for https URLs."`
 }
 
-// Share selects the stores of one generator process.
+// Share selects the stores of one generator, which starts as many processes as it needs.
 type Share struct {
-	GroupNames     []string  `name:"groups" placeholder:"NAME" help:"Run only these groups, so that other processes can run the rest. Default: all."`
-	GeneratorCount int       `default:"1" help:"Number of processes. Without --generator-index, all are started on this machine."`
+	GroupNames     []string  `name:"groups" placeholder:"NAME" help:"Run only these groups, so that other generators can run the rest. Default: all."`
+	GeneratorCount int       `default:"1" help:"Number of generators, usually one for each machine. Without --generator-index, all are started on this machine."`
 	GeneratorIndex *int      `help:"Run only this share of the stores, from 0. Requires --urls."`
-	StartTime      time.Time `placeholder:"TIME" help:"Time 0, in RFC 3339. Default: as soon as this process is ready."`
+	StartTime      time.Time `placeholder:"TIME" help:"Time 0, in RFC 3339. Default: as soon as this generator is ready."`
 	IsPreloadOnly  bool      `name:"preload-only" help:"Stop after the preload. A later run verifies it instead of sending it."`
 }
 

@@ -138,6 +138,18 @@ func (d *device) updateCatchUps(now time.Duration) {
 	}
 }
 
+// endCatchUps counts the unfinished ones with their time so far, since they are the slowest.
+func (d *device) endCatchUps(now time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := range d.catchUps {
+		if c := &d.catchUps[index]; c.hasStarted && c.endTime == link.Forever {
+			c.endTime = now
+			d.store.statistics.addCatchUp(c.period.End, now)
+		}
+	}
+}
+
 // schedule commits event without blocking, so that a busy device delays no other.
 func (d *device) schedule(ctx context.Context, event workload.Event) {
 	d.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,21 +35,23 @@ const (
 	minLagLimitMs, maxLagLimitMs = 3, 100
 )
 
-// generator runs one share of a workload's stores in this process.
+// generator runs one assignment in this process.
 type generator struct {
 	config   *Config
 	share    report.Share
 	source   *workload.Generator
+	sources  []*workload.Store
 	endpoint *endpoint
 	logger   *slog.Logger
 	// abort ends the run with an error that is not a finding about the cluster.
 	abort context.CancelCauseFunc
 
-	clock      *link.Clock
-	recorder   history.Recorder
-	statistics []*groupStatistics
-	stores     []*storeRun
-	ballast    []byte
+	clock          *link.Clock
+	recorder       history.Recorder
+	statistics     []*groupStatistics
+	stores         []*storeRun
+	ballast        []byte
+	preloadedCount atomic.Int64
 	// stopWorker is nil without a snapshot worker.
 	stopWorker func()
 	// schedulers end with the load, and tasks after the drain.
@@ -58,13 +61,15 @@ type generator struct {
 	report      *report.Report
 }
 
-func newGenerator(r *run) *generator {
+func newGenerator(r *run, work assignment) *generator {
 	g := &generator{
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
-		clock: link.NewClock(), report: r.newReport(),
+		clock: link.NewClock(), report: r.newReport(), share: work.Share,
 	}
-	g.share = report.Share{Groups: r.config.listGroups(r.workload), Count: r.config.GeneratorCount, CoreCount: runtime.GOMAXPROCS(0)}
-	override(&g.share.Index, r.config.GeneratorIndex)
+	g.share.CoreCount, g.report.Run.StoreCount, g.report.Run.DeviceCount = runtime.GOMAXPROCS(0), g.share.StoreCount, g.share.DeviceCount
+	for _, index := range work.Stores {
+		g.sources = append(g.sources, g.source.NewStore(index.Group, index.Store))
+	}
 	for range r.workload.Groups {
 		g.statistics = append(g.statistics, newGroupStatistics(r.workload, r.config.ReportNetworks))
 	}
@@ -73,11 +78,7 @@ func newGenerator(r *run) *generator {
 
 // prepare preloads the stores and connects their devices.
 func (g *generator) prepare(ctx context.Context) error {
-	sources := selectStores(g.source, &g.share)
-	if err := checkDescriptorLimit(sources, g.config.GeneratorCount); err != nil && !g.config.IsPreloadOnly {
-		return err
-	}
-	if err := g.preloadStores(ctx, sources); err != nil || g.config.IsPreloadOnly {
+	if err := g.preloadStores(ctx); err != nil || g.config.IsPreloadOnly {
 		return err
 	}
 	g.endpoint.httpClient.CloseIdleConnections()
@@ -88,11 +89,16 @@ func (g *generator) prepare(ctx context.Context) error {
 	}
 
 	startTime := time.Now()
+	var connectedCount atomic.Int64
+	defer g.logPhase(ctx, "connecting", &connectedCount, g.share.DeviceCount, g.config.StartTime)()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConnectingCount)
 	for _, s := range g.stores {
 		for _, d := range s.devices {
-			group.Go(func() error { return d.open(groupCtx, s.hasReader(d.Index)) })
+			group.Go(func() error {
+				defer connectedCount.Add(1)
+				return d.open(groupCtx, s.hasReader(d.Index))
+			})
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -113,11 +119,17 @@ func (g *generator) prepare(ctx context.Context) error {
 	return nil
 }
 
-func (g *generator) preloadStores(ctx context.Context, sources []*workload.Store) error {
-	startTime, eventCount, stores := time.Now(), 0, make([]*storeRun, len(sources))
+func (g *generator) preloadStores(ctx context.Context) error {
+	startTime, eventCount, stores, storeCounts := time.Now(), 0, make([]*storeRun, len(g.sources)), map[string]int{}
+	for _, source := range g.sources {
+		eventCount += source.PreloadCount
+		storeCounts[source.Group.Name]++
+	}
+	g.logger.Info("preloading", "store_counts", storeCounts, "event_count", eventCount, "estimated_cores", fmt.Sprintf("%.2f", g.share.EstimatedCores))
+	defer g.logPhase(ctx, "preloading", &g.preloadedCount, eventCount, g.getPreloadDeadline())()
 	group, ctx := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxPreloadEventCount)
-	for index, source := range sources {
+	for index, source := range g.sources {
 		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/requestCount), maxPreloadEventCount))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
@@ -128,13 +140,11 @@ func (g *generator) preloadStores(ctx context.Context, sources []*workload.Store
 			stores[index], err = g.preloadStore(ctx, source, g.selectNode(index))
 			return err
 		})
-		eventCount += source.PreloadCount
-		g.report.Run.DeviceCount += source.Group.DeviceCount
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	g.stores, g.report.Run.StoreCount, g.report.Run.PreloadS = stores, len(stores), time.Since(startTime).Seconds()
+	g.stores, g.report.Run.PreloadS = stores, time.Since(startTime).Seconds()
 	g.logger.Info("preloaded", "store_count", len(stores), "event_count", eventCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
@@ -154,6 +164,8 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	for _, s := range g.stores {
 		s.start(loadCtx)
 	}
+	g.clock.SleepUntil(ctx, 0)
+	stopLog := g.logLoad(ctx)
 	g.measureInterval(ctx)
 	g.schedulers.Wait()
 
@@ -162,6 +174,7 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 		waitUntil(ctx, deadline, s.isDrained)
 	}
 	g.report.Run.DrainS = (g.clock.Now() - w.Duration).Seconds()
+	stopLog()
 	stopLoad()
 	g.tasks.Wait()
 	if ctx.Err() != nil {
@@ -171,6 +184,9 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	for _, s := range g.stores {
 		s.recordEnd()
 	}
+	if err := writeHeapProfile(g.config.HeapProfilePath); err != nil {
+		g.logger.Warn("cannot write --heap-profile", "error", err)
+	}
 	g.close()
 	g.addResults()
 	g.releaseDevices()
@@ -178,7 +194,13 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	replicas := &replicaReader{
 		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},
 	}
-	g.forEachStore(requestCount, func(index int, s *storeRun) { replicas.recordLogs(ctx, s, g.selectNode(index)) })
+	var readCount atomic.Int64
+	defer g.logPhase(ctx, "reading the logs", &readCount, len(g.stores), time.Time{})()
+	g.forEachStore(requestCount, func(index int, s *storeRun) {
+		replicas.recordLogs(ctx, s, g.selectNode(index))
+		readCount.Add(1)
+	})
+	g.logger.Info("read the logs")
 	return ctx.Err()
 }
 
@@ -239,7 +261,6 @@ func (g *generator) addResults() {
 	}
 	g.addLinkLimits()
 	share := &g.share
-	share.StoreCount, share.DeviceCount = g.report.Run.StoreCount, g.report.Run.DeviceCount
 	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)
 	generator.Shares = []report.Share{*share}
 	if generator.IsBottleneck = isLagging || share.CPUCores > maxCoreShare*float64(share.CoreCount); generator.IsBottleneck {

@@ -1,10 +1,10 @@
 // Package runner runs a workload with the real SDK against a real cluster, measures
 // it, and has the checker judge the recorded history.
 //
-// A generator owns whole stores: their devices, readers, statistics and history. A
-// run has one generator in this process, or several in child processes; runs on
-// several machines each take one share, and MergeReports merges their reports. Beside
-// the generators, one process injects the faults and measures the servers.
+// A process owns whole stores: their devices, readers, statistics and history. A run
+// uses this process, or several child processes; runs on several machines each take
+// one share, and MergeReports merges their reports. The parent injects the faults and
+// measures the servers.
 package runner
 
 import (
@@ -62,6 +62,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 	if r.workload, err = config.loadWorkload(); err != nil {
 		return nil, err
 	}
+	assignments, err := config.listAssignments(r.workload, readDescriptorLimit())
+	if err != nil {
+		return nil, err
+	}
 	if err := r.createDirectory(); err != nil {
 		return nil, err
 	}
@@ -86,10 +90,15 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 		}
 	}
 	return r.runWithinMemory(ctx, func() (*report.Report, error) {
-		if config.GeneratorCount > 1 && config.GeneratorIndex == nil {
-			return r.runLoad(ctx, &childGroup{parent: r})
+		if len(assignments) > 1 {
+			return r.runLoad(ctx, &childGroup{parent: r, assignments: assignments})
 		}
-		return r.runLoad(ctx, newGenerator(r))
+		stopProfile, err := startCPUProfile(config.CPUProfilePath)
+		if err != nil {
+			return nil, err
+		}
+		defer stopProfile()
+		return r.runLoad(ctx, newGenerator(r, assignments[0]))
 	})
 }
 
@@ -101,8 +110,9 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	server, startTime := r.newReport(), time.Now().Add(startDelay)
 	if requested := r.config.StartTime; requested.After(startTime) {
 		startTime = requested
-	} else if !requested.IsZero() {
-		server.Notes = append(server.Notes, fmt.Sprintf("A generator started %v after --start-time.", startTime.Sub(requested).Round(time.Second)))
+	} else if delay := startTime.Sub(requested).Round(time.Second); !requested.IsZero() {
+		r.logger.Warn("missed --start-time", "delay", delay)
+		server.Notes = append(server.Notes, fmt.Sprintf("A generator started %v after --start-time.", delay))
 	}
 	r.logger.Info("starting the load", "start_time", startTime.UTC(), "duration", r.workload.Duration)
 	server.Run.StartTime = startTime
@@ -111,13 +121,10 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 
 	var supervisors sync.WaitGroup
 	var usageErr error
-	isFirst := r.config.isFirst(r.workload)
-	if isFirst || r.cluster != nil {
-		supervisors.Go(func() { server.Server, usageErr = r.measureServers(ctx, clock) })
-	}
+	supervisors.Go(func() { server.Server, usageErr = r.measureServers(ctx, clock) })
 	if r.cluster != nil {
 		supervisors.Go(func() { server.Faults = r.injectFaults(ctx, clock) })
-	} else if isFirst {
+	} else {
 		server.Faults = r.listExternalFaults()
 	}
 	err := load.run(ctx, startTime)

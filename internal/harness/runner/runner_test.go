@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,23 +39,44 @@ func TestOverridesChangeWorkload(t *testing.T) {
 }
 
 func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
-	const generatorCount = 10
+	const generatorCount, descriptorLimit = 7, 20_000
 	w := loadWorkload(t, "fleet.json", Overrides{})
 	require.NoError(t, w.Scale(0.1))
-	generator, names := workload.NewGenerator(w), map[string]int{}
-	for index := range generatorCount {
-		deviceCount, depotCount := 0, 0
-		for _, store := range selectStores(generator, &report.Share{Groups: new(Share).listGroups(w), Index: index, Count: generatorCount}) {
-			names[store.Name()]++
-			require.Equal(t, 1, names[store.Name()])
-			if deviceCount += store.Group.DeviceCount; store.GroupIndex == 0 {
-				depotCount++
+	for _, scope := range []app.ConflictScope{app.StoreScope, app.KeyScope} {
+		isAssigned, loads := map[storeIndex]bool{}, make([]float64, generatorCount)
+		for index := range generatorCount {
+			config := Config{ConflictScope: scope, Share: Share{GeneratorCount: generatorCount, GeneratorIndex: &index}}
+			assignments, err := config.listAssignments(w, descriptorLimit)
+			require.NoError(t, err)
+			for _, work := range assignments {
+				loads[index] += work.Share.EstimatedCores
+				require.Less(t, work.Share.DeviceCount, 17_000)
+				for _, store := range work.Stores {
+					require.False(t, isAssigned[store])
+					isAssigned[store] = true
+					require.True(t, store.Group != 0 || len(work.Stores) == 1, "a depot shares its process")
+				}
 			}
 		}
-		require.LessOrEqual(t, depotCount, 1)
-		require.Less(t, deviceCount, 17_000)
+		require.Len(t, isAssigned, 5+20+107+19_868)
+		require.InEpsilon(t, slices.Min(loads), slices.Max(loads), 0.01)
 	}
-	require.Len(t, names, 5+20+107+19_868)
+	_, err := (&Config{Share: Share{GeneratorCount: 1}}).listAssignments(w, 600)
+	require.ErrorContains(t, err, `store "depot-0" needs 315 connections`)
+}
+
+func TestEachNodeIsMeasuredByOneGenerator(t *testing.T) {
+	w := loadWorkload(t, "fleet.json", Overrides{})
+	for nodeIndex := range 10 {
+		generatorCount := 0
+		for index := range 8 {
+			share := Share{GroupNames: [][]string{{"depot"}, {"crew"}}[index/4], GeneratorCount: 4, GeneratorIndex: new(index % 4)}
+			if share.measuresNode(w, nodeIndex) {
+				generatorCount++
+			}
+		}
+		require.Equal(t, 1, generatorCount)
+	}
 }
 
 func newTestRecord(seq uint64) client.Record {

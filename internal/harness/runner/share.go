@@ -1,27 +1,42 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
 
+	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
 
 const (
-	// The approximate CPU time, in microseconds, of a commit, of a frame and of each
-	// event in it, and of a second of an idle device.
-	commitCost, frameCost, deliveryCost, deviceCost = 100, 20, 0.25, 5
-	// maxFrameRate is the frames per second above which a node coalesces them.
-	maxFrameRate = 60
+	// The CPU time of a machine, in microseconds and with its network stack, for a commit, for
+	// a frame and each event in it, and for a second of an idle device. See journal/harness.md.
+	commitCost, frameCost, deliveryCost, deviceCost = 130, 45, 0.25, 5
+	// replayCost is added to each commit in store scope.
+	replayCost = 400
+	// maxFrameRate is the frames per second above which a loaded node coalesces them.
+	maxFrameRate = 40
 	// catchUpSeconds is the time over which the cost of a backlog is spread.
-	catchUpSeconds = 15
-	// deviceCountSlack is how far a process may exceed the mean number of devices.
-	deviceCountSlack = 1.1
-	// reservedDescriptorCount covers requests, files and connections that are closing.
-	reservedDescriptorCount = 6 * requestCount
+	catchUpSeconds = 60
+
+	// Stores above busyStoreLoad allocate so much that they get their own process, if the collector
+	// would otherwise scan more than maxIdleDeviceCount devices of other stores in each cycle.
+	busyStoreLoad, maxIdleDeviceCount = 700_000, 2000
+	// reservedDescriptorCount covers requests and files, and descriptorsPerDevice the second
+	// connections and those that are closing.
+	reservedDescriptorCount, descriptorsPerDevice = 8 * requestCount, 1.15
 )
+
+// assignment is the work of one process.
+type assignment struct {
+	Share  report.Share
+	Stores []storeIndex
+}
+
+type storeIndex struct{ Group, Store int }
 
 // listGroups returns the groups that s selects, in the workload's order.
 func (s *Share) listGroups(w *workload.Workload) (names []string) {
@@ -33,79 +48,129 @@ func (s *Share) listGroups(w *workload.Workload) (names []string) {
 	return names
 }
 
-// isFirst reports whether this process is the one that measures the servers.
-func (s *Share) isFirst(w *workload.Workload) bool {
-	return (s.GeneratorIndex == nil || *s.GeneratorIndex == 0) && s.listGroups(w)[0] == w.Groups[0].Name
+// measuresNode divides the nodes among the generators of the first group.
+func (s *Share) measuresNode(w *workload.Workload, nodeIndex int) bool {
+	return (s.GeneratorIndex == nil || *s.GeneratorIndex == nodeIndex%s.GeneratorCount) && s.listGroups(w)[0] == w.Groups[0].Name
 }
 
-// estimateLoad returns the generator's CPU time for store, in microseconds per second.
-func estimateLoad(store *workload.Store) float64 {
+// costedStore is a store with the generator's CPU time for it, in microseconds per second.
+type costedStore struct {
+	*workload.Store
+	load float64
+}
+
+func estimateLoad(store *workload.Store, scope app.ConflictScope) float64 {
+	eventCost := float64(commitCost)
+	if scope == app.StoreScope {
+		eventCost += replayCost
+	}
 	// The conversions prevent a fused multiply-add, which only some processors have.
-	deviceLoad := float64(min(store.EventRate, maxFrameRate)*frameCost) + float64(store.EventRate*deliveryCost) + deviceCost
-	load := float64(store.EventRate*commitCost) + float64(deviceLoad*float64(store.Group.DeviceCount))
+	frameRate := maxFrameRate * store.EventRate / (maxFrameRate + store.EventRate)
+	deviceLoad := float64(frameRate*frameCost) + float64(store.EventRate*deliveryCost) + deviceCost
+	load := float64(store.EventRate*eventCost) + float64(deviceLoad*float64(store.Group.DeviceCount))
 	if len(store.Group.OfflineRules) == 0 {
 		return load
 	}
 	for index := range store.Group.DeviceCount {
 		device := store.GetDevice(index)
 		backlogCost := float64(float64(store.PreloadCount-device.StartSeq) * deliveryCost)
-		load += (backlogCost + float64(device.PendingCount*commitCost)) / catchUpSeconds
+		load += (backlogCost + float64(float64(device.PendingCount)*eventCost)) / catchUpSeconds
 	}
 	return load
 }
 
-// selectStores returns the stores of one of the share.Count processes for share.Groups.
-// Every process computes the same assignment. A store is never split, so each latency
-// is the difference of two readings of one monotonic clock.
-func selectStores(generator *workload.Generator, share *report.Share) []*workload.Store {
-	groups, totalDeviceCount := generator.Workload.Groups, 0
-	for _, group := range groups {
-		if slices.Contains(share.Groups, group.Name) {
-			totalDeviceCount += group.StoreCount * group.DeviceCount
+func countConnections(store costedStore) float64 {
+	connectionCount := store.Group.DeviceCount
+	for _, rule := range store.Group.ReaderRules {
+		connectionCount += rule.ReaderCount
+	}
+	return float64(connectionCount)
+}
+
+func getLoad(store costedStore) float64 { return store.load }
+
+func sumWeights(stores []costedStore, getWeight func(costedStore) float64) (sum float64) {
+	for _, store := range stores {
+		sum += getWeight(store)
+	}
+	return sum
+}
+
+// divideStores gives each store in turn to the lightest of partCount parts.
+func divideStores(stores []costedStore, partCount int, getWeight func(costedStore) float64) [][]costedStore {
+	parts, weights := make([][]costedStore, partCount), make([]float64, partCount)
+	for _, store := range stores {
+		lightest := slices.Index(weights, slices.Min(weights))
+		parts[lightest], weights[lightest] = append(parts[lightest], store), weights[lightest]+getWeight(store)
+	}
+	return parts
+}
+
+// listStores returns the stores of the selected groups, by descending load.
+func (c *Config) listStores(w *workload.Workload) (stores []costedStore) {
+	generator, names := workload.NewGenerator(w), c.listGroups(w)
+	for groupIndex, group := range w.Groups {
+		for index := 0; index < group.StoreCount && slices.Contains(names, group.Name); index++ {
+			store := generator.NewStore(groupIndex, index)
+			stores = append(stores, costedStore{store, estimateLoad(store, c.ConflictScope)})
 		}
 	}
-	maxDeviceCount := int(deviceCountSlack * float64(totalDeviceCount) / float64(share.Count))
-	loads, deviceCounts := make([]float64, share.Count), make([]int, share.Count)
-	var stores []*workload.Store
-	for groupIndex, group := range groups {
-		if !slices.Contains(share.Groups, group.Name) {
-			continue
-		}
-		for storeIndex := range group.StoreCount {
-			// At least one process is not above the mean number of devices.
-			best := -1
-			for index, load := range loads {
-				if deviceCounts[index] <= maxDeviceCount && (best < 0 || load < loads[best]) {
-					best = index
-				}
-			}
-			store := generator.NewStore(groupIndex, storeIndex)
-			loads[best] += estimateLoad(store)
-			deviceCounts[best] += group.DeviceCount
-			if best == share.Index {
-				stores = append(stores, store)
-			}
-		}
-	}
+	slices.SortStableFunc(stores, func(a, b costedStore) int { return cmp.Compare(b.load, a.load) })
 	return stores
 }
 
-// checkDescriptorLimit refuses a share whose connections this process cannot open.
-func checkDescriptorLimit(stores []*workload.Store, generatorCount int) error {
-	connectionCount := 0
-	for _, store := range stores {
-		connectionCount += store.Group.DeviceCount
-		for _, rule := range store.Group.ReaderRules {
-			connectionCount += rule.ReaderCount
+// divideAmongProcesses takes one generator's stores, by descending load. It returns at least one part.
+func divideAmongProcesses(stores []costedStore, maxConnectionCount float64) (parts [][]costedStore) {
+	classes := [][]costedStore{stores}
+	busyCount := slices.IndexFunc(stores, func(store costedStore) bool { return store.load < busyStoreLoad })
+	if busyCount > 0 && sumWeights(stores[busyCount:], countConnections) > maxIdleDeviceCount {
+		classes = [][]costedStore{stores[:busyCount], stores[busyCount:]}
+	}
+	for _, class := range classes {
+		for count := 1; ; count++ {
+			candidates := divideStores(class, count, countConnections)
+			if count >= len(class) || !slices.ContainsFunc(candidates, func(part []costedStore) bool { return sumWeights(part, countConnections) > maxConnectionCount }) {
+				parts = append(parts, candidates...)
+				break
+			}
 		}
 	}
+	return parts
+}
+
+// listAssignments returns the work of each process on this machine. Every machine computes
+// the same division among the generators. A store is never split, so each latency is the
+// difference of two readings of one monotonic clock.
+func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (assignments []assignment, err error) {
+	stores, maxConnectionCount := c.listStores(w), float64(descriptorLimit-reservedDescriptorCount)/descriptorsPerDevice
+	for _, store := range stores {
+		if countConnections(store) > maxConnectionCount {
+			return nil, fmt.Errorf("store %q needs %.0f connections, but a process may open only %d descriptors: raise ulimit -n",
+				store.Name(), countConnections(store), descriptorLimit)
+		}
+	}
+	for index, share := range divideStores(stores, c.GeneratorCount, getLoad) {
+		if c.GeneratorIndex != nil && *c.GeneratorIndex != index {
+			continue
+		}
+		parts := divideAmongProcesses(share, maxConnectionCount)
+		for processIndex, part := range parts {
+			added := assignment{Share: report.Share{
+				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(part),
+				EstimatedCores: sumWeights(part, getLoad) / 1e6,
+			}}
+			for _, store := range part {
+				added.Stores = append(added.Stores, storeIndex{store.GroupIndex, store.Index})
+				added.Share.DeviceCount += store.Group.DeviceCount
+			}
+			assignments = append(assignments, added)
+		}
+	}
+	return assignments, nil
+}
+
+func readDescriptorLimit() int {
 	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return fmt.Errorf("read the descriptor limit: %w", err)
-	}
-	if available := max(1, int(min(limit.Cur, 1<<30))-reservedDescriptorCount); connectionCount > available {
-		return fmt.Errorf("this process needs %d connections, but its limit is %d descriptors: raise it, or use --generator-count %d",
-			connectionCount, limit.Cur, int(deviceCountSlack*float64(generatorCount*connectionCount))/available+1)
-	}
-	return nil
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(limit.Cur, 1<<30))
 }

@@ -127,6 +127,20 @@ func (g *groupStatistics) addCatchUp(start, end time.Duration) {
 	shard.CatchUpPeriod.Extend(report.Period{StartS: start.Seconds(), EndS: end.Seconds()})
 }
 
+// mergeWindows returns the sum of the windows that start from start and before end.
+func (g *groupStatistics) mergeWindows(start, end time.Duration) (total report.Window) {
+	for _, shard := range g.shards {
+		shard.Lock()
+		for _, window := range shard.Windows {
+			if start.Seconds() <= window.StartS && window.StartS < end.Seconds() {
+				total.Merge(window)
+			}
+		}
+		shard.Unlock()
+	}
+	return total
+}
+
 // addTo requires that all devices have stopped.
 func (g *groupStatistics) addTo(total *report.Group, networks []*workload.Network) {
 	for _, shard := range g.shards {

@@ -49,7 +49,10 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	if err != nil {
 		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
 	}
-	preload, err := store.Preload(ctx, importer.AddRecords)
+	preload, err := store.Preload(ctx, func(records []byte, eventCount int) error {
+		defer g.preloadedCount.Add(int64(eventCount))
+		return importer.AddRecords(records, eventCount)
+	})
 	if _, closeErr := importer.Close(); err == nil {
 		err = closeErr
 	}
@@ -145,6 +148,7 @@ func (s *storeRun) recordEnd() {
 	now, headSeq := s.clock.Now(), s.timeline.getHeadSeq()
 	for _, d := range s.devices {
 		d.actor.RecordEnd(now)
+		d.endCatchUps(now)
 		if deliveredSeq, unresolvedCount := d.getProgress(); deliveredSeq < headSeq || unresolvedCount > 0 {
 			s.addViolation(checker.Completeness, "device "+strconv.Itoa(d.Index), format, s.Workload.DrainTimeout, headSeq, d.describeStatus())
 		}

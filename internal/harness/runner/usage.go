@@ -26,20 +26,24 @@ type nodeUsage struct {
 	err                        error
 }
 
-// measureServers samples every node during the measured interval: from the OS if it
-// is local, and else from its metrics. An error names a node without samples.
+// measureServers samples this generator's nodes during the measured interval: from the OS if they
+// are local, and else from their metrics. An error names a node without samples.
 func (r *run) measureServers(ctx context.Context, clock *link.Clock) (server report.Server, err error) {
 	usages := make([]nodeUsage, len(r.config.URLs))
 	windows := make([][]report.NodeWindow, len(usages))
 	var group sync.WaitGroup
+	isMeasured := func(index int) bool { return r.cluster != nil || r.config.measuresNode(r.workload, index) }
 	for index := range usages {
+		if !isMeasured(index) {
+			continue
+		}
 		group.Go(func() { usages[index] = r.measureNode(ctx, clock, index) })
 		group.Go(func() { windows[index] = r.recordNodeWindows(ctx, clock, index) })
 	}
 	group.Wait()
 	server.Windows = slices.Concat(windows...)
 	for index, usage := range usages {
-		if usage.sampleCount < 2 {
+		if isMeasured(index) && usage.sampleCount < 2 {
 			err = fmt.Errorf("node %s gave %d samples: %w", r.config.URLs[index], usage.sampleCount, usage.err)
 		}
 		server.CPUSeconds += usage.cpuTime.Seconds()
