@@ -47,6 +47,19 @@ func (r *Reservation) GrowTo(size int) error {
 	return nil
 }
 
+// OverdrawTo is GrowTo for a reservation that must not lose to smaller ones. It succeeds for
+// any size unless the owner already exceeds its share by maxExcess bytes.
+func (r *Reservation) OverdrawTo(size, maxExcess int) error {
+	r.use.account.mutex.Lock()
+	defer r.use.account.unlock()
+	if r.use.stats.Size > 0 && r.use.shares[r.owner].getSize() >= r.use.getRoom()+maxExcess {
+		r.use.stats.RefusalCount++
+		return &ShortageError{r.use.stats.Name, size}
+	}
+	r.setSize(max(size, r.size))
+	return nil
+}
+
 // Resize sets the reservation to size bytes, even beyond the owner's share. It is for
 // memory that is already allocated.
 func (r *Reservation) Resize(size int) {

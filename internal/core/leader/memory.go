@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (
@@ -17,33 +19,48 @@ const (
 	// maxExemptTurnSize is the size up to which an append with a turn needs no free memory.
 	// The events that hold the memory may be waiting for that turn.
 	maxExemptTurnSize = 32 << 10
+	// minimalPushHeadroom is the memory beyond a store's share that only minimal pushes may use.
+	minimalPushHeadroom = 32 << 10
 )
 
-// admitPush reserves the memory for a push of size bytes to target, or counts a refusal.
-func (l *Leader) admitPush(target *store, size int) bool {
-	totalSize := target.reservation.Size() + eventCopyCount*size
-	isCongesting := totalSize > maxCongestedSize && l.config.Cluster.IsCongested(target.partition.id)
-	if isCongesting || target.reservation.GrowTo(totalSize) != nil {
-		l.config.Sequencer.Counters.RefusalCount++
-		return false
+// admitPush reserves the memory for push, or counts a refusal.
+func (l *Leader) admitPush(target *store, push *wire.Push) bool {
+	versions := push.GetVersions()
+	groupEnd := slices.IndexFunc(versions, func(version *wire.Version) bool { return !version.HasSuccessor() })
+	isMinimal := len(versions) > 0 && groupEnd == len(versions)-1 && versions[0].GetChainIndex() == 0
+	return l.reserveMemory(target, push.SizeVT(), isMinimal)
+}
+
+// reserveMemory admits size bytes to target. If isMinimal, their writer cannot send less, and has
+// nothing else in flight. It would starve if it had to wait until the others' backlogs left room.
+func (l *Leader) reserveMemory(target *store, size int, isMinimal bool) (isAdmitted bool) {
+	switch totalSize := target.reservation.Size() + eventCopyCount*size; {
+	case totalSize > maxCongestedSize && l.config.Cluster.IsCongested(target.partition.id):
+	case isMinimal:
+		isAdmitted = target.reservation.OverdrawTo(totalSize, minimalPushHeadroom) == nil
+	default:
+		isAdmitted = target.reservation.GrowTo(totalSize) == nil
 	}
-	return true
+	if !isAdmitted {
+		l.config.Sequencer.Counters.RefusalCount++
+	}
+	return isAdmitted
 }
 
 // admitAppend is admitPush for an append, which may hold a turn.
 func (l *Leader) admitAppend(now time.Time, target *store, message *peerwire.Append) bool {
-	size := max(message.SizeVT(), int(message.GetImport().GetPlainSize()))
+	size, isMinimal := max(message.SizeVT(), int(message.GetImport().GetPlainSize())), message.GetImport() == nil
 	if message.GetTurn() == "" || target.sequencer == nil {
-		return l.admitPush(target, size)
+		return l.reserveMemory(target, size, isMinimal)
 	}
-	if (size <= maxExemptTurnSize && target.sequencer.HasTurn(now, message.Decode())) || l.admitPush(target, size) {
+	if (size <= maxExemptTurnSize && target.sequencer.HasTurn(now, message.Decode())) || l.reserveMemory(target, size, isMinimal) {
 		return true
 	}
 	l.startSequencer(target).ReleaseTurn(now, message.Decode())
 	return false
 }
 
-// updateReservation replaces the estimates of admitPush by what the store still holds.
+// updateReservation replaces the estimates of reserveMemory by what the store still holds.
 func (s *store) updateReservation() {
 	size := 0
 	if s.sequencer != nil {

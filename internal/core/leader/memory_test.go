@@ -9,6 +9,7 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 type congestedCluster struct{ Cluster }
@@ -36,6 +37,31 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 		freeSize, _ := f.config.Memory.GetStats()
 		require.Equal(t, 10<<20, freeSize)
 	}
+}
+
+func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
+	f := newFixture(t, 1)
+	f.load = loadMeter{}
+	for f.config.Sequencer.Counters.RefusalCount == 0 {
+		f.pushEvent(0, 1000)
+	}
+	full := f.partitions[0].stores["store"]
+	shareSize := full.reservation.Size()
+	admitPush := func(recordSize int, indexes ...uint64) bool {
+		push := &wire.Push{}
+		for _, index := range indexes {
+			push.Versions = append(push.Versions, &wire.Version{Index: index, Record: make([]byte, recordSize)})
+		}
+		return f.admitPush(full, push)
+	}
+	require.False(t, admitPush(1200, 0, 1), "two events")
+	require.False(t, admitPush(1200, 1), "the continuation of a chain")
+	require.True(t, admitPush(1200, 0), "one event")
+	require.True(t, admitPush(1200, wire.SuccessorFlag, 1), "one atomic group")
+	require.True(t, f.admitAppend(f.now, full, peerwire.NewAppendRequest("store", sequencer.AppendRequest{Records: make([]byte, 1200)}).GetAppend()))
+	require.True(t, admitPush(100_000, 0), "an event that is larger than the headroom")
+	require.False(t, admitPush(1, 0), "the headroom is exhausted")
+	require.Less(t, full.reservation.Size(), shareSize+minimalPushHeadroom+eventCopyCount*100_000)
 }
 
 func TestOverloadDoesNotMakeAClientMissItsTurn(t *testing.T) {

@@ -122,7 +122,7 @@ func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *
 	if target.partition.isClosing() {
 		return
 	}
-	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push.SizeVT()) {
+	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push) {
 		l.disconnectOrigin(target, origin)
 		delay := overloadRetryDelay + time.Duration(l.config.Random.Int64N(int64(overloadRetryDelay)))
 		l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{

@@ -26,7 +26,8 @@ func TestFaultyNetworkCausesNoGapAndNoRepeatedAppend(t *testing.T) {
 		var appends, reads []*answer
 		var readFloors []uint64
 		for index := range 200 {
-			appends = append(appends, n.submitAppend(testStoreID, fmt.Sprint("event.", index)))
+			// An ID without a counter always needs a lookup, so the appends commit in the order of their arrival.
+			appends = append(appends, n.submitAppend(testStoreID, fmt.Sprint(index, "-event")))
 			reads, readFloors = append(reads, n.submit(peerwire.NewReadHeadRequest(testStoreID))), append(readFloors, n.readHead().Seq)
 			if n.random.IntN(40) == 0 {
 				n.elect(1 + n.random.Uint64N(2))

@@ -23,6 +23,8 @@ const (
 	// The delays between consecutive failed chains double between these bounds.
 	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// From this many consecutive failures, a chain has one atomic group, which a full store still admits.
+	minimalChainFailureCount = 3
 	// A push applies the chain and the queue again after any other author's event. So the
 	// next waits 1 ms for each stepsPerMillisecond of them, and carries more events.
 	stepsPerMillisecond = 64
@@ -250,7 +252,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		members, eventCount := readGroup(unsent), c.inFlightCount+len(selected)
 		isFull := size >= c.getInFlightLimit() || eventCount+len(members) > wire.MaxChainEventCount
 		// A leader without atomic groups refuses the whole chain, so the earlier events go first.
-		mustStartChain := len(members) > 1 && c.failureCount > 0
+		mustStartChain := (len(members) > 1 && c.failureCount > 0) || c.failureCount >= minimalChainFailureCount
 		if isFull || (mustStartChain && eventCount > 0) || slices.ContainsFunc(members, mustWait) {
 			break
 		}

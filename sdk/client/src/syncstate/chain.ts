@@ -27,6 +27,8 @@ const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
 // The delays between consecutive failed chains double between these bounds.
 const MIN_RETRY_DELAY_MS = 25;
 const MAX_RETRY_DELAY_MS = 5000;
+/** From this many consecutive failures, a chain has one atomic group, which a full store still admits. */
+const MINIMAL_CHAIN_FAILURE_COUNT = 3;
 // A push applies the chain and the queue again after any other author's event. So the
 // next waits 1 ms for each STEPS_PER_MS of them, and carries more events.
 const STEPS_PER_MS = 64;
@@ -243,7 +245,8 @@ export class Chain {
       const group = readGroup(list.events, index);
       const isFull = size >= this.#inFlightLimit || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
       // A leader without atomic groups refuses the whole chain, so the earlier events go first.
-      const mustStartChain = group.length > 1 && this.#failureCount > 0;
+      const mustStartChain =
+        (group.length > 1 && this.#failureCount > 0) || this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
       if (isFull || (mustStartChain && eventCount > 0) || !group.every(canPush)) break;
       selected.push(group);
       for (const { original } of group) size += original.bytes.length;
