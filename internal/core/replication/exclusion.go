@@ -83,10 +83,21 @@ func (c *reconfiguration) readmitLearner() bool {
 		return false
 	}
 	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) })
-	if index >= 0 {
+	if index < 0 {
+		return false
+	}
+	// With an odd number of voters, a restarted replica would wait for an abandoned learner again.
+	if abandonedIndex := slices.IndexFunc(r.leader.followers, c.isAbandonedLearner); abandonedIndex >= 0 && len(r.members.voters)%2 == 0 {
+		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, r.leader.followers[abandonedIndex].id)
+	} else {
 		c.proposeVoterChange(r.leader.followers[index], nil)
 	}
-	return index >= 0
+	return true
+}
+
+// isAbandonedLearner reports whether f is a learner without contact that the group is going to remove.
+func (c *reconfiguration) isAbandonedLearner(f *follower) bool {
+	return !f.isVoter && !f.peer.isLive && (!slices.Contains(c.target, f.peer.nodeID) || slices.Contains(c.replica.host.peers.silentNodes, f.peer.nodeID))
 }
 
 func (c *reconfiguration) canPromote(f *follower) bool {

@@ -171,3 +171,23 @@ func TestDelayedEnvelopeOfAnEarlierProcessDoesNotReviveAStoppedNode(t *testing.T
 	require.NoError(t, leader.Host.Receive(leader.Now(), stopped.ID, delayed.Data))
 	require.Equal(t, []uint64{stopped.ID}, getGroupStatus(leader, 0).BlockingNodes)
 }
+
+func TestPromotionOfASuccessorDoesNotMakeAnExcludedNodeBlockRestarts(t *testing.T) {
+	c := startCluster(t, 4, 3, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	c.GetNode(1).Crash(true)
+	c.Run(2 * time.Second)
+	// The successor becomes a learner before the exclusion, and catches up after it.
+	leader, target := c.FindLeader(0), []uint64{2, 3, 4}
+	leader.Host.SetTarget(0, target, true)
+	leader.Wake()
+	stepUntil(t, c, func() bool { return len(getGroupStatus(leader, 0).Learners) > 0 })
+	leader.Host.SetTarget(0, target, false)
+	c.GetNode(4).Pause(2 * time.Second)
+	stepUntil(t, c, func() bool { return len(getGroupStatus(leader, 0).Voters) == 2 })
+	stepUntil(t, c, func() bool {
+		status := getGroupStatus(leader, 0)
+		require.Empty(t, status.BlockingNodes)
+		return slices.Equal(status.Voters, target)
+	})
+}
