@@ -17,6 +17,8 @@ import (
 type sharedState struct {
 	// headSeq is the last event that has been reduced, or 0.
 	headSeq atomic.Uint64
+	// minSeq is at most the position of every device.
+	minSeq atomic.Uint64
 	// mutex serializes writers. Readers take no lock: in a burst, each write would wait for them.
 	mutex sync.Mutex
 	// versions maps a key to a *versionList.
@@ -52,13 +54,20 @@ func (t sharedTransaction) Get(key string) ([]byte, bool) {
 func (t sharedTransaction) Set(key string, value []byte) {
 	if found, isFound := t.state.versions.Load(key); isFound {
 		list := found.(*versionList)
-		list.Store(new(append(*list.Load(), sharedVersion{t.seq, value})))
+		versions := append(*list.Load(), sharedVersion{t.seq, value})
+		for minSeq := t.state.minSeq.Load(); len(versions) > 1 && versions[1].seq <= minSeq; {
+			versions = versions[1:]
+		}
+		list.Store(&versions)
 		return
 	}
 	list := new(versionList)
 	list.Store(&[]sharedVersion{{t.seq, value}})
 	t.state.versions.Store(strings.Clone(key), list)
 }
+
+// ReleaseVersions requires that every SharedDevice of s has reduced event seq.
+func (s *Store) ReleaseVersions(seq uint64) { s.shared.minSeq.Store(seq) }
 
 // SharedDevice is a Device that shares its confirmed view with the other devices of
 // its store. The first that receives an event reduces it, and the others only advance

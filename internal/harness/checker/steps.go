@@ -24,7 +24,7 @@ func (c *storeCheck) checkSteps(actor *history.Actor) {
 	if actor.IsReader {
 		state.rule, state.isShown = P4, map[string]bool{}
 	}
-	for _, step := range actor.Steps {
+	for step := range actor.ListSteps {
 		at := observation{actor: actor.Name, time: step.Time, seq: state.seq + 1}
 		switch {
 		case step.Kind == history.StepConfirmed && step.FirstSeq != 0 && step.FirstSeq <= step.LastSeq:

@@ -17,8 +17,19 @@ const maxRunLength = 4096
 // ActorRecorder records one device or reader.
 type ActorRecorder struct {
 	witness Witness
-	mutex   sync.Mutex
-	actor   Actor
+	// spool may be nil.
+	spool *Spool
+	mutex sync.Mutex
+	// actor lacks the records that the series hold.
+	actor    Actor
+	commits  series[Commit, *Commit]
+	replays  series[Replay, *Replay]
+	outcomes series[Outcome, *Outcome]
+	steps    series[Step, *Step]
+	// lastStep follows steps, unless it has no Kind. A run of events grows in place.
+	lastStep Step
+	// markedSteps repeats those of steps for which needsLogDigest is true.
+	markedSteps []Step
 	// openReplays holds the replays of the events that have no outcome yet.
 	openReplays map[string][]Replay
 	// groupIDs holds Commit.GroupID of the events of atomic commits.
@@ -38,7 +49,7 @@ func (a *ActorRecorder) RecordGroupCommit(now time.Duration, event *eventlog.Eve
 	commit := Commit{Time: now, Version: describeVersion(event), OnConflict: onConflict, GroupID: strings.Clone(groupID)}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.actor.Commits = append(a.actor.Commits, commit)
+	a.commits.add(a.spool, &commit)
 	if groupID == "" {
 		return
 	}
@@ -90,20 +101,19 @@ func (a *ActorRecorder) RecordForbidden(eventID string) {
 // RecordOutcome records the final outcome of a commit, in the order in which the
 // client reports them. If kind is Confirmed, event is the log's version, with its Seq.
 func (a *ActorRecorder) RecordOutcome(now time.Duration, kind string, event *eventlog.Event) {
-	outcome := Outcome{Time: now, ID: strings.Clone(event.ID), Kind: kind}
+	outcome := Outcome{Time: now, ID: event.ID, Kind: kind}
 	if kind == Confirmed {
 		outcome.Seq, outcome.Hash = event.Seq, HashEvent(event)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.actor.Outcomes = append(a.actor.Outcomes, outcome)
+	a.outcomes.add(a.spool, &outcome)
 	// Replays that cannot justify the outcome are discarded to bound the history.
 	// Less evidence can only make the checker stricter.
 	for _, replay := range a.openReplays[event.ID] {
 		isAtOtherPosition := kind == Confirmed && event.ConflictKeys == nil && replay.Position+1 != event.Seq
 		if replay.Hash == outcome.Hash && !isAtOtherPosition {
-			replay.ID = outcome.ID // Its own is part of the event, and would keep that in memory.
-			a.actor.Replays = append(a.actor.Replays, replay)
+			a.replays.add(a.spool, &replay)
 		}
 	}
 	delete(a.openReplays, event.ID)
@@ -127,16 +137,39 @@ func (a *ActorRecorder) RecordDeliveries(now time.Duration, records []eventlog.R
 func (a *ActorRecorder) addDeliveries(now time.Duration, firstSeq, lastSeq uint64, digest Digest) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if count := len(a.actor.Steps); count > 0 {
-		run := &a.actor.Steps[count-1]
-		isFull := lastSeq > a.witness.PreloadCount && lastSeq-run.FirstSeq >= maxRunLength
-		if run.Kind == StepConfirmed && run.LastSeq+1 == firstSeq && !isFull {
-			run.LastSeq = lastSeq
-			run.Digest += digest
-			return
-		}
+	run := &a.lastStep
+	isFull := lastSeq > a.witness.PreloadCount && lastSeq-run.FirstSeq >= maxRunLength
+	if run.Kind == StepConfirmed && run.LastSeq+1 == firstSeq && !isFull {
+		run.LastSeq = lastSeq
+		run.Digest += digest
+		return
 	}
-	a.actor.Steps = append(a.actor.Steps, Step{Time: now, Kind: StepConfirmed, FirstSeq: firstSeq, LastSeq: lastSeq, Digest: digest})
+	a.beginStep(Step{Time: now, Kind: StepConfirmed, FirstSeq: firstSeq, LastSeq: lastSeq, Digest: digest})
+}
+
+// beginStep requires the mutex.
+func (a *ActorRecorder) beginStep(step Step) {
+	if a.lastStep.Kind != "" {
+		a.steps.add(a.spool, &a.lastStep)
+	}
+	if a.needsLogDigest(&a.lastStep) {
+		a.markedSteps = append(a.markedSteps, a.lastStep)
+	}
+	a.lastStep = step
+}
+
+// needsLogDigest reports whether the check of step needs more of the log than its entries.
+func (a *ActorRecorder) needsLogDigest(step *Step) bool {
+	return step.Kind == StepSnapshot || (step.Kind == StepConfirmed && step.FirstSeq <= a.witness.PreloadCount)
+}
+
+func (a *ActorRecorder) appendMarkedSteps(steps []Step) []Step {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.needsLogDigest(&a.lastStep) {
+		steps = append(steps, a.lastStep)
+	}
+	return append(steps, a.markedSteps...)
 }
 
 // RecordPending records a stream's pending message.
@@ -157,7 +190,7 @@ func (a *ActorRecorder) RecordRestart(now time.Duration, seq uint64) {
 func (a *ActorRecorder) addStep(step Step) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.actor.Steps = append(a.actor.Steps, step)
+	a.beginStep(step)
 }
 
 // RecordEnd records that the actor ran until the end of the drain, so that it
@@ -172,7 +205,15 @@ func (a *ActorRecorder) snapshot() Actor {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	actor := a.actor
-	actor.Steps, actor.Replays = slices.Clone(actor.Steps), slices.Clip(actor.Replays)
+	actor.Commits, actor.Replays, actor.Outcomes = a.commits.collect(a.spool), a.replays.collect(a.spool), a.outcomes.collect(a.spool)
+	if len(a.steps.spooled) > 0 {
+		actor.spooledSteps = a.steps.list(a.spool)
+	} else {
+		actor.Steps = a.steps.collect(a.spool)
+	}
+	if a.lastStep.Kind != "" {
+		actor.Steps = append(actor.Steps, a.lastStep)
+	}
 	for _, id := range slices.Sorted(maps.Keys(a.openReplays)) {
 		actor.Replays = append(actor.Replays, a.openReplays[id]...)
 	}

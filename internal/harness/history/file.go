@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -45,6 +46,9 @@ func (r *Recorder) WriteFile(path string) (err error) {
 	err = encoder.Encode(header{formatName, formatVersion, r.Attachment})
 	for store, snapshotErr := range r.Stores() {
 		if err = errors.Join(err, snapshotErr); err == nil {
+			for index := range store.Actors {
+				store.Actors[index].Steps = slices.Collect(store.Actors[index].ListSteps)
+			}
 			err = encoder.Encode(store)
 		}
 	}

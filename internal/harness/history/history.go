@@ -6,7 +6,11 @@
 // Times are relative to time 0 of the run. The recorders are safe for concurrent use.
 package history
 
-import "time"
+import (
+	"iter"
+	"slices"
+	"time"
+)
 
 // Store is the history of one store. It is one line of a history file.
 type Store struct {
@@ -37,12 +41,29 @@ type Actor struct {
 	Commits  []Commit  `json:"commits,omitempty"`
 	Replays  []Replay  `json:"replays,omitempty"`
 	Outcomes []Outcome `json:"outcomes,omitempty"`
-	Steps    []Step    `json:"steps,omitempty"`
+	// Steps may lack those that a Spool holds; see ListSteps.
+	Steps []Step `json:"steps,omitempty"`
 	// ForbiddenIDs lists the events of which it sent a version that its token did not permit.
 	ForbiddenIDs []string `json:"forbidden_ids,omitempty"`
 	// MustReachHead is set if the actor ran until the end of the drain.
 	MustReachHead bool          `json:"must_reach_head,omitempty"`
 	EndTime       time.Duration `json:"end_ns,omitempty"`
+
+	// spooledSteps, if set, precedes Steps. They stay on disk, because a stream shows all its
+	// pending events again after each rollback, which makes their number quadratic in a delay.
+	spooledSteps iter.Seq[Step]
+}
+
+// ListSteps yields all steps of a, in order.
+func (a *Actor) ListSteps(yield func(Step) bool) {
+	if a.spooledSteps != nil {
+		for step := range a.spooledSteps {
+			if !yield(step) {
+				return
+			}
+		}
+	}
+	slices.Values(a.Steps)(yield)
 }
 
 // Version describes one version of an event.

@@ -16,6 +16,8 @@ import (
 type Recorder struct {
 	// Attachment, if set, is stored in the file's header. A run keeps its measurements there.
 	Attachment json.RawMessage
+	// Spool, if set before the first OpenStore, keeps the actors' records out of memory.
+	Spool *Spool
 
 	mutex  sync.Mutex
 	stores map[string]*StoreRecorder
@@ -29,7 +31,7 @@ func (r *Recorder) OpenStore(storeID string, preload Preload) *StoreRecorder {
 		r.stores = map[string]*StoreRecorder{}
 	}
 	if r.stores[storeID] == nil {
-		r.stores[storeID] = &StoreRecorder{id: storeID, preload: preload}
+		r.stores[storeID] = &StoreRecorder{id: storeID, preload: preload, spool: r.Spool}
 	}
 	return r.stores[storeID]
 }
@@ -56,6 +58,7 @@ type StoreRecorder struct {
 
 	id      string
 	preload Preload
+	spool   *Spool
 	mutex   sync.Mutex
 	actors  []*ActorRecorder
 	logs    []Log
@@ -80,7 +83,7 @@ func (s *StoreRecorder) AddReader(name, clientID string, startSeq uint64) *Actor
 func (s *StoreRecorder) addActor(actor Actor) *ActorRecorder {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	recorder := &ActorRecorder{witness: s.Witness(), actor: actor}
+	recorder := &ActorRecorder{witness: s.Witness(), spool: s.spool, actor: actor}
 	s.actors = append(s.actors, recorder)
 	return recorder
 }
@@ -94,6 +97,15 @@ func (s *StoreRecorder) Snapshot() *Store {
 		store.Actors = append(store.Actors, actor.snapshot())
 	}
 	return store
+}
+
+func (s *StoreRecorder) listMarkedSteps() (steps []Step) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, actor := range s.actors {
+		steps = actor.appendMarkedSteps(steps)
+	}
+	return steps
 }
 
 // LogRecorder records one replica's final log. It is not safe for concurrent use.
@@ -114,14 +126,11 @@ func (s *StoreRecorder) BeginLog(replica string, skipsPreload bool) *LogRecorder
 	preloadCount := s.preload.EventCount
 	marks := []uint64{preloadCount}
 	var snapshotSeqs []uint64
-	for _, actor := range s.Snapshot().Actors {
-		for _, step := range actor.Steps {
-			if step.Kind == StepSnapshot {
-				snapshotSeqs = append(snapshotSeqs, step.LastSeq)
-			}
-			if step.Kind == StepConfirmed && step.FirstSeq <= preloadCount {
-				marks = append(marks, step.FirstSeq-1, min(step.LastSeq, preloadCount))
-			}
+	for _, step := range s.listMarkedSteps() {
+		if step.Kind == StepSnapshot {
+			snapshotSeqs = append(snapshotSeqs, step.LastSeq)
+		} else {
+			marks = append(marks, step.FirstSeq-1, min(step.LastSeq, preloadCount))
 		}
 	}
 	slices.Sort(marks)

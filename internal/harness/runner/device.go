@@ -265,10 +265,10 @@ func (d *device) recordDeliveries(records []client.Record) {
 }
 
 // addLatencies requires the mutex.
-func (d *device) addLatencies(now time.Duration, records []client.Record, events []timedEvent) {
+func (d *device) addLatencies(now time.Duration, records []client.Record, timed timedEvents) {
 	shard := d.store.statistics.lockShard()
 	defer d.store.statistics.unlockShard(shard)
-	pairs, firstSeq := shard.pairs[d.Network.Index], d.store.timeline.preloadCount+1
+	pairs, firstSeq, events := shard.pairs[d.Network.Index], timed.firstSeq, timed.events
 	entryTime := d.link.GetEntryTime()
 	if offset := max(records[0].Seq, firstSeq) - firstSeq; offset < uint64(len(events)) {
 		d.updateLag(events[offset].confirmedTime, entryTime, now)

@@ -77,7 +77,10 @@ func newGenerator(r *run, work assignment) *generator {
 }
 
 // prepare preloads the stores and connects their devices.
-func (g *generator) prepare(ctx context.Context) error {
+func (g *generator) prepare(ctx context.Context) (err error) {
+	if g.recorder.Spool, err = history.NewSpool(g.config.Directory, g.abort); err != nil {
+		return err
+	}
 	if err := g.preloadStores(ctx); err != nil || g.config.IsPreloadOnly {
 		return err
 	}
@@ -187,7 +190,7 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	if err := writeHeapProfile(g.config.HeapProfilePath); err != nil {
 		g.logger.Warn("cannot write --heap-profile", "error", err)
 	}
-	g.close()
+	g.stopDevices()
 	g.addResults()
 	g.releaseDevices()
 
@@ -301,8 +304,14 @@ func (g *generator) writeHistory() (err error) {
 	return g.recorder.WriteFile(g.config.HistoryPath)
 }
 
-// close stops the devices and readers. It may be called repeatedly.
 func (g *generator) close() {
+	if g.stopDevices(); g.recorder.Spool != nil {
+		_ = g.recorder.Spool.Close() // Its content is no longer needed.
+	}
+}
+
+// stopDevices also stops the readers. It may be called repeatedly.
+func (g *generator) stopDevices() {
 	if g.stopWorker != nil {
 		g.stopWorker()
 	}

@@ -73,7 +73,10 @@ func (r *run) runWithinMemory(ctx context.Context, work func() (*report.Report, 
 	guardCtx, stopGuard := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer stopGuard()
-		result, workErr = work()
+		// A failure to read the history aborts the run during the check.
+		if result, workErr = work(); workErr == nil && ctx.Err() != nil {
+			result, workErr = nil, context.Cause(ctx)
+		}
 	}()
 	if err := memorylimit.Guard(guardCtx, r.config.MaxMemoryMiB<<20); err != nil {
 		err = fmt.Errorf("%w; %s: lower --rate (which is for each store), --scale or --duration, or use more machines", err, describeLoad(r.workload))

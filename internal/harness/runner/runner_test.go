@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -93,6 +94,28 @@ func TestAckGapsCountOnlyTimeWithWaitingEvents(t *testing.T) {
 		line.addDelivery(time.Hour, []client.Record{record})
 	}
 	require.Equal(t, []report.AckGap{{StartS: 0.9, DurationMs: 500}, {StartS: 1.4, DurationMs: 1}}, line.listAckGaps(100*millisecond, time.Minute))
+}
+
+func TestReleasingEventsKeepsAckGaps(t *testing.T) {
+	var kept, released timeline
+	random := rand.New(rand.NewPCG(1, 2))
+	const eventCount, pendingCount = 2000, 5
+	now := time.Duration(0)
+	for seq := uint64(1); seq <= eventCount+pendingCount; seq++ {
+		event := timedEvent{serverTime: now + time.Duration(random.IntN(600))*millisecond}
+		now += time.Duration(random.Int64N(int64(100 * millisecond)))
+		for _, line := range []*timeline{&kept, &released} {
+			if line.addCommit(newTestRecord(seq).Data, event); seq > pendingCount {
+				timed := line.addDelivery(now, []client.Record{newTestRecord(seq - pendingCount)})
+				require.Equal(t, now, timed.events[seq-pendingCount-timed.firstSeq].confirmedTime)
+			}
+		}
+		released.releaseEvents(seq-min(seq, random.Uint64N(20)), time.Second, time.Hour)
+	}
+	require.Less(t, len(released.confirmed), 30)
+	require.EqualValues(t, eventCount, released.getHeadSeq())
+	require.Len(t, kept.listAckGaps(time.Second, time.Hour), maxAckGapCount)
+	require.Equal(t, kept.listAckGaps(time.Second, time.Hour), released.listAckGaps(time.Second, time.Hour))
 }
 
 // newTestStore returns a store without SDKs, whose links have a round trip of 20 ms.

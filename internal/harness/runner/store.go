@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strconv"
 
@@ -19,6 +20,8 @@ import (
 )
 
 const (
+	// releaseIntervalPerDevice gives the number of events between two calls of releaseEvents.
+	releaseIntervalPerDevice = 8
 	// minSharingDeviceCount is the size from which a store's devices share decoded messages.
 	minSharingDeviceCount = 8
 	// maxCachedBlocksSize covers a backlog of about 200,000 events.
@@ -116,12 +119,26 @@ func (s *storeRun) start(ctx context.Context) {
 }
 
 func (s *storeRun) scheduleEvents(ctx context.Context) {
-	for _, event := range s.LiveEvents() {
+	for index, event := range s.LiveEvents() {
 		if !s.clock.SleepUntil(ctx, event.Time) {
 			return
 		}
 		s.devices[event.Writer].schedule(ctx, event)
+		if (index+1)%(releaseIntervalPerDevice*len(s.devices)) == 0 {
+			s.releaseEvents()
+		}
 	}
+}
+
+// releaseEvents frees what the store keeps for the events that all its devices have.
+func (s *storeRun) releaseEvents() {
+	minSeq := uint64(math.MaxUint64)
+	for _, d := range s.devices {
+		deliveredSeq, _ := d.getProgress()
+		minSeq = min(minSeq, deliveredSeq)
+	}
+	s.ReleaseVersions(minSeq)
+	s.timeline.releaseEvents(minSeq, s.Workload.Warmup, s.Workload.Duration)
 }
 
 // isDrained reports whether nothing is pending and all devices and live readers have

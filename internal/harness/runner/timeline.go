@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -42,8 +43,13 @@ type timeline struct {
 	mutex sync.Mutex
 	// unconfirmed is keyed by the id in the payload.
 	unconfirmed map[[workload.UUIDSize]byte]timedEvent
-	// confirmed only grows, so a reader may keep a slice of it without the mutex.
-	confirmed []timedEvent
+	// confirmed follows releasedCount other events. Its elements never change, so a reader
+	// may keep a slice of it without the mutex.
+	confirmed     []timedEvent
+	releasedCount uint64
+	// releasedTime is the confirmedTime of the last released event, and releasedGaps the longest gaps until then.
+	releasedTime time.Duration
+	releasedGaps []report.AckGap
 	// usualServerTime follows the quickest events of recent deliveries, and ignores single slow ones.
 	usualServerTime time.Duration
 }
@@ -68,12 +74,19 @@ func (t *timeline) removeCommit(payload []byte) {
 	delete(t.unconfirmed, getPayloadKey(payload))
 }
 
-// addDelivery returns the events after the preload, by sequence number. The result
-// covers records unless they skip an event, which the checker reports.
-func (t *timeline) addDelivery(now time.Duration, records []client.Record) []timedEvent {
+// timedEvents holds consecutive events after the preload.
+type timedEvents struct {
+	firstSeq uint64
+	events   []timedEvent
+}
+
+// addDelivery returns events that cover those of records after the preload, unless
+// records skip or repeat an event, which the checker reports.
+func (t *timeline) addDelivery(now time.Duration, records []client.Record) timedEvents {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	nextSeq := t.preloadCount + uint64(len(t.confirmed)) + 1
+	startSeq := t.preloadCount + t.releasedCount + 1
+	nextSeq := startSeq + uint64(len(t.confirmed))
 	if firstSeq := records[0].Seq; firstSeq <= nextSeq {
 		for index := nextSeq - firstSeq; index < uint64(len(records)); index++ {
 			key := getPayloadKey(records[index].Data)
@@ -82,9 +95,9 @@ func (t *timeline) addDelivery(now time.Duration, records []client.Record) []tim
 			event.confirmedTime = now
 			t.confirmed = append(t.confirmed, event)
 		}
-		t.attributeEvents(now, int(nextSeq-t.preloadCount-1))
+		t.attributeEvents(now, int(nextSeq-startSeq))
 	}
-	return t.confirmed
+	return timedEvents{startSeq, t.confirmed}
 }
 
 // attributeEvents sets the stages of the events from firstIndex on, which were just confirmed.
@@ -92,16 +105,13 @@ func (t *timeline) attributeEvents(now time.Duration, firstIndex int) {
 	if t.splitWriterTime == nil || firstIndex == len(t.confirmed) {
 		return
 	}
-	minServerTime, gap := link.Forever, now
-	if firstIndex > 0 {
-		gap -= t.confirmed[firstIndex-1].confirmedTime
-	}
+	minServerTime, gap := link.Forever, now-t.getPreviousTime(firstIndex)
 	for _, event := range t.confirmed[firstIndex:] {
 		minServerTime = min(minServerTime, now-event.serverTime)
 	}
 	t.usualServerTime = max(0, min(minServerTime, t.usualServerTime+time.Millisecond))
 	for index := firstIndex; index < len(t.confirmed); index++ {
-		if event := &t.confirmed[index]; event.isSampled && index%attributionInterval == 0 {
+		if event := &t.confirmed[index]; event.isSampled && (t.releasedCount+uint64(index))%attributionInterval == 0 {
 			event.stages = new(t.splitWriterTime(event, minServerTime, gap))
 		}
 	}
@@ -111,7 +121,32 @@ func (t *timeline) attributeEvents(now time.Duration, firstIndex int) {
 func (t *timeline) getHeadSeq() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.preloadCount + uint64(len(t.confirmed))
+	return t.preloadCount + t.releasedCount + uint64(len(t.confirmed))
+}
+
+// getPreviousTime returns the confirmedTime of the event before index, or 0.
+func (t *timeline) getPreviousTime(index int) time.Duration {
+	if index == 0 {
+		return t.releasedTime
+	}
+	return t.confirmed[index-1].confirmedTime
+}
+
+// releaseEvents forgets those up to seq, as far as no unconfirmed event can lengthen their gaps.
+func (t *timeline) releaseEvents(seq uint64, warmup, duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	waitingSince := link.Forever
+	for _, event := range t.unconfirmed {
+		waitingSince = min(waitingSince, event.serverTime)
+	}
+	eventCount := sort.Search(len(t.confirmed), func(index int) bool {
+		return t.preloadCount+t.releasedCount+uint64(index) >= seq || t.confirmed[index].confirmedTime > waitingSince
+	})
+	if eventCount > 0 {
+		t.releasedGaps, t.releasedTime = t.findLongestGaps(eventCount, warmup, duration), t.getPreviousTime(eventCount)
+		t.confirmed, t.releasedCount = t.confirmed[eventCount:], t.releasedCount+uint64(eventCount)
+	}
 }
 
 // listAckGaps returns the longest intervals, of those that start during the load and
@@ -121,15 +156,15 @@ func (t *timeline) getHeadSeq() uint64 {
 func (t *timeline) listAckGaps(warmup, duration time.Duration) []report.AckGap {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var gaps []report.AckGap
-	waitingSince := link.Forever
+	return t.findLongestGaps(len(t.confirmed), warmup, duration)
+}
+
+// findLongestGaps covers the released events and the next eventCount.
+func (t *timeline) findLongestGaps(eventCount int, warmup, duration time.Duration) []report.AckGap {
+	gaps, waitingSince := slices.Clone(t.releasedGaps), link.Forever
 	for index, event := range slices.Backward(t.confirmed) {
 		waitingSince = min(waitingSince, event.serverTime)
-		start := max(warmup, waitingSince)
-		if index > 0 {
-			start = max(start, t.confirmed[index-1].confirmedTime)
-		}
-		if start < min(event.confirmedTime, duration) {
+		if start := max(warmup, waitingSince, t.getPreviousTime(index)); index < eventCount && start < min(event.confirmedTime, duration) {
 			gaps = append(gaps, report.AckGap{StartS: start.Seconds(), DurationMs: toMilliseconds(event.confirmedTime - start)})
 		}
 	}
