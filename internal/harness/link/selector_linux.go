@@ -25,6 +25,8 @@ func (s *selector) add(socket int) error {
 		s.descriptor.Store(int64(descriptor))
 	}
 	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, bytes arrive up to a tick later.
+	// Sockets in TIME_WAIT after redirects would exhaust the source ports that thousands of devices share.
+	_ = unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_LINGER2, -1)
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(socket)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(int(s.descriptor.Load()), unix.EPOLL_CTL_ADD, socket, &event))
 }

@@ -27,7 +27,7 @@ const (
 	// time, and so the memory. One large store uses all cores by itself.
 	maxPreloadEventCount = 1_000_000
 	// maxConnectingCount bounds the devices that connect at one time before time 0.
-	maxConnectingCount = 2048
+	maxConnectingCount = 1024
 	// A generator is the bottleneck above maxCoreShare of its cores, or if its p99 lag
 	// exceeds maxLagShare of a group's p99 excess latency. That limit is clamped,
 	// because timers are never exact and because a stalled generator inflates the excess.
