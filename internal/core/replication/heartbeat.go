@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -9,6 +12,50 @@ import (
 // commitDelayFactor times Tuning.HeartbeatInterval is how long a leader waits for
 // another append to carry its commit index, before it sends a heartbeat for it.
 const commitDelayFactor = 3
+
+// heartbeatTimers holds the leaders with unacknowledged work, by ascending deadline.
+// A leader stays in a slot when its timer moves or its term ends.
+type heartbeatTimers struct{ slots []heartbeatSlot }
+
+type heartbeatSlot struct {
+	deadline time.Duration
+	leaders  []*leaderState
+}
+
+func (t *heartbeatTimers) addLeader(l *leaderState, deadline time.Duration) {
+	index, isFound := slices.BinarySearchFunc(t.slots, deadline, func(slot heartbeatSlot, deadline time.Duration) int {
+		return cmp.Compare(slot.deadline, deadline)
+	})
+	if !isFound {
+		t.slots = slices.Insert(t.slots, index, heartbeatSlot{deadline: deadline})
+	}
+	t.slots[index].leaders = append(t.slots[index].leaders, l)
+}
+
+func (t *heartbeatTimers) getDeadline() time.Duration {
+	if len(t.slots) == 0 {
+		return math.MaxInt64
+	}
+	return t.slots[0].deadline
+}
+
+func (t *heartbeatTimers) runDueTimers(now time.Duration) {
+	for t.getDeadline() <= now {
+		leaders := t.slots[0].leaders
+		t.slots = slices.Delete(t.slots, 0, 1)
+		for _, l := range leaders {
+			if l.heartbeatTime <= now && l.replica.leader == l && !l.replica.isClosed {
+				l.runHeartbeatTimer()
+			}
+		}
+	}
+}
+
+func (l *leaderState) startHeartbeatTimer(delay time.Duration) {
+	h := l.replica.host
+	l.heartbeatTime = h.now + delay
+	h.heartbeats.addLeader(l, roundUpDeadline(l.heartbeatTime))
+}
 
 // wakeGroup sends heartbeats now and until every live follower is up to date.
 func (l *leaderState) wakeGroup() {
@@ -18,8 +65,9 @@ func (l *leaderState) wakeGroup() {
 
 // expectResponses starts the retransmission timer.
 func (l *leaderState) expectResponses() {
-	r := l.replica
-	l.heartbeatTime = r.host.scheduleScan(min(l.heartbeatTime, r.host.now+r.host.tuning.HeartbeatInterval))
+	if h := l.replica.host; l.heartbeatTime > h.now+h.tuning.HeartbeatInterval {
+		l.startHeartbeatTimer(h.tuning.HeartbeatInterval)
+	}
 }
 
 // needsHeartbeat reports whether a read, a handover or a live follower without the entry at index waits for a heartbeat.
@@ -56,7 +104,7 @@ func (l *leaderState) runHeartbeatTimer() {
 	if isQuiescent {
 		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
 	} else {
-		l.heartbeatTime = r.host.scheduleScan(r.host.now + interval<<min(l.retryCount/4, 3))
+		l.startHeartbeatTimer(interval << min(l.retryCount/4, 3))
 	}
 }
 

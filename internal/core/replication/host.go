@@ -100,6 +100,8 @@ type Host struct {
 	clock    deadline.Clock
 	now      time.Duration
 	scanTime time.Duration
+	// heartbeats runs the timers that every proposal starts, without a scan.
+	heartbeats heartbeatTimers
 
 	replicas       orderedMap[*replica]
 	dirtyReplicas  []*replica
@@ -155,6 +157,7 @@ func (h *Host) Flush(now time.Time) Output {
 	if h.now >= h.scanTime {
 		h.runTimers()
 	}
+	h.heartbeats.runDueTimers(h.now)
 	// Processing a replica can mark it, or another, as dirty again.
 	for index := 0; index < len(h.dirtyReplicas); index++ {
 		r := h.dirtyReplicas[index]
@@ -175,11 +178,10 @@ func (h *Host) Deadline() time.Time {
 	if h.peers.hasOutbox || len(h.dirtyReplicas) > 0 || len(h.output.Controls) > 0 {
 		return h.clock.ConvertToTime(h.now)
 	}
-	return h.clock.ConvertToTime(h.scanTime)
+	return h.clock.ConvertToTime(min(h.scanTime, h.heartbeats.getDeadline()))
 }
 
-// runTimers scans all peers and replicas. A scan costs about 10 ns per quiescent
-// replica, less than maintaining a heap on the path of every proposal.
+// runTimers scans all peers and replicas. In a healthy cluster, only the pings cause a scan.
 func (h *Host) runTimers() {
 	h.scanTime = h.now + h.tuning.PingInterval
 	h.peers.runTimers()
@@ -203,9 +205,13 @@ func (h *Host) scheduleScan(deadline time.Duration) time.Duration {
 	if deadline <= h.now {
 		h.scanTime = h.now
 	} else {
-		h.scanTime = min(h.scanTime, (deadline + timerResolution - 1).Truncate(timerResolution))
+		h.scanTime = min(h.scanTime, roundUpDeadline(deadline))
 	}
 	return deadline
+}
+
+func roundUpDeadline(deadline time.Duration) time.Duration {
+	return (deadline + timerResolution - 1).Truncate(timerResolution)
 }
 
 // isDue reports whether deadline has passed, and otherwise schedules a scan for it.

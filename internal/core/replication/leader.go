@@ -68,10 +68,10 @@ func (r *replica) beginLeadership() {
 		replica:           r,
 		term:              r.hardState.GetTerm(),
 		contactTime:       r.host.now,
-		heartbeatTime:     r.host.scheduleScan(r.host.now + r.host.tuning.HeartbeatInterval),
 		idleHeartbeatTime: r.host.peers.alignWithPings(r.host.now + r.host.drawJitter(r.host.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    r.host.now + r.host.tuning.CheckpointInterval/10 + r.host.drawJitter(r.host.tuning.CheckpointInterval),
 	}
+	r.leader.startHeartbeatTimer(r.host.tuning.HeartbeatInterval)
 	r.leader.updateFollowers()
 }
 
@@ -254,7 +254,8 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 	if r.host.now >= l.checkpointTime {
 		r.checkpoint.propose()
 	}
-	if r.host.isDue(l.heartbeatTime) {
+	// The timer of a quiescent group has no slot, because it ends with the pings.
+	if l.heartbeatTime <= r.host.now {
 		l.runHeartbeatTimer()
 	}
 }
