@@ -19,9 +19,10 @@ const (
 	minRuntimeSize = 64 << 20
 )
 
-// TuneHeap adapts the garbage collector of this process to a node with memoryBudget
+// TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
+	requestHugePages(memoryBudget / 2)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The program's code does not shrink with the budget.
 		debug.SetMemoryLimit(memoryBudget - max(memoryBudget/runtimeDivisor, min(memoryBudget/4, minRuntimeSize)))
