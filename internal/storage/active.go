@@ -25,6 +25,7 @@ type storeState struct {
 	index memoryIndex
 	ids   idIndex
 	spans spanProgress
+	tail  tailProgress
 }
 
 // activeStore is the memory of a store that was used recently. It may be
@@ -42,9 +43,12 @@ type activeStore struct {
 	// resetCount counts the times that a part of storeState may have left the memory.
 	resetCount int
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
-	buffered []bufferedCommit
+	buffered     []bufferedCommit
+	bufferedSize uint64
+	// rewrittenCount is the number of those that the running checkpoint has written in compressed form.
+	rewrittenCount int
 
-	// DB.stateMutex guards the following fields. writeTime is accurate to Options.CheckpointInterval.
+	// DB.stateMutex guards the following fields. writeTime is that of the DB.Maintain before the last change.
 	isBuffered   bool
 	writeTime    time.Time
 	renewalCount int
@@ -109,11 +113,12 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	}
 	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
-	if (store.head.tailSize >= uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
+	// The next checkpoint seals the blocks that end in the buffer.
+	if (store.head.tailSize >= store.bufferedSize+uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
 		store.isQueued = true
 		a.workQueue = append(a.workQueue, store)
 	}
-	if store.head.tailSize >= 2*uint64(options.BlockSize) && !store.isOverdue {
+	if store.head.tailSize >= store.bufferedSize+2*uint64(options.BlockSize) && !store.isOverdue {
 		store.isOverdue = true
 		a.overdueQueue = append(a.overdueQueue, store)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -69,7 +70,7 @@ func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	application := &db.application
-	application.db, application.batch = db, acquireBatch()
+	application.db, application.now, application.batch = db, db.active.getTime(), acquireBatch()
 	defer application.reset()
 	// Everything that can fail precedes the first change, so nothing needs to be undone.
 	for index := range requests {
@@ -111,7 +112,8 @@ type operation struct {
 
 // application is the working memory of Apply.
 type application struct {
-	db *DB
+	db  *DB
+	now time.Time
 	// batch holds the changes that cannot be buffered. Their groups are in dueGroups.
 	batch      *batch
 	dueGroups  []uint64
@@ -241,6 +243,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, events []indexedEvent) {
 	buffer, isDue := a.db.getBuffer(store.space.group), false
 	buffer.addStore(store)
+	store.writeTime = a.now
 	for index := range events {
 		switch event := &events[index]; {
 		case event.seq == 0:
@@ -260,6 +263,9 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 		store.appendBlock(block, uint64(a.db.options.BlockSize))
 		buffer.size += block.PlainSize
 		a.db.bufferSize += block.PlainSize
+		if store.head.tailSize >= 2*uint64(a.db.options.BlockSize) {
+			buffer.dueTime = time.Time{}
+		}
 	}
 }
 
@@ -271,7 +277,7 @@ func (a *application) deleteStore(store *activeStore) {
 	}
 	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty}
 	store.index, store.buffered = memoryIndex{reader: store.index.reader, storeID: store.id}, nil
-	store.ids = idIndex{}
+	store.ids, store.tail, store.bufferedSize, store.writeTime = idIndex{}, tailProgress{}, 0, a.now
 	store.resetCount++
 }
 
@@ -283,7 +289,7 @@ func (a *application) finishRequest(request *ApplyRequest) {
 		last := request.Entries[len(request.Entries)-1]
 		buffer.applied = EntryID{last.GetIndex(), last.GetTerm()}
 	}
-	if request.ConfState != nil || len(request.Values) > 0 || buffer.size >= maxGroupBufferSize || a.db.bufferSize >= maxBufferSize {
+	if request.ConfState != nil || len(request.Values) > 0 || buffer.size >= maxGroupBufferSize || a.db.bufferSize >= a.db.options.MaxBufferSize {
 		a.dueGroups = append(a.dueGroups, request.Group)
 	}
 }

@@ -69,7 +69,7 @@ func (n *benchmarkNode) open() {
 
 // replicate takes the commits of each group, whose ID is its index.
 func (n *benchmarkNode) replicate(commitsByGroup ...[]StoreCommit) {
-	const truncationInterval = 256
+	const truncationInterval = 4096
 	var updates []RaftUpdate
 	var requests []ApplyRequest
 	for groupIndex, commits := range commitsByGroup {

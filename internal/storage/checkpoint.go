@@ -1,53 +1,42 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-const (
-	// maxGroupBufferSize and maxBufferSize bound the applied events that are only in
-	// memory, and so the entries that Raft applies again after a restart.
-	maxGroupBufferSize = 2 << 20
-	maxBufferSize      = 32 << 20
-
-	checkpointPhaseCount = 20
-)
+// maxGroupBufferSize bounds one group's part of Options.MaxBufferSize.
+const maxGroupBufferSize = 4 << 20
 
 // groupBuffer is the part of a group's applied state that the engine lacks. The Raft
 // log can restore it, so one checkpoint writes many commits of a store as one segment.
 // DB.stateMutex guards it.
 type groupBuffer struct {
-	space     space
-	applied   EntryID
-	stores    []*activeStore
-	size      int
-	startTime time.Time
+	space   space
+	applied EntryID
+	stores  []*activeStore
+	size    int
+	dueTime time.Time
 }
 
 func (db *DB) getBuffer(group uint64) *groupBuffer {
 	buffer := db.buffers[group]
 	if buffer == nil {
-		buffer = &groupBuffer{space: db.getSpace(group), startTime: db.active.getTime()}
+		buffer = &groupBuffer{space: db.getSpace(group), dueTime: chooseCheckpointTime(db.application.now, group, db.options.CheckpointInterval)}
 		db.buffers[group] = buffer
 	}
 	return buffer
 }
 
-// isDue reports whether the group's phase of interval has passed since the buffer's start. The
-// phases spread the checkpoints of groups that became busy together, which would delay a sync.
-func (b *groupBuffer) isDue(now time.Time, interval time.Duration) bool {
-	phase := interval / checkpointPhaseCount * time.Duration(b.space.group%checkpointPhaseCount)
-	return now.Add(phase).Truncate(interval).After(b.startTime.Add(phase))
-}
-
 // addStore must precede a change to store.
 func (b *groupBuffer) addStore(store *activeStore) {
 	if !store.isBuffered {
-		store.isBuffered, store.writeTime = true, b.startTime
+		store.isBuffered = true
 		b.stores = append(b.stores, store)
 	}
 }
@@ -59,7 +48,7 @@ func (db *DB) discardBuffer(group uint64) {
 	}
 }
 
-// bufferedCommit shares its data with its Raft entry.
+// bufferedCommit has a copy of its data, which would otherwise retain a whole message from the leader.
 type bufferedCommit struct {
 	segment
 	// continuesBlock says that a checkpoint may join it to its predecessor.
@@ -68,7 +57,7 @@ type bufferedCommit struct {
 
 // writeBuffered requires stateMutex and store.mutex.
 func (db *DB) writeBuffered(batch *batch, store *activeStore) {
-	for rest := store.buffered; len(rest) > 0; {
+	for rest := store.buffered[store.rewrittenCount:]; len(rest) > 0; {
 		joined := rest[0].segment
 		if rest = rest[1:]; len(rest) > 0 && rest[0].continuesBlock {
 			db.joinedData = append(db.joinedData[:0], joined.Data...)
@@ -90,6 +79,7 @@ func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
 		head.openSize = 0
 	}
 	s.buffered = append(s.buffered, bufferedCommit{segment{Block: *block, isSealed: block.IsCompressed}, head.openSize > 0})
+	s.buffered[len(s.buffered)-1].Data, s.bufferedSize = bytes.Clone(block.Data), s.bufferedSize+size
 	if head.openSize += size; block.IsCompressed || head.openSize >= blockSize {
 		head.openSize = 0
 	}
@@ -119,7 +109,7 @@ func (db *DB) writeCheckpoints(batch *batch, groups []uint64) error {
 	for _, group := range groups {
 		for _, store := range db.buffers[group].stores {
 			store.mutex.Lock()
-			store.isBuffered, store.buffered = false, nil
+			store.isBuffered, store.buffered, store.bufferedSize, store.rewrittenCount = false, nil, 0, 0
 			db.active.update(store, &db.options)
 			store.mutex.Unlock()
 		}
@@ -166,27 +156,17 @@ func (db *DB) lockAndCheckpoint(group uint64) error {
 	return db.checkpointGroup(group)
 }
 
-// checkpointMatching locks for one group at a time, so that Apply waits only briefly.
-func (db *DB) checkpointMatching(isDue func(*groupBuffer) bool) error {
+// checkpointAll locks for one group at a time, so that Apply waits only briefly.
+func (db *DB) checkpointAll() error {
 	db.stateMutex.Lock()
-	var groups []uint64
-	for group, buffer := range db.buffers {
-		if isDue(buffer) {
-			groups = append(groups, group)
-		}
-	}
+	groups := slices.Sorted(maps.Keys(db.buffers))
 	db.stateMutex.Unlock()
-	slices.Sort(groups)
 	for _, group := range groups {
 		if err := db.lockAndCheckpoint(group); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (db *DB) checkpointAll() error {
-	return db.checkpointMatching(func(*groupBuffer) bool { return true })
 }
 
 // readBuffered returns the head of a loaded store and its commits that the engine

@@ -92,9 +92,13 @@ func (s *activeStore) getOpenSpan() *openSpan {
 }
 
 // collectKeys takes the keys of segments that are being sealed. Reading them again would cost six times as much.
-func (s *activeStore) collectKeys(segments []segment, options *Options) error {
-	span := s.getOpenSpan()
-	if span.isFull(options) {
+func (db *DB) collectKeys(store *activeStore, segments []segment) error {
+	// Sealing has priority over releasing stores, so it must not grow their memory without bound.
+	if !db.active.hasRoomForCaches(&db.options) {
+		return nil
+	}
+	span := store.getOpenSpan()
+	if span.isFull(&db.options) {
 		return nil
 	}
 	for index := 0; index < len(segments) && segments[index].Start.Seq == span.end.seq; index++ {
@@ -102,9 +106,9 @@ func (s *activeStore) collectKeys(segments []segment, options *Options) error {
 			return err
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.openSpanSize = int64(len(span.lastSeqs)) * spanEntrySize
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.openSpanSize = int64(len(span.lastSeqs)) * spanEntrySize
 	return nil
 }
 

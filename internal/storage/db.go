@@ -68,15 +68,18 @@ type Options struct {
 	// the log that a lookup reads. The default is 4 MiB.
 	SpanSize int
 	// ActivePeriod is the time from a store's first use until Maintain compacts its
-	// tail and may release its memory. A store that is still being written gets up to four
+	// tail and may release its memory. A store that is still being written gets up to 20
 	// periods. The default is 30 s.
 	ActivePeriod time.Duration
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
 	// which Maintain releases them early. The default is 64 MiB.
 	MaxActiveSize int64
 	// CheckpointInterval is the time within which Maintain writes applied commits to the
-	// engine. The default is 2 s.
+	// engine. The default is 8 s.
 	CheckpointInterval time.Duration
+	// MaxBufferSize bounds the size of the applied events that are only in memory, and so the
+	// entries that Raft applies again after a restart. Maintain aims at half of it. The default is 64 MiB.
+	MaxBufferSize int
 	// ChunkSize is the size at which a snapshot chunk ends. The default is 1 MiB.
 	ChunkSize int
 }
@@ -109,9 +112,11 @@ type DB struct {
 	checkpointMutex   sync.Mutex
 	checkpointIndexes map[uint64]uint64
 
-	// maintenanceMutex guards mergedSize, the size that the current Maintain has rewritten for expired stores.
+	// maintenanceMutex guards the following fields. mergedSize is the size that the current step of Maintain has rewritten.
 	maintenanceMutex sync.Mutex
 	mergedSize       int
+	mergeBuffer      []byte
+	dueGroups        []uint64
 
 	active        activeStores
 	openSnapshots sync.Map // a set of *Snapshot
@@ -128,7 +133,8 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 			SpanSize:             cmp.Or(options.SpanSize, 4<<20),
 			ActivePeriod:         cmp.Or(options.ActivePeriod, 30*time.Second),
 			MaxActiveSize:        cmp.Or(options.MaxActiveSize, 64<<20),
-			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 2*time.Second),
+			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 8*time.Second),
+			MaxBufferSize:        cmp.Or(options.MaxBufferSize, 64<<20),
 			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
 		},
 		logBounds:         map[uint64]logBounds{},

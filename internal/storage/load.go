@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
@@ -26,6 +29,9 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 		return err
 	}
 	s.head, s.index = head, memoryIndex{reader: reader, storeID: storeID, isDiskEmpty: head.indexedSeq == 0 && head.TombstoneCount == 0}
+	if s.tail = (tailProgress{}); !head.isDirty {
+		s.tail = tailProgress{head.Seq, head.Seq, head.LogSize}
+	}
 	if s.ids = (idIndex{}); head.Seq > 0 {
 		if s.ids, err = reader.readIDIndex(storeID); err != nil {
 			return err
@@ -194,9 +200,15 @@ func (s *activeStore) prefetchPages() map[string][]byte {
 	reader, pages := s.index.reader, map[string][]byte{}
 	s.mutex.Unlock()
 	for _, key := range keys {
-		if page, err := readValue(reader, key); err == nil {
-			pages[string(key)] = page
-		}
+		pages[string(key)] = nil
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	if len(keys) == 0 || reader.GetSorted(keys, func(index int, value []byte) error {
+		page, err := verifyValue(keys[index], value)
+		pages[string(keys[index])] = bytes.Clone(page)
+		return err
+	}) != nil {
+		return nil
 	}
 	return pages
 }

@@ -1,28 +1,21 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
-	// One Maintain seals one block, and then expires stores until it has reached maxExpiryCount
-	// or rewritten a block's size. So it takes a few milliseconds.
+	// One Maintain rewrites about a block's size for checkpoints, one block for a queued store,
+	// and as much for up to maxExpiryCount expired stores. So it takes a few milliseconds.
 	maxExpiryCount = 16
 	// A release is overdue after a further Options.ActivePeriod divided by overdueDivisor.
 	overdueDivisor = 4
-	// minCompressedSize is the size below which compression saves too little for an open tail.
-	minCompressedSize = 512
-	// Each separate segment costs about 600 B, so one of up to maxSmallSegmentSize plain
-	// bytes is merged with smallMergeRatio times fewer newer bytes.
-	maxSmallSegmentSize = 32 << 10
-	smallMergeRatio     = 4
-	// maxRenewalCount is the number of further active periods for a store that is still being written.
-	maxRenewalCount = 3
+	// A store that is still being written gets maxRenewalCount further active periods. After
+	// indexRenewalCount, a checkpoint that rewrites its tail writes its index too and restarts the count.
+	maxRenewalCount   = 19
+	indexRenewalCount = 4
 )
 
 // Maintain does a bounded amount of background work: it takes checkpoints, seals full
@@ -36,8 +29,8 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
-	if err := db.checkpointMatching(func(buffer *groupBuffer) bool { return buffer.isDue(now, db.options.CheckpointInterval) }); err != nil {
-		return false, err
+	if hasMore, err = db.runScheduledCheckpoints(now); err != nil {
+		return hasMore, err
 	}
 	if queued := db.active.popQueued(); queued != nil {
 		if err := db.maintainStore(queued); err != nil {
@@ -87,6 +80,11 @@ func (db *DB) maintainStore(store *activeStore) error {
 	if !isDue {
 		return nil
 	}
+	return db.flushIndexes(store)
+}
+
+// flushIndexes writes both parts of the deduplication index of a store that stays active.
+func (db *DB) flushIndexes(store *activeStore) error {
 	if err := db.flushIDs(store); err != nil {
 		return err
 	}
@@ -140,6 +138,7 @@ func (db *DB) expireStore(store *activeStore) error {
 			return nil
 		}
 		isClean = store.head.Seq == compactedSeq
+		store.tail = tailProgress{compactedSeq, compactedSeq, store.head.LogSize}
 		return store.flushIndex(batch, pages, !isClean)
 	}))
 	if (isClean && !db.active.shouldRetain(store.writeTime, &db.options) || err != nil) && !store.isBuffered {
@@ -188,128 +187,4 @@ func (db *DB) changeStore(store *activeStore, change func(*batch) error) error {
 	}
 	db.active.update(store, &db.options)
 	return nil
-}
-
-// rewriteTail seals the first block of a store's tail if it is complete. Otherwise, if
-// shouldCompact, it merges the newest segments and returns the last sequence number
-// that needs no more work. It compresses without holding a lock.
-func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, isSealed bool, err error) {
-	if err := db.loadForMaintenance(store); err != nil {
-		return 0, false, err
-	}
-	run, err := db.readRun(store)
-	if err != nil || len(run.segments) == 0 {
-		return run.startSeq, false, err
-	}
-	segments, endSeq := run.segments, run.segments[len(run.segments)-1].End.Seq
-	if !run.isComplete {
-		if segments = selectCompaction(segments); !shouldCompact || len(segments) == 0 {
-			return endSeq, false, nil
-		}
-	}
-	merged, err := mergeSegments(segments, run.isComplete)
-	// Sealing has priority over releasing stores, so it must not grow their memory without bound.
-	if err == nil && run.isComplete && db.active.hasRoomForCaches(&db.options) {
-		err = store.collectKeys(segments, &db.options)
-	}
-	if err != nil {
-		return 0, false, err
-	}
-	db.mergedSize += merged.PlainSize
-	db.stateMutex.Lock()
-	defer db.stateMutex.Unlock()
-	return endSeq, run.isComplete, db.changeStore(store, func(batch *batch) error {
-		if store.head.IsDeleted {
-			return nil
-		}
-		if !segments[0].isSealed {
-			replaceSegments(batch, store, segments, &merged)
-		}
-		if run.isComplete {
-			store.head.sealedSeq, store.head.tailSize = endSeq, store.head.tailSize-uint64(merged.PlainSize)
-			store.writeHead(batch, true)
-		}
-		return nil
-	})
-}
-
-// run is the start of a store's tail: the segments of its next block.
-type run struct {
-	startSeq   uint64
-	segments   []segment
-	isComplete bool
-}
-
-// readRun finds the block boundaries that activeStore.appendBlock preserved.
-func (db *DB) readRun(store *activeStore) (result run, err error) {
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
-	if store.isRemoved.Load() {
-		return result, nil
-	}
-	reader := stateReader{db.engine, store.space}
-	head, err := reader.readHead(store.id)
-	if result.startSeq = head.Seq; err != nil || !head.isDirty || head.sealedSeq == head.Seq {
-		return result, err
-	}
-	size := 0
-	err = reader.scanSegments(store.id, head.sealedSeq, func(current *segment) (bool, error) {
-		size += current.PlainSize
-		if len(result.segments) == 0 || !current.isSealed && size <= 2*db.options.BlockSize {
-			current.Data = bytes.Clone(current.Data)
-			result.segments = append(result.segments, *current)
-		}
-		result.isComplete = current.isSealed || size >= db.options.BlockSize
-		return !result.isComplete, nil
-	})
-	return result, err
-}
-
-// selectCompaction returns the suffix of an incomplete run that is worth merging.
-// A compressed segment is merged again only with a proportional number of newer bytes,
-// so each event is compressed a logarithmic number of times however slowly the store grows.
-func selectCompaction(segments []segment) []segment {
-	startIndex, size := len(segments), 0
-	for startIndex > 0 && (!segments[startIndex-1].IsCompressed || segments[startIndex-1].PlainSize <= max(size, min(smallMergeRatio*size, maxSmallSegmentSize))) {
-		startIndex--
-		size += segments[startIndex].PlainSize
-	}
-	if len(segments)-startIndex == 1 && size < minCompressedSize {
-		return nil
-	}
-	return segments[startIndex:]
-}
-
-func mergeSegments(segments []segment, isSealed bool) (segment, error) {
-	if segments[0].isSealed {
-		return segments[0], nil
-	}
-	merged := segment{Block: eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End}, isSealed: isSealed}
-	for index := range segments {
-		merged.PlainSize += segments[index].PlainSize
-	}
-	merged.Data = make([]byte, 0, merged.PlainSize)
-	for index := range segments {
-		plain, err := segments[index].Decompress()
-		if err != nil {
-			return segment{}, err
-		}
-		merged.Data = append(merged.Data, plain.Data...)
-	}
-	if isSealed || merged.PlainSize >= minCompressedSize {
-		merged.Block = merged.Compress()
-	}
-	return merged, nil
-}
-
-// replaceSegments overwrites the last of segments with merged and deletes the others.
-func replaceSegments(batch *batch, store *activeStore, segments []segment, merged *segment) {
-	if deleted := segments[:len(segments)-1]; len(deleted) > maxPointDeleteCount {
-		batch.DeleteRange(store.space.buildSegmentKey(store.id, deleted[0].End.Seq), store.space.buildSegmentKey(store.id, merged.End.Seq))
-	} else {
-		for index := range deleted {
-			batch.Delete(store.space.buildSegmentKey(store.id, deleted[index].End.Seq))
-		}
-	}
-	writeSegment(batch, store.space, store.id, merged)
 }

@@ -65,7 +65,7 @@ type Tuning struct {
 	// RetainedLogSize bounds the bytes of a group's log that stay on disk for a
 	// lagging replica. Four times as much stays during a snapshot. Default 256 MiB.
 	RetainedLogSize int
-	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 256.
+	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 4096.
 	TruncationEntryCount int
 	// SnapshotRate bounds the snapshot bytes that a node sends per second. Default 128 MiB.
 	SnapshotRate int
@@ -84,7 +84,7 @@ func (t Tuning) fillDefaults() Tuning {
 		CacheSize:             cmp.Or(t.CacheSize, 64<<20),
 		MaxBacklogSize:        cmp.Or(t.MaxBacklogSize, 256<<20),
 		RetainedLogSize:       cmp.Or(t.RetainedLogSize, 256<<20),
-		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 256),
+		TruncationEntryCount:  cmp.Or(t.TruncationEntryCount, 4096),
 		SnapshotRate:          cmp.Or(t.SnapshotRate, 128<<20),
 	}
 }

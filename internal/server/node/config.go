@@ -78,6 +78,7 @@ type Config struct {
 func (c Config) applyDefaults() (Config, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, defaultMemoryBudget)
+	c.Storage.MaxBufferSize = cmp.Or(c.Storage.MaxBufferSize, int(min(c.MemoryBudget/appliedEventsDivisor, maxAppliedEventsSize)))
 	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
 	c.Replication.MaxBacklogSize = int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, c.Replication.MaxBacklogSize/4)

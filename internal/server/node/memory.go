@@ -16,19 +16,22 @@ const (
 // replication and storage continue under any load. The rest is shared between stores.
 const (
 	// The runtime's share is for the program's code and for overshoot during a garbage collection.
-	runtimeDivisor      = 8
-	raftEntriesDivisor  = 8
-	storageCacheDivisor = 32
-	memTableDivisor     = 64
-	activeStoresDivisor = 16
-	keyIndexDivisor     = 32
-	inboxDivisor        = 32
-	peerQueueDivisor    = 16
+	runtimeDivisor       = 8
+	raftEntriesDivisor   = 8
+	storageCacheDivisor  = 32
+	memTableDivisor      = 64
+	activeStoresDivisor  = 16
+	appliedEventsDivisor = 32
+	keyIndexDivisor      = 32
+	inboxDivisor         = 32
+	peerQueueDivisor     = 16
 
 	memTableCount   = 4
 	maxMemTableSize = 128 << 20
 	// A longer backlog of Raft entries would only add latency.
 	maxRaftEntriesSize = 256 << 20
+	// A restart applies these events again.
+	maxAppliedEventsSize = 64 << 20
 )
 
 // ChooseMemoryBudget returns the default budget of a process that may use capacity bytes,
@@ -49,7 +52,7 @@ func (c *Config) newMemoryAccount() *memory.Account {
 	account.AddFixedUse("runtime", budget/runtimeDivisor)
 	account.AddFixedUse("raft_entries", c.Replication.MaxBacklogSize)
 	account.AddFixedUse("storage_engine", budget/storageCacheDivisor+memTableCount*int(c.getMemTableSize()))
-	account.AddFixedUse("active_stores", int(c.Storage.MaxActiveSize))
+	account.AddFixedUse("active_stores", int(c.Storage.MaxActiveSize)+c.Storage.MaxBufferSize)
 	account.AddFixedUse("conflict_keys", c.Sequencer.MaxKeyIndexSize)
 	account.AddFixedUse("loop_inbox", budget/inboxDivisor)
 	account.AddFixedUse("peer_queues", budget/peerQueueDivisor)

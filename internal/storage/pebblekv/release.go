@@ -10,8 +10,8 @@ const (
 	releaseCheckInterval = 250 * time.Millisecond
 	// A segment of the write-ahead log stays for minSegmentAge, in which most of its
 	// transient keys are deleted. All such segments are released when one reaches maxSegmentAge.
-	minSegmentAge = 4 * time.Second
-	maxSegmentAge = 15 * time.Second
+	minSegmentAge = 10 * time.Second
+	maxSegmentAge = 20 * time.Second
 	// maxFlushDelay bounds how long deletions stay in the memtable, where they free no space.
 	maxFlushDelay = 30 * time.Second
 )

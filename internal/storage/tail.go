@@ -1,0 +1,163 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+const (
+	// minCompressedSize is the size below which compression saves too little for an open tail.
+	minCompressedSize = 512
+	// Each separate segment costs about 600 B, so one of up to maxSmallSegmentSize plain
+	// bytes is merged with smallMergeRatio times fewer newer bytes.
+	maxSmallSegmentSize = 32 << 10
+	smallMergeRatio     = 4
+)
+
+// tailProgress says which part of a store's tail is worth compressing. It is only in memory.
+type tailProgress struct {
+	// expiredSeq is the head at the end of the last active period.
+	expiredSeq uint64
+	// The events after compressedSeq, at which Head.LogSize was compressedLogSize, may be plain.
+	compressedSeq, compressedLogSize uint64
+}
+
+// run is consecutive segments of one block.
+type run struct {
+	segments   []segment
+	size       int
+	isComplete bool
+}
+
+// addSegment finds the block boundaries that activeStore.appendBlock preserved. It reports whether added belongs to r.
+func (r *run) addSegment(added *segment, blockSize int) (isAdded bool) {
+	size := r.size + added.PlainSize
+	if isAdded = len(r.segments) == 0 || !added.isSealed && size <= 2*blockSize; isAdded {
+		r.segments, r.size = append(r.segments, *added), size
+	}
+	r.isComplete = added.isSealed || size >= blockSize
+	return isAdded
+}
+
+func (r *run) getEnd() eventlog.Cursor { return r.segments[len(r.segments)-1].End }
+
+// readRun returns the engine's segments from event afterSeq+1 to the end of its block.
+func (db *DB) readRun(store *activeStore, afterSeq uint64) (result run, err error) {
+	db.generationMutex.RLock()
+	defer db.generationMutex.RUnlock()
+	if store.isRemoved.Load() {
+		return result, nil
+	}
+	err = stateReader{db.engine, store.space}.scanSegments(store.id, afterSeq, func(current *segment) (bool, error) {
+		if result.addSegment(current, db.options.BlockSize) {
+			result.segments[len(result.segments)-1].Data = bytes.Clone(current.Data)
+		}
+		return !result.isComplete, nil
+	})
+	return result, err
+}
+
+// rewriteTail seals the first block of a store's tail in the engine if it is complete. Otherwise, if
+// shouldCompact, it merges the newest segments and returns the last sequence number
+// that needs no more work. It compresses without holding a lock.
+func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, isSealed bool, err error) {
+	if err := db.loadForMaintenance(store); err != nil {
+		return 0, false, err
+	}
+	store.mutex.Lock()
+	head, expiredSeq, isLoaded := store.head, store.tail.expiredSeq, store.isLoaded
+	store.mutex.Unlock()
+	if !isLoaded || !head.isDirty || head.sealedSeq == head.Seq {
+		return max(head.sealedSeq, expiredSeq), false, nil
+	}
+	run, err := db.readRun(store, head.sealedSeq)
+	if err != nil || len(run.segments) == 0 {
+		return head.sealedSeq, false, err
+	}
+	segments, endSeq := run.segments, run.getEnd().Seq
+	if !run.isComplete {
+		if segments = selectCompaction(segments, expiredSeq); !shouldCompact || len(segments) == 0 {
+			return endSeq, false, nil
+		}
+	}
+	merged, err := db.mergeSegments(segments, run.isComplete)
+	if err == nil && run.isComplete {
+		err = db.collectKeys(store, segments)
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return endSeq, run.isComplete, db.changeStore(store, func(batch *batch) error {
+		if store.head.IsDeleted {
+			return nil
+		}
+		if store.replaceSegments(batch, segments, &merged); run.isComplete {
+			store.writeHead(batch, true)
+		}
+		return nil
+	})
+}
+
+// selectCompaction returns the suffix of an incomplete run that is worth merging. A segment that was
+// compressed up to expiredSeq is merged again only with a proportional number of newer bytes,
+// so each event is compressed a logarithmic number of times however slowly the store grows.
+func selectCompaction(segments []segment, expiredSeq uint64) []segment {
+	startIndex, size := len(segments), 0
+	for ; startIndex > 0; startIndex-- {
+		older := &segments[startIndex-1]
+		if older.IsCompressed && older.Start.Seq < expiredSeq && older.PlainSize > max(size, min(smallMergeRatio*size, maxSmallSegmentSize)) {
+			break
+		}
+		size += older.PlainSize
+	}
+	if len(segments)-startIndex == 1 && (size < minCompressedSize || segments[startIndex].IsCompressed) {
+		return nil
+	}
+	return segments[startIndex:]
+}
+
+// mergeSegments requires maintenanceMutex.
+func (db *DB) mergeSegments(segments []segment, isSealed bool) (segment, error) {
+	if segments[0].isSealed {
+		db.mergedSize += segments[0].PlainSize
+		return segments[0], nil
+	}
+	records := db.mergeBuffer[:0]
+	for index := range segments {
+		plain, err := segments[index].Decompress()
+		if err != nil {
+			return segment{}, err
+		}
+		records = append(records, plain.Data...)
+	}
+	if db.mergedSize += len(records); len(records) <= 2*db.options.BlockSize {
+		db.mergeBuffer = records
+	}
+	merged := eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}
+	if isSealed || len(records) >= minCompressedSize {
+		return segment{merged.Compress(), isSealed}, nil
+	}
+	merged.Data = bytes.Clone(records)
+	return segment{Block: merged}, nil
+}
+
+// replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.
+func (s *activeStore) replaceSegments(batch *batch, stored []segment, merged *segment) {
+	if merged.isSealed {
+		s.head.sealedSeq, s.head.tailSize = merged.End.Seq, s.head.tailSize-uint64(merged.PlainSize)
+	}
+	if len(stored) > 0 && stored[0].isSealed {
+		return
+	}
+	if len(stored) > maxPointDeleteCount {
+		batch.DeleteRange(s.space.buildSegmentKey(s.id, stored[0].End.Seq), s.space.buildSegmentKey(s.id, merged.End.Seq))
+	} else {
+		for index := 0; index < len(stored) && stored[index].End != merged.End; index++ {
+			batch.Delete(s.space.buildSegmentKey(s.id, stored[index].End.Seq))
+		}
+	}
+	writeSegment(batch, s.space, s.id, merged)
+}
