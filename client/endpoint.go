@@ -96,7 +96,7 @@ func (e *endpoint) discardToken() { e.token.Store(nil) }
 func (e *endpoint) newTransport() *http.Transport {
 	transport := &http.Transport{
 		DialContext: e.server.Dial, TLSClientConfig: e.server.TLSConfig.Clone(),
-		TLSHandshakeTimeout: failover.MaxDialTimeout, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 2 * partLookahead,
+		TLSHandshakeTimeout: failover.MaxDialTimeout, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 2 * partRequestCount,
 	}
 	if transport.TLSClientConfig != nil {
 		// The transport speaks HTTP/1.1, which WebSocket needs, whatever the app's config offers.

@@ -25,7 +25,7 @@ import (
 const (
 	minTestBacklog = 100
 	// The view of slotCount slots has several parts.
-	slotCount, slotValueSize = 64, 32 << 10
+	slotCount, slotValueSize = 64, 128 << 10
 )
 
 // reduceSlots extends reduce with large values, which compress well and are often overwritten.
@@ -55,7 +55,7 @@ type snapshotFixture struct {
 	proxyURLs []string
 	path      string
 	writer    *client.Store
-	// withholdsLog keeps a catch-up from overtaking the search for a snapshot.
+	// withholdsLog keeps a catch-up from overtaking a snapshot. It applies to the connections before the first request for a part.
 	withholdsLog atomic.Bool
 
 	mutex    sync.Mutex
@@ -69,8 +69,13 @@ func newSnapshotFixture(t *testing.T) *snapshotFixture {
 	urls := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()
 	f := &snapshotFixture{t: t, server: client.Server{URLs: urls}, path: newPath(t)}
 	f.writer = openStore(t, urls, client.Options{Reduce: reduceSlots, Rebase: rebase, MinSnapshotBacklog: -1})
-	socketURL := startProxy(t, urls[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
-		return !f.withholdsLog.Load() || message.GetWelcome() != nil || message.GetHeartbeat() != nil
+	var withheldConnections sync.Map
+	socketURL := startProxy(t, urls[0], proxyRules{forwardDown: func(connectionNumber int64, message *wire.ServerMessage) bool {
+		if f.withholdsLog.Load() {
+			withheldConnections.Store(connectionNumber, true)
+		}
+		_, isWithheld := withheldConnections.Load(connectionNumber)
+		return !isWithheld || (message.GetBlock() == nil && message.GetFrame() == nil)
 	}})[0]
 	proxy := &httputil.ReverseProxy{ErrorHandler: func(http.ResponseWriter, *http.Request, error) {}, Rewrite: func(request *httputil.ProxyRequest) {
 		target, _ := url.Parse(map[bool]string{true: socketURL, false: urls[0]}[request.In.URL.Path == wire.Path])

@@ -195,6 +195,34 @@ func TestSnapshotDownloadResumesAfterARestart(t *testing.T) {
 	require.NotContains(t, requested, parts[0].ID.String())
 }
 
+func TestDevicePushesDuringASnapshotDownload(t *testing.T) {
+	f := newSnapshotFixture(t)
+	confirm(t, f.writer, newSlotEvents(600, slotCount)...)
+	f.publishSnapshot(1)
+	f.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if isPartRequest(request) {
+			<-request.Context().Done()
+		}
+		return isPartRequest(request)
+	})
+	f.withholdsLog.Store(true)
+	var reducedCount atomic.Int64
+	device := f.openDevice(client.Options{Reduce: countConfirmed(&reducedCount)})
+	waitForStatus(t, device, func(status client.Status) bool { return status.IsLoadingSnapshot })
+	commit(t, device, client.Event{Type: "note", Data: []byte("0"), ConflictKeys: []string{}})
+	waitForSeq(t, f.writer, 601)
+	require.True(t, device.Status().IsLoadingSnapshot)
+
+	// The requests that hang end with the connection.
+	device.GoOffline()
+	waitForStatus(t, device, func(status client.Status) bool { return !status.IsLoadingSnapshot })
+	f.setIntercept(nil)
+	f.withholdsLog.Store(true)
+	device.GoOnline()
+	f.checkView(device)
+	require.EqualValues(t, 2, reducedCount.Load())
+}
+
 func TestDeviceReadsTheLogWithoutAUsableSnapshot(t *testing.T) {
 	redirectToMissing := http.RedirectHandler("/v1/stores/other/missing", http.StatusFound).ServeHTTP
 	for name, failure := range map[string]struct {
@@ -322,6 +350,8 @@ func TestWorkerSurvivesAFailingStoreAndLostParts(t *testing.T) {
 	}))
 	startWorker(t, server, options)
 	require.Equal(t, storeID, receiveValue(t, published))
-	_, err = api.ReadSnapshotPart(newContext(t), storeID, partID)
-	require.NoError(t, err)
+	require.NoError(t, api.ReadSnapshotPart(newContext(t), storeID, partID, func(data []byte) error {
+		_, err := viewsnapshot.DecompressPart(partID, data)
+		return err
+	}))
 }

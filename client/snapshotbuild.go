@@ -99,7 +99,7 @@ func (w *snapshotWorker) buildView(ctx context.Context, endpoint *endpoint, prev
 // loadView leaves b unchanged after an error.
 func (b *snapshotBuild) loadView(ctx context.Context, manifest *viewsnapshot.Manifest) error {
 	view := new(keyvalue.Table)
-	for entries, err := range b.endpoint.readParts(ctx, manifest.Parts, nil) {
+	for entries, err := range b.endpoint.readParts(ctx, manifest.Parts, nil, nil) {
 		if err != nil {
 			return fmt.Errorf("load the snapshot at seq %d: %w", manifest.Cursor.Seq, err)
 		}

@@ -8,7 +8,10 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wistera/lineal/internal/base/parallel"
+	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -16,8 +19,12 @@ import (
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
-// partLookahead keeps about 1 MB in flight, which fills 20 Mbit/s at a round trip of 400 ms.
-const partLookahead = 12
+const (
+	// partRequestCount keeps about 1.5 MB in flight, which fills 20 Mbit/s at a round trip of 500 ms.
+	partRequestCount = 6
+	// partLookahead lets the requests continue while a large part holds up those after it.
+	partLookahead = 4 * partRequestCount
+)
 
 // isSnapshotUnusable reports whether err would recur for the same snapshot.
 func (e *endpoint) isSnapshotUnusable(err error) bool {
@@ -36,27 +43,28 @@ func (e *endpoint) findManifest(ctx context.Context, reducerVersion int) (*views
 	return latest.Snapshot, nil
 }
 
-// readParts yields the entries of each of parts, in order. An error is the last item.
-func (e *endpoint) readParts(ctx context.Context, parts []viewsnapshot.PartInfo, local snapshotsync.LocalParts) iter.Seq2[[]keyvalue.Entry, error] {
-	listIDs := func(yield func(viewsnapshot.PartID, error) bool) {
-		for _, part := range parts {
-			if !yield(part.ID, nil) {
-				return
-			}
-		}
-	}
+// readParts yields the entries of each of parts, in order. An error is the last item. cache may be nil.
+func (e *endpoint) readParts(ctx context.Context, parts []viewsnapshot.PartInfo, local snapshotsync.LocalParts, cache *decoding.Cache) iter.Seq2[[]keyvalue.Entry, error] {
 	return func(yield func([]keyvalue.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		parallel.Map(ctx, listIDs, partLookahead, func(id viewsnapshot.PartID) ([]keyvalue.Entry, error) {
-			if entries := local[id]; entries != nil {
-				return entries, nil
+		requests := semaphore.NewWeighted(partRequestCount)
+		admitParts := func(yield func(viewsnapshot.PartID, error) bool) {
+			for _, part := range parts {
+				if !yield(part.ID, requests.Acquire(ctx, 1)) {
+					return
+				}
 			}
-			part, err := e.getAPI().ReadSnapshotPart(ctx, e.storeID, id)
-			if err != nil {
-				return nil, err
+		}
+		parallel.Map(ctx, admitParts, partLookahead, func(id viewsnapshot.PartID) (entries []keyvalue.Entry, err error) {
+			defer requests.Release(1)
+			if entries = local[id]; entries == nil {
+				err = e.getAPI().ReadSnapshotPart(ctx, e.storeID, id, func(data []byte) (err error) {
+					entries, err = cache.DecodePart(id, data)
+					return err
+				})
 			}
-			return snapshotsync.DecodePart(part)
+			return entries, err
 		})(yield)
 	}
 }

@@ -133,6 +133,7 @@ func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.deliverEffects()
+	s.installDownload()
 	select {
 	case <-s.wakeup:
 	default:
@@ -153,7 +154,7 @@ func (s *Store) prepareSession(ctx context.Context) error {
 	if s.reducerErr != nil {
 		return nil
 	}
-	if err := s.loadSnapshot(ctx); err != nil {
+	if err := s.loadSnapshotForRebuild(ctx); err != nil {
 		return err
 	}
 	if s.rebuildView != nil {

@@ -9,7 +9,10 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -19,20 +22,22 @@ const entryOverhead = 1 << 10
 // minSharedEnvelopeSize excludes most of the envelopes that only one device receives.
 const minSharedEnvelopeSize = 96
 
-// Cache holds decoded envelopes, blocks and frames by a 128-bit hash of everything that their
+// Cache holds decoded envelopes, blocks, frames and snapshot parts by a 128-bit hash of everything that their
 // decoding reads. So a device that receives other bytes than the rest gets the result
 // for its own bytes. A Cache is safe for concurrent use.
 type Cache struct {
 	envelopes table[[]*wire.ServerMessage]
 	blocks    table[[]eventlog.Record]
 	frames    table[decodedFrame]
+	parts     table[[]keyvalue.Entry]
 }
 
-// NewCache returns a Cache that keeps about the given numbers of bytes, and a quarter
-// as many in envelopes.
+// NewCache returns a Cache that keeps about the given numbers of bytes, a quarter
+// as many in envelopes, and as many in snapshot parts as in blocks.
 func NewCache(maxBlocksSize, maxFramesSize int) *Cache {
 	c := &Cache{}
 	c.blocks.maxSize, c.frames.maxSize, c.envelopes.maxSize = maxBlocksSize, maxFramesSize, (maxBlocksSize+maxFramesSize)/4
+	c.parts.maxSize = maxBlocksSize
 	return c
 }
 
@@ -81,6 +86,22 @@ func (c *Cache) decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
 		internClientIDs(records)
 		return records, err
 	})
+}
+
+// DecodePart verifies the compressed data of a snapshot's part, and returns its entries. c may be nil.
+func (c *Cache) DecodePart(id viewsnapshot.PartID, data []byte) ([]keyvalue.Entry, error) {
+	decode := func() ([]keyvalue.Entry, error) {
+		part, err := viewsnapshot.DecompressPart(id, data)
+		if err != nil {
+			return nil, err
+		}
+		return snapshotsync.DecodePart(part)
+	}
+	if c == nil {
+		return decode()
+	}
+	const typicalCompressionRatio = 4
+	return c.parts.getOrCompute(computeKey(data, xxh3.Hash(id[:])), entryOverhead+typicalCompressionRatio*len(data), decode)
 }
 
 type decodedFrame struct {

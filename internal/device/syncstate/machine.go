@@ -58,6 +58,8 @@ type connection struct {
 	overlap *tentative.Queue
 	// incompleteGroup holds the received events after the cursor; see holdIncompleteGroup.
 	incompleteGroup []eventlog.Record
+	// isPaused stops the node's blocks; see PauseCatchUp.
+	isPaused bool
 	// waitStartTime is when the device began to wait for announced data, or zero.
 	waitStartTime time.Time
 	// baseCheckTime is zero unless it waits for the base of a pending event; see checkBase.

@@ -78,7 +78,9 @@ func (m *Machine) receiveBlock(block eventlog.Block) error {
 			return err
 		}
 	}
-	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Progress{Progress: &wire.Progress{Seq: block.End.Seq}}})
+	if !m.connection.isPaused {
+		m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Progress{Progress: &wire.Progress{Seq: block.End.Seq}}})
+	}
 	return nil
 }
 
@@ -181,7 +183,7 @@ func (m *Machine) checkDelivery(now time.Time) {
 	if c.isInStep() {
 		timeout = liveDeliveryTimeout
 	}
-	if m.headSeq <= m.cursor.Seq && c.chain.offer == nil {
+	if c.isPaused || (m.headSeq <= m.cursor.Seq && c.chain.offer == nil) {
 		c.waitStartTime = time.Time{}
 		return
 	}

@@ -15,6 +15,10 @@ func (m *Machine) CanSkipEvents() bool {
 	return r == nil || (r.HasReachedHead && r.Anchor == nil && len(r.Awaited) == 0)
 }
 
+// PauseCatchUp leaves the link to the download of a snapshot, until the connection ends. The
+// node gets no Progress, so its blocks stop once its window is full. Pushes continue.
+func (m *Machine) PauseCatchUp() { m.connection.isPaused = true }
+
 // CopyConfirmedEntries returns the view of the last checkpoint. The values must not be modified.
 func (m *Machine) CopyConfirmedEntries() []keyvalue.Entry {
 	return slices.Clone(m.confirmed.stored.Entries())

@@ -32,7 +32,7 @@ func writeSnapshotLog(t *testing.T, server client.Server) (map[string][]byte, cl
 	view, events := map[string][]byte{}, []client.Event{}
 	for index := range 600 {
 		key := fmt.Sprint(prefixes[index%len(prefixes)], index)
-		view[key] = fmt.Appendf(nil, `{"key":"%s","hash":"%x","text":"%s"}`, key, sha512.Sum512([]byte(key)), strings.Repeat(key, 3*index))
+		view[key] = fmt.Appendf(nil, `{"key":"%s","hash":"%x","text":"%s"}`, key, sha512.Sum512([]byte(key)), strings.Repeat(key, 9*index))
 		events = append(events, client.Event{Type: "set", Data: view[key]})
 	}
 	writer, err := client.Open(client.Options{StoreID: snapshotStoreID, Server: server, Storage: client.InMemory()})

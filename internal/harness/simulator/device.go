@@ -70,6 +70,8 @@ type deviceProcess struct {
 	unstored   []*syncstate.Checkpoint
 	idPrefix   string
 	idCount    int
+	// nextSearchTime is when the device may look for another snapshot.
+	nextSearchTime time.Duration
 	// isReading is set while the app reads its view. Those replays never reach the
 	// server, so they are no evidence for P6.
 	isReading bool

@@ -45,7 +45,10 @@ func (d *device) advancePlanner() {
 	if d.planner.IsIdle() && !d.isRedialing {
 		d.isRedialing = true
 		retryAfter, backoff := d.planner.GetRetryDelays(d.readClock())
-		d.schedule(retryAfter+backoff, d.beginSession)
+		d.schedule(retryAfter+backoff, func() {
+			d.isRedialing = false
+			d.dialNode(d.planner.Begin())
+		})
 	}
 	d.plannerTimer.setDeadline(actions.Deadline)
 }
@@ -85,7 +88,9 @@ func (d *device) acceptEnvelope(source *connection, envelope []*wire.ServerMessa
 			w.cover("device: connections overlap")
 		}
 		d.connection = source
-		d.machine.Attach(source.hello)
+		if d.machine.Attach(source.hello); w.drawChance(w.scenario.snapshotShare) {
+			d.searchSnapshot(source)
+		}
 	}
 	d.receiveTime = w.now
 	d.planner.RecordEnvelope(d.readClock(), envelope)

@@ -47,27 +47,29 @@ func (d *device) drawSnapshot() *viewSnapshot {
 	return s
 }
 
-// beginSession loads a snapshot before the first connection, if there is a cheap one.
-func (d *device) beginSession() {
+// searchSnapshot pauses the catch-up of primary for a download, if there is a cheap snapshot.
+func (d *device) searchSnapshot(primary *connection) {
 	w := d.world
-	dial := func() {
-		d.isRedialing = false
-		d.dialNode(d.planner.Begin())
-	}
-	if d.isOffline || !w.drawChance(w.scenario.snapshotShare) {
-		dial()
+	// As in the SDK, a minute follows each snapshot. Among faults, more snapshots cover more paths.
+	if w.isCalm && w.now < d.nextSearchTime {
 		return
 	}
 	snapshot, local := d.drawSnapshot(), snapshotsync.IndexParts(d.machine.CopyConfirmedEntries())
 	if snapshotsync.SelectManifest([]*viewsnapshot.Manifest{&snapshot.Manifest}, d.machine.Status().Cursor.Seq, local) == nil {
-		dial()
 		return
 	}
+	d.machine.PauseCatchUp()
 	unresolvedIDs := d.machine.ListUnresolvedIDs()
-	d.schedule(w.drawDuration(0, maxDownloadDuration), func() {
-		d.flush()
-		d.installSnapshot(snapshot, unresolvedIDs)
-		dial()
+	d.schedule(drawItem(&w.scheduler, 0, w.drawDuration(0, maxDownloadDuration)), func() {
+		if d.connection != primary {
+			return
+		}
+		d.planner.CloseAll()
+		d.advancePlanner()
+		if d.flush(); d.machine.Status().Cursor.Seq < snapshot.Cursor.Seq {
+			d.nextSearchTime = w.now + time.Minute
+			d.installSnapshot(snapshot, unresolvedIDs)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -27,6 +28,13 @@ type attempt struct {
 	token   string
 	// hasProgressed restarts the backoff and the retry timeout.
 	hasProgressed bool
+}
+
+// PreferURL makes the next attempts start at url, if that is one of Config.URLs.
+func (c *Client) PreferURL(url string) {
+	if index := slices.Index(c.config.URLs, url); index >= 0 {
+		c.urlIndex.Store(uint64(index))
+	}
 }
 
 // retry calls operation until it succeeds, fails permanently, or has made no

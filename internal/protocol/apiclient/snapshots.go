@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,21 +46,20 @@ func (c *Client) FindSnapshot(ctx context.Context, storeID string, reducerVersio
 	return latest, err
 }
 
-// ReadSnapshotPart returns a verified part.
-func (c *Client) ReadSnapshotPart(ctx context.Context, storeID string, id viewsnapshot.PartID) (part viewsnapshot.Part, err error) {
-	err = c.retry(ctx, func(current *attempt) error {
+// ReadSnapshotPart passes the compressed part to decode, and retries if that fails.
+func (c *Client) ReadSnapshotPart(ctx context.Context, storeID string, id viewsnapshot.PartID, decode func(data []byte) error) error {
+	return c.retry(ctx, func(current *attempt) error {
 		response, err := current.send(ctx, call{method: http.MethodGet, path: formatPartPath(storeID, id)})
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
-		data, err := io.ReadAll(io.LimitReader(response.Body, viewsnapshot.MaxCompressedSize))
-		if err == nil {
-			part, err = viewsnapshot.DecompressPart(id, data)
+		data := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, viewsnapshot.MaxCompressedSize)+bytes.MinRead))
+		if _, err := data.ReadFrom(io.LimitReader(response.Body, viewsnapshot.MaxCompressedSize)); err != nil {
+			return err
 		}
-		return err
+		return decode(data.Bytes())
 	})
-	return part, err
 }
 
 // UploadSnapshotPart takes the result of Part.Compress.

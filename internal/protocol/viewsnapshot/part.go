@@ -2,27 +2,22 @@
 package viewsnapshot
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"iter"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
-	// MaxPartSize bounds the entries of a part, and MaxCompressedSize their gzip data, in bytes.
-	MaxPartSize       = 4 << 20
-	MaxCompressedSize = MaxPartSize + MaxPartSize/256
+	// MaxPartSize bounds the entries of a part, in bytes.
+	MaxPartSize = 5 << 20
 
-	meanPartSize = 256 << 10
-	fullPartSize = 1 << 20
+	meanPartSize = 1 << 20
+	fullPartSize = 2 << 20
 )
 
 // PartID is the SHA-256 of a Part.
@@ -71,37 +66,6 @@ func SplitEntries(entries iter.Seq2[string, []byte]) iter.Seq[Part] {
 
 // ComputeID hashes p.
 func (p Part) ComputeID() PartID { return sha256.Sum256(p) }
-
-// Compress returns p as it is stored and sent.
-func (p Part) Compress() []byte {
-	var data bytes.Buffer
-	// A part is compressed once and downloaded many times. The level is valid.
-	writer, _ := gzip.NewWriterLevel(&data, gzip.BestCompression)
-	_, _ = writer.Write(p) // A bytes.Buffer accepts every write.
-	_ = writer.Close()
-	return data.Bytes()
-}
-
-// DecompressPart returns the part that data holds, if that has the given id.
-func DecompressPart(id PartID, data []byte) (Part, error) {
-	var plain bytes.Buffer
-	reader, err := gzip.NewReader(bytes.NewReader(data))
-	if err == nil {
-		// A gzip member ends with its plain size.
-		plain.Grow(int(min(binary.LittleEndian.Uint32(data[len(data)-4:]), MaxPartSize)) + bytes.MinRead)
-		_, err = plain.ReadFrom(io.LimitReader(reader, MaxPartSize+1))
-	}
-	part := Part(plain.Bytes())
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("decompress part %s (%w): %w", id, err, eventlog.ErrInvalid)
-	case len(part) > MaxPartSize:
-		return nil, fmt.Errorf("part %s has more than %d bytes of entries: %w", id, MaxPartSize, eventlog.ErrTooLarge)
-	case part.ComputeID() != id:
-		return nil, fmt.Errorf("part %s has the SHA-256 %s: %w", id, part.ComputeID(), eventlog.ErrInvalid)
-	}
-	return part, nil
-}
 
 // VisitEntries passes slices of p to visit.
 func (p Part) VisitEntries(visit func(key, value []byte)) error {

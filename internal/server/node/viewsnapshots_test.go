@@ -17,6 +17,14 @@ import (
 	"github.com/wistera/lineal/internal/server/node"
 )
 
+func readPart(ctx context.Context, api *apiclient.Client, id viewsnapshot.PartID) (part viewsnapshot.Part, err error) {
+	err = api.ReadSnapshotPart(ctx, testStoreID, id, func(data []byte) (err error) {
+		part, err = viewsnapshot.DecompressPart(id, data)
+		return err
+	})
+	return part, err
+}
+
 func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 	t.Parallel()
 	ctx, tokens := t.Context(), auth.Config{Secret: []byte(strings.Repeat("s", 32))}
@@ -74,10 +82,10 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 		latest, err := device.FindSnapshot(ctx, testStoreID, 2)
 		require.NoError(t, err)
 		require.Equal(t, cursors[2], latest.Snapshot.Cursor)
-		downloaded, err := device.ReadSnapshotPart(ctx, testStoreID, id)
+		downloaded, err := readPart(ctx, device, id)
 		require.NoError(t, err)
 		require.Equal(t, part, downloaded)
-		_, err = device.ReadSnapshotPart(ctx, testStoreID, viewsnapshot.PartID{})
+		_, err = readPart(ctx, device, viewsnapshot.PartID{})
 		require.ErrorContains(t, err, "no snapshot part")
 		outcomes, err := device.FindOutcomes(ctx, testStoreID, cursors[2], apiwire.OutcomeRequest{ClientID: "device", IDs: []string{"p.1", "other", "p.2", "p.3"}})
 		require.NoError(t, err)
@@ -85,6 +93,6 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 	}
 
 	require.NoError(t, c.Node((stoppedIndex+1)%4).Backend.DeleteStore(ctx, testStoreID))
-	_, err = writer.ReadSnapshotPart(ctx, testStoreID, id)
+	_, err = readPart(ctx, writer, id)
 	require.ErrorContains(t, err, "deleted")
 }

@@ -4,6 +4,7 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { ClientEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
+import { compressPart } from "../src/snapshot/compression.js";
 import { type Manifest, sumPartSizes } from "../src/snapshot/remote.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import {
@@ -277,6 +278,23 @@ describe("a device", () => {
     expect([countParts(), (await receipt.wait()).kind]).toEqual([2, "confirmed"]);
   });
 
+  test("pushes during a download, pauses the log, and repeats hanging requests on a new connection", async () => {
+    const { storeUrl, proxy, link, open, publish, allowBlocks, expectReplayedView } = await createFixture();
+    await publish();
+    link.intercept = (resource) => (resource === "snapshot-parts" ? waitForever() : undefined);
+    const store = await open();
+    await expect.poll(() => store.getStatus().isLoadingSnapshot).toBe(true);
+    allowBlocks();
+    const receipt = await store.commit({ type: "note", data: { index: 0 }, conflictKeys: [] });
+    await expect.poll(async () => (await (await fetch(`${storeUrl}/head`)).json()).head_seq).toBe(EVENT_COUNT + 1);
+    expect(store.getStatus().seq).toBeLessThan(EVENT_COUNT / 2);
+    [link.resources, link.intercept] = [[], undefined];
+    proxy.heal();
+    await expectReplayedView(store);
+    expect((await receipt.wait()).event.seq).toBe(EVENT_COUNT + 1);
+    expect(link.resources).toContain("snapshot-parts");
+  });
+
   test("has a view that matches its cursor, and loses no callback, after a crash at any transaction", async () => {
     const { open, publish } = await createFixture();
     await publish();
@@ -317,7 +335,10 @@ describe("a device reads the log", () => {
     const part = "\x01k\x01v";
     const id = createHash("sha256").update(part).digest("hex");
     const { cursor } = await (await fetch(`${storeUrl}/head`)).json();
-    await fetch(`${storeUrl}/snapshot-parts/${id}`, { method: "PUT", body: gzipSync(part) });
+    await fetch(`${storeUrl}/snapshot-parts/${id}`, {
+      method: "PUT",
+      body: Buffer.from(await compressPart(Buffer.from(part))),
+    });
     const body = JSON.stringify({ format: 1, reducer_version: 1, cursor, event_size: 4000, parts: [{ id, size: 24 }] });
     await fetch(`${storeUrl}/snapshots/1`, { method: "POST", body });
     const store = await open();

@@ -4,12 +4,14 @@ import { areBytesEqual, concatenateBytes, decodeText, encodeText } from "../even
 import { hashBytes } from "../eventlog/cursor.js";
 import { parseJson } from "../eventlog/json.js";
 import { ByteReader, ByteWriter } from "../structure/buffers.js";
+import { StructureDecoder } from "../structure/decoder.js";
 import { sortKeys } from "../syncstate/keys.js";
 import type { Json } from "../types.js";
 
-const MAX_PART_SIZE = 4 << 20;
-const FULL_PART_SIZE = 1 << 20;
-const MEAN_PART_SIZE = 256 << 10;
+const MAX_PART_SIZE = 5 << 20;
+const MAX_CONTENT_SIZE = MAX_PART_SIZE + MAX_PART_SIZE / 256;
+const FULL_PART_SIZE = 2 << 20;
+const MEAN_PART_SIZE = 1 << 20;
 const NON_ASCII_PATTERN = /[\u0080-\uffff]/;
 const LONE_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
 
@@ -80,13 +82,13 @@ export async function computePartId(bytes: Uint8Array): Promise<string> {
   return Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-async function decompressPart(data: Uint8Array): Promise<Uint8Array> {
+async function decompressGzip(data: Uint8Array): Promise<Uint8Array> {
   const { readable, writable } = new DecompressionStream("gzip");
   const [reader, writer] = [readable.getReader(), writable.getWriter()];
   // The reader gets the same error.
   Promise.all([writer.write(data as Uint8Array<ArrayBuffer>), writer.close()]).catch(() => {});
   const chunks: Uint8Array[] = [];
-  for (let size = 0; size <= MAX_PART_SIZE;) {
+  for (let size = 0; size <= MAX_CONTENT_SIZE;) {
     const { value } = await reader.read();
     if (!value) return concatenateBytes(chunks);
     chunks.push(value);
@@ -99,7 +101,10 @@ async function decompressPart(data: Uint8Array): Promise<Uint8Array> {
 /** Returns the entries in the gzip data of part id. A damaged part or a value that is not JSON gives the code `invalid`. */
 export async function decodePart(id: string, data: Uint8Array): Promise<Entry[]> {
   try {
-    const bytes = await decompressPart(data);
+    const content = new ByteReader(await decompressGzip(data));
+    const size = content.readUvarint();
+    if (size > MAX_PART_SIZE) throw new Error(`it has ${size} bytes of entries, maximum ${MAX_PART_SIZE}`);
+    const bytes = new StructureDecoder().decodeMessage(content.bytes.subarray(content.offset), size);
     const actualId = await computePartId(bytes);
     if (actualId !== id) throw new Error(`its SHA-256 is ${actualId}`);
     const entries: Entry[] = [];

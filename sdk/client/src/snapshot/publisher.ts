@@ -10,6 +10,7 @@ import type { AppFunctions } from "../syncstate/replay.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import { normalizeEntries } from "../syncstate/values.js";
 import type { Snapshot } from "../types.js";
+import { compressPart } from "./compression.js";
 import { computePartId, decodePart, splitView } from "./part.js";
 import {
   assembleView,
@@ -63,7 +64,7 @@ export class Publisher {
       this.signal,
       async ({ bytes }, _, index) => {
         const id = await computePartId(bytes);
-        const data = sizeById.has(id) ? undefined : await compress(bytes);
+        const data = sizeById.has(id) ? undefined : await compressPart(bytes);
         parts[index] = { id, size: data?.length ?? (sizeById.get(id) as number) };
         contentById.set(id, { bytes: data ?? bytes, isCompressed: data !== undefined });
       },
@@ -83,7 +84,7 @@ export class Publisher {
       await runConcurrently(missingIds, UPLOAD_CONCURRENCY, this.signal, async (id, signal) => {
         const content = contentById.get(id);
         if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
-        const body = content.isCompressed ? content.bytes : await compress(content.bytes);
+        const body = content.isCompressed ? content.bytes : await compressPart(content.bytes);
         await this.remote.requestBytes({ resource: `snapshot-parts/${id}`, method: "PUT", body, signal });
       });
     }

@@ -6,12 +6,13 @@ import { splitElements, splitMembers } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
 import { StoredView } from "../syncstate/stored-view.js";
-import { HttpClient, type Parameters } from "../transport/http.js";
+import type { Parameters } from "../transport/http.js";
 import { decodeJsonRecord, RemoteLog } from "../transport/remote-log.js";
 import type { Entry } from "./part.js";
 
 export const SNAPSHOT_FORMAT_VERSION = 1;
-export const PART_CONCURRENCY = 12;
+/** A browser opens six HTTP/1.1 connections to a host. */
+export const PART_CONCURRENCY = 6;
 
 export interface PartInfo {
   readonly id: string;
@@ -49,9 +50,6 @@ export async function assembleView(
 
 /** A store's log and snapshots on the server. */
 export class RemoteSnapshots extends RemoteLog {
-  readonly #idlePartClients: HttpClient[] = [];
-  #partClientCount = 0;
-
   /** Returns the latest snapshot, unless it has an unknown format. */
   readManifest(reducerVersion: number, signal: AbortSignal | undefined): Promise<Manifest | undefined> {
     return this.requestValue({ resource: `snapshots/${reducerVersion}`, signal }, (text) => {
@@ -63,15 +61,8 @@ export class RemoteSnapshots extends RemoteLog {
     });
   }
 
-  /**
-   * Concurrent calls start at different addresses, and each leaves a failed one by itself. In a browser
-   * every part costs a CORS preflight, and HTTP/1.1 allows only six requests to one host.
-   */
   readPart(id: string, signal: AbortSignal | undefined): Promise<Uint8Array> {
-    const client = this.#idlePartClients.pop() ?? new HttpClient(this.endpoint, this.#partClientCount++);
-    return client
-      .requestBytes({ resource: `snapshot-parts/${id}`, signal })
-      .finally(() => this.#idlePartClients.push(client));
+    return this.requestBytes({ resource: `snapshot-parts/${id}`, signal });
   }
 
   /** Returns the logged versions of those events of clientId that are at or before cursor. */

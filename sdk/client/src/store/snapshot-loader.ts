@@ -1,10 +1,11 @@
-import { throwIfAborted } from "../async.js";
+import { deriveController, throwIfAborted } from "../async.js";
 import { LinealError } from "../errors.js";
 import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { computePartId, decodePart, type Entry, splitView } from "../snapshot/part.js";
 import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
 import type { DownloadRows } from "../storage/download-rows.js";
+import type { StoredView } from "../syncstate/stored-view.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
@@ -21,14 +22,14 @@ const MAX_SIZE_RATIO = 16;
 
 /**
  * Replaces a long backlog with a snapshot of the view, if that is cheaper; see docs/snapshots.md. It belongs to
- * one term of the owner. The choice runs beside a connection, and the download between two connections.
+ * one term of the owner. The choice and the download run beside a connection, and the installation between two.
  */
 export class SnapshotLoader {
   /** The share of the parts' bytes that the running download has. */
   progress: number | undefined;
   /** The snapshot that is chosen or partly downloaded. */
   #manifest: Manifest | undefined;
-  /** Whether the download precedes the next connection. */
+  /** Whether the download replaces the catch-up. */
   #isChosen = false;
   /** The parts of the device's view, and those that were downloaded. */
   readonly #entriesById = new Map<string, readonly Entry[]>();
@@ -37,7 +38,10 @@ export class SnapshotLoader {
   #hasHashedView = false;
   #rejectedCursor: string | undefined;
   #nextCheckTime = 0;
-  #checking: Promise<unknown> | undefined;
+  /** The choice or the download that runs beside a connection. */
+  #task: Promise<unknown> | undefined;
+  /** A complete download. records are the pending events that the view includes. */
+  #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[] } | undefined;
 
   constructor(
     readonly replica: Replica,
@@ -65,15 +69,16 @@ export class SnapshotLoader {
     return true;
   }
 
-  /** Runs after each batch of a connection or a rebuild. onChosen must end that, so that load runs. */
+  /** Runs after each batch of a connection or a rebuild. onChosen must call download, or end the rebuild so that load runs. */
   checkBacklog(signal: AbortSignal, onChosen: () => void): void {
-    if (this.#checking) return;
+    if (this.#task || this.#downloaded) return;
     if (this.replica.machine.isLive) {
       this.#nextCheckTime = 0;
       if (this.#manifest) this.#discardDownload();
-    } else if (this.#claimCheck()) {
-      this.#checking = this.#chooseSnapshot(signal).then(() => {
-        this.#checking = undefined;
+    } else if (this.#isChosen) onChosen();
+    else if (this.#claimCheck()) {
+      this.#task = this.#chooseSnapshot(signal).then(() => {
+        this.#task = undefined;
         if (this.#isChosen) onChosen();
       });
     }
@@ -124,7 +129,7 @@ export class SnapshotLoader {
   }
 
   #discardDownload(): void {
-    this.#manifest = undefined;
+    this.#manifest = this.#downloaded = this.progress = undefined;
     this.#isChosen = this.#hasHashedView = false;
     this.#entriesById.clear();
     this.#storedDataById?.clear();
@@ -138,21 +143,45 @@ export class SnapshotLoader {
   }
 
   /**
-   * Installs the chosen snapshot, or one that shortens a rebuild. The machine must be disconnected, and
-   * onProgress must flush it. After an error, the next call resumes.
+   * Installs a complete download. A rebuild has no connection, so its download runs here too. The machine must
+   * be disconnected, and onProgress must flush it. After an error, the next call resumes.
    */
   async load(signal: AbortSignal, onProgress: (isDownload: boolean) => void): Promise<void> {
-    await this.#checking;
+    const { replica } = this;
+    await this.#task;
     if (!this.#storedDataById) await this.#restoreDownload();
-    if (!this.#isChosen && this.replica.isViewOutdated && this.#claimCheck()) {
+    if (replica.isViewOutdated) {
       // If the network returns in time for the rebuild, its first batch repeats the check.
-      if (!(await this.#chooseSnapshot(signal))) this.#nextCheckTime = 0;
+      if (!this.#isChosen && this.#claimCheck() && !(await this.#chooseSnapshot(signal))) this.#nextCheckTime = 0;
+      await this.#downloadChosen(signal, onProgress);
     }
-    for (let attemptCount = 1; this.#isChosen && this.#manifest; attemptCount++) {
+    if (!this.#downloaded) return;
+    const { cursor, view, records } = this.#downloaded;
+    // On a link slower than the log, one download after another would leave no time to answer conflicts.
+    this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
+    // This frees the quota for the checkpoint.
+    this.#discardDownload();
+    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records);
+    else if (replica.isViewOutdated) replica.startRebuild(cursor, view);
+    onProgress(false);
+  }
+
+  /** Downloads the chosen snapshot beside the connection to url. It never rejects: the next connection resumes. */
+  async download(url: string, signal: AbortSignal, onProgress: () => void): Promise<void> {
+    this.remote.preferUrl(url);
+    this.#task = this.#downloadChosen(signal, onProgress).catch(() => {});
+    await this.#task;
+    this.#task = undefined;
+    // Another connection may have replaced this one without a call of load.
+    if (signal.aborted) this.#downloaded = this.progress = undefined;
+  }
+
+  async #downloadChosen(signal: AbortSignal, onProgress: (isDownload: boolean) => void): Promise<void> {
+    for (let attemptCount = 1; this.#isChosen && this.#manifest && !this.#downloaded; attemptCount++) {
       const manifest = this.#manifest;
       let hasDownloaded = false;
       try {
-        await this.#installSnapshot(manifest, signal, (isDownload) => {
+        await this.#downloadSnapshot(manifest, signal, (isDownload) => {
           hasDownloaded ||= isDownload;
           onProgress(isDownload);
         });
@@ -168,13 +197,12 @@ export class SnapshotLoader {
         if (attemptCount === 1) await this.#chooseSnapshot(signal);
         else this.#discardDownload();
       } finally {
-        this.progress = undefined;
+        if (!this.#downloaded) this.progress = undefined;
       }
     }
   }
 
-  async #installSnapshot(manifest: Manifest, signal: AbortSignal, onProgress: (isDownload: boolean) => void) {
-    const { replica } = this;
+  async #downloadSnapshot(manifest: Manifest, signal: AbortSignal, onProgress: (isDownload: boolean) => void) {
     const cursor = parseCursor(manifest.cursor);
     if (cursor.seq <= this.#reducedSeq) return this.#discardDownload();
     const totalSize = sumPartSizes(manifest.parts);
@@ -192,20 +220,13 @@ export class SnapshotLoader {
       onProgress(!local);
       return entries;
     };
-    const view = await assembleView(manifest, loadPart, signal);
-    const isAhead = cursor.seq > replica.machine.cursor.seq;
-    // The history may have changed since the manifest or the last connection.
-    await Promise.all([replica.machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
-    const records = isAhead ? await this.#readLoggedCommits(cursor, signal) : [];
+    const controller = deriveController(signal);
+    const [view, records] = await Promise.all([
+      assembleView(manifest, loadPart, controller.signal),
+      this.#readLoggedCommits(cursor, controller.signal),
+    ]).finally(() => controller.abort());
     throwIfAborted(signal);
-    // On a link slower than the log, one download after another would leave no time for pushes.
-    this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
-    // This frees the quota for the checkpoint.
-    this.#discardDownload();
-    if (isAhead) replica.installSnapshot(cursor, view, records);
-    else replica.startRebuild(cursor, view);
-    this.progress = undefined;
-    onProgress(false);
+    this.#downloaded = { cursor, view, records };
   }
 
   async #findLocalPart(id: string): Promise<readonly Entry[] | undefined> {
@@ -224,8 +245,11 @@ export class SnapshotLoader {
 
   /** Returns the pending events that the view at cursor includes, in log order. A later commit cannot be among them. */
   async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
-    const { config, pending } = this.replica;
-    const ids = pending.map(({ record }) => record.id);
+    const { config, machine } = this.replica;
+    // The history may have changed since the manifest or the last connection.
+    await Promise.all([machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
+    if (cursor.seq <= machine.cursor.seq) return [];
+    const ids = this.replica.pending.map(({ record }) => record.id);
     let records: LogRecord[] = [];
     for (const clientId of [config.clientId, config.formerClientId])
       if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));

@@ -266,7 +266,7 @@ export class Syncer {
     if (this.rebuilder.isNeeded && !this.#reducerError) {
       await this.rebuilder.run(signal, () => {
         reportProgress(true);
-        this.#checkBacklog(signal);
+        this.host.snapshots.checkBacklog(signal, () => this.stopSignal.aborted || this.#interrupt());
       });
     }
     const { callbacks } = this.host;
@@ -274,8 +274,13 @@ export class Syncer {
     await this.host.prepareConnection(signal);
   }
 
-  #checkBacklog(signal: AbortSignal): void {
-    this.host.snapshots.checkBacklog(signal, () => this.stopSignal.aborted || this.#interrupt());
+  /** The connection still pushes and detects a dead link. The next session installs the snapshot, or reads the log. */
+  async #downloadSnapshot({ signal, attempt }: Connection): Promise<void> {
+    if (signal.aborted) return;
+    this.machine.pauseCatchUp();
+    await this.host.snapshots.download(attempt.url, signal, () => this.flush());
+    if (!signal.aborted) this.#interrupt();
+    else if (!this.stopSignal.aborted) this.flush();
   }
 
   async #readPrimary(connection: Connection, hello: Hello): Promise<never> {
@@ -292,7 +297,7 @@ export class Syncer {
         if (performance.now() - now >= TIME_SLICE_MS) break;
       }
       this.flush();
-      this.#checkBacklog(connection.signal);
+      this.host.snapshots.checkBacklog(connection.signal, () => void this.#downloadSnapshot(connection));
       if (this.host.callbacks.isFull) await this.#waitForCallbacks(connection);
       await connection.waitForMessages();
       // This lets the page render, and the messages that have arrived share one flush.

@@ -1,6 +1,6 @@
-// An encoder for uploads, which have one author and no zstd after them. It therefore keeps
-// templates few, and uses fewer instructions than a node does. Strings here have one
-// character for each byte.
+// An encoder for snapshots and for uploads, which have one author and no zstd after them. It
+// therefore keeps templates few, and uses fewer instructions than a node does. Strings here
+// have one character for each byte.
 import { ByteReader, ByteWriter } from "./buffers.js";
 import * as format from "./format.js";
 
@@ -19,6 +19,7 @@ const JSON_TOKEN = /"([^"]*)"?(:?)|[^",:[\]{}\s]+/g;
 const DECIMAL = /^-?(?:0|[1-9]\d{0,14})(?:\.(\d{1,14}))?$/;
 const TIMESTAMP = /^(\d\d)(\d\d-\d\d-\d\dT\d\d:\d\d:\d\d(?:\.\d{1,3})?Z)$/;
 const PREFIXED_ID = /^(.{0,64}[./:_#])([1-9]\d{0,14}|[\da-f]{8}-[\da-f-]{27})$/;
+const KEY_SEGMENT = /[/:]+|[^/:]+/g;
 const LATIN1_CHUNK_SIZE = 8192;
 
 function decodeLatin1({ bytes, offset, endOffset }: ByteReader): string {
@@ -94,6 +95,15 @@ export class StructureEncoder {
     this.#addInstruction(format.OP_UVARINT, 0, scopeTag);
     for (let index = 1; index < scopeTag; index++) encodeName("key");
     this.#encodeJson(decodeLatin1(reader.readRange()));
+    this.#finishItem();
+  }
+
+  /** Adds the next entry of a view: a key and a value, each with its size. */
+  addEntry(entries: ByteReader): void {
+    for (const [index, segment] of (decodeLatin1(entries.readRange()).match(KEY_SEGMENT) ?? []).entries())
+      this.#encodeString(this.#findField("", `key${index}`), segment);
+    this.#addInstruction(format.OP_LENGTH_PREFIX, 0);
+    this.#encodeJson(decodeLatin1(entries.readRange()));
     this.#finishItem();
   }
 

@@ -96,6 +96,8 @@ interface ConnectionState {
   isCurrent: boolean;
   readonly queue: TentativeQueue;
   readonly chain: Chain;
+  /** Stops the node's blocks; see pauseCatchUp. */
+  isPaused?: boolean;
   /** When the device began to wait for announced data. */
   waitStartTime: number | undefined;
   /** Set while it waits for the base of a pending event. */
@@ -147,6 +149,11 @@ export class Machine {
     this.#local = new LocalView(this.#config, this.#confirmed, this.#pending);
     this.#scratch = new ScratchView(this.#confirmed);
     this.#connection = this.#createConnectionState();
+  }
+
+  /** Leaves the link to a snapshot until the connection ends: without Progress, the node's blocks stop. Pushes continue. */
+  pauseCatchUp(): void {
+    this.#connection.isPaused = true;
   }
 
   /** Is like replaceView for the view at a later cursor. records are the logged versions of the pending events in it, in order. */
@@ -306,7 +313,7 @@ export class Machine {
       this.#applyConfirmed(complete);
       connection.incompleteGroup = incomplete;
     }
-    this.#send({ $case: "progress", value: { seq: block.endSeq } });
+    if (!connection.isPaused) this.#send({ $case: "progress", value: { seq: block.endSeq } });
   }
 
   /** Applies a verified batch that starts at the cursor. */
@@ -415,7 +422,7 @@ export class Machine {
   /** Ends a connection that announces data and does not deliver it. */
   #checkDelivery(now: number): LinealError | undefined {
     const connection = this.#connection;
-    if (this.headSeq <= this.cursor.seq && !connection.chain.hasOffer) {
+    if (connection.isPaused || (this.headSeq <= this.cursor.seq && !connection.chain.hasOffer)) {
       connection.waitStartTime = undefined;
       return undefined;
     }

@@ -41,19 +41,19 @@ function isRefusal(error: unknown): error is ServerError {
 
 /** Sends the requests of one store, and moves to the next address after a failure. */
 export class HttpClient {
-  #urlIndex: number;
+  #urlIndex = 0;
 
-  constructor(
-    readonly endpoint: Endpoint,
-    urlIndex = 0,
-  ) {
-    this.#urlIndex = urlIndex;
-  }
+  constructor(readonly endpoint: Endpoint) {}
 
   /** Reports whether repeating a read that failed with error is pointless. */
   isPermanent(error: unknown): boolean {
     if (isRefusal(error)) return error.status !== 401 || !this.endpoint.server.getToken;
     return !(error instanceof ServerError || hasCode(error, "network", "corrupt", "unauthenticated"));
+  }
+
+  /** Makes the next requests start at url, if that is one of the endpoint's. */
+  preferUrl(url: string): void {
+    if (this.endpoint.urls.includes(url)) this.#urlIndex = this.endpoint.urls.indexOf(url);
   }
 
   switchUrl(): void {
@@ -99,6 +99,7 @@ export class HttpClient {
     let deadline: number | undefined;
     let hasRenewedToken = false;
     for (let failureCount = 1; ; failureCount++) {
+      const urlIndex = this.#urlIndex;
       try {
         return await attempt();
       } catch (error) {
@@ -108,8 +109,8 @@ export class HttpClient {
         hasRenewedToken = isRefusal(error);
         const { status = 0, retryAfterMs = 0 } = error instanceof ServerError ? error : {};
         const roundCount = failureCount / this.endpoint.urls.length;
-        // Moving to another node would evade a rate limit.
-        if (status !== 429) this.switchUrl();
+        // Moving to another node would evade a rate limit. A concurrent request may have moved already.
+        if (status !== 429 && urlIndex === this.#urlIndex) this.switchUrl();
         const delayMs =
           getBackoffMs(Math.floor(roundCount) - 1) +
           (status === 429 || Number.isInteger(roundCount) ? retryAfterMs : 0);

@@ -7,11 +7,14 @@ import { createApp } from "./versioned-app.js";
 /** The notes of seedNotes give a view of about ten parts. */
 const NOTE_COUNT = 300;
 
-/** Appends notes of 8 KB that overwrite the first keyCount keys in turn. */
+/** Appends notes of 32 KB, or 4 KB compressed, that overwrite the first keyCount keys in turn. */
 export async function seedNotes(node: TestNode, storeId: string, eventCount: number, keyCount = NOTE_COUNT) {
-  for (let startIndex = 0; startIndex < eventCount; startIndex += 100) {
-    await node.seed(storeId, Math.min(100, eventCount - startIndex), (offset) =>
-      JSON.stringify({ index: (startIndex + offset) % keyCount, text: `é${randomBytes(4000).toString("hex")}` }),
+  for (let startIndex = 0; startIndex < eventCount; startIndex += 25) {
+    await node.seed(storeId, Math.min(25, eventCount - startIndex), (offset) =>
+      JSON.stringify({
+        index: (startIndex + offset) % keyCount,
+        text: `é${randomBytes(4000).toString("hex")}`.repeat(4),
+      }),
     );
   }
 }
