@@ -179,6 +179,7 @@ func TestPromotionOfASuccessorDoesNotMakeAnExcludedNodeBlockRestarts(t *testing.
 	c.Run(2 * time.Second)
 	// The successor becomes a learner before the exclusion, and catches up after it.
 	leader, target := c.FindLeader(0), []uint64{2, 3, 4}
+	leader.Extension = nil // It would confirm the target, which removes the excluded node at once.
 	leader.Host.SetTarget(0, target, true)
 	leader.Wake()
 	stepUntil(t, c, func() bool { return len(getGroupStatus(leader, 0).Learners) > 0 })
