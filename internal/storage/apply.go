@@ -117,6 +117,7 @@ type application struct {
 	// batch holds the changes that cannot be buffered. Their groups are in dueGroups.
 	batch      *batch
 	dueGroups  []uint64
+	dueSize    int
 	operations []operation
 	events     []indexedEvent
 }
@@ -289,7 +290,7 @@ func (a *application) finishRequest(request *ApplyRequest) {
 		last := request.Entries[len(request.Entries)-1]
 		buffer.applied = EntryID{last.GetIndex(), last.GetTerm()}
 	}
-	if request.ConfState != nil || len(request.Values) > 0 || buffer.size >= maxGroupBufferSize || a.db.bufferSize >= a.db.options.MaxBufferSize {
-		a.dueGroups = append(a.dueGroups, request.Group)
+	if request.ConfState != nil || len(request.Values) > 0 || buffer.size >= maxGroupBufferSize || a.db.bufferSize-a.dueSize >= a.db.options.MaxBufferSize {
+		a.dueGroups, a.dueSize = append(a.dueGroups, request.Group), a.dueSize+buffer.size
 	}
 }

@@ -52,8 +52,12 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 }
 
 // IsMaintenanceOverdue reports whether the next Maintain should follow without a pause: a
-// store has a second block to seal, or the release of memory is late.
-func (db *DB) IsMaintenanceOverdue() bool { return db.active.isOverdue(&db.options) }
+// store has a second block to seal, the release of memory is late, or Apply is about to take costly checkpoints.
+func (db *DB) IsMaintenanceOverdue() bool {
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	return db.bufferSize > db.options.MaxBufferSize/8*5 || db.active.isOverdue(&db.options)
+}
 
 // IsReleaseBehind reports that the active stores exceed Options.MaxActiveSize by a quarter.
 // Apply does not wait for Maintain, so bulk writers should.

@@ -104,22 +104,39 @@ func TestChangesDuringTheCompressionOfATail(t *testing.T) {
 	}
 }
 
-func TestLargestBuffersAreWrittenFirst(t *testing.T) {
-	db := openDB(t, kv.NewMemory(), Options{MaxBufferSize: 8000})
-	maintainFully(t, db, startTime)
-	for group, eventCount := range []int{10, 60, 20} {
+// applyToGroups commits eventCounts[i] events to a new store in group i, in one call.
+func applyToGroups(t *testing.T, db *DB, eventCounts ...int) {
+	var requests []ApplyRequest
+	for group, eventCount := range eventCounts {
 		storeID, keys := fmt.Sprint("store", group), make([]eventlog.EventKey, eventCount)
 		for index := range keys {
 			keys[index] = buildCounterKey(uint64(index))
 		}
 		command := Command{Term: testTerm, Commits: []StoreCommit{{storeID, eventlog.Commit{Block: buildBlock(eventlog.StartCursor(storeID), keys...)}}}}
-		_, err := db.Apply([]ApplyRequest{{Group: uint64(group), Entries: []*raftpb.Entry{newEntry(1, testTerm, EncodeCommand(command))}}})
-		require.NoError(t, err)
+		requests = append(requests, ApplyRequest{Group: uint64(group), Entries: []*raftpb.Entry{newEntry(1, testTerm, EncodeCommand(command))}})
 	}
-	listCheckpointIndexes := func(now time.Time) []uint64 {
-		maintainFully(t, db, now)
-		return []uint64{db.GetCheckpointIndex(0), db.GetCheckpointIndex(1), db.GetCheckpointIndex(2)}
-	}
-	require.Equal(t, []uint64{0, 1, 0}, listCheckpointIndexes(startTime))
-	require.Equal(t, []uint64{1, 1, 1}, listCheckpointIndexes(startTime.Add(db.options.CheckpointInterval)))
+	_, err := db.Apply(requests)
+	require.NoError(t, err)
+}
+
+func listCheckpointIndexes(db *DB) []uint64 {
+	return []uint64{db.GetCheckpointIndex(0), db.GetCheckpointIndex(1), db.GetCheckpointIndex(2)}
+}
+
+func TestLargestBuffersAreWrittenFirst(t *testing.T) {
+	db := openDB(t, kv.NewMemory(), Options{MaxBufferSize: 8000})
+	maintainFully(t, db, startTime)
+	applyToGroups(t, db, 10, 60, 20)
+	require.True(t, db.IsMaintenanceOverdue())
+	maintainFully(t, db, startTime)
+	require.Equal(t, []uint64{0, 1, 0}, listCheckpointIndexes(db))
+	require.False(t, db.IsMaintenanceOverdue())
+	maintainFully(t, db, startTime.Add(db.options.CheckpointInterval))
+	require.Equal(t, []uint64{1, 1, 1}, listCheckpointIndexes(db))
+}
+
+func TestApplyWritesOnlyTheExcessOverMaxBufferSize(t *testing.T) {
+	db := openDB(t, kv.NewMemory(), Options{MaxBufferSize: 8000})
+	applyToGroups(t, db, 50, 50, 50)
+	require.Equal(t, []uint64{1, 0, 0}, listCheckpointIndexes(db))
 }
