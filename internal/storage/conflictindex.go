@@ -49,7 +49,7 @@ func (s space) buildShardKey(storeID string, shard, endSeq uint64) []byte {
 
 // visitWrites passes the hash of each conflict key of the records of block to visit.
 func visitWrites(block eventlog.Block, visit func(hash, seq uint64)) error {
-	return visitRecords(block, func(record *eventlog.Record) {
+	return visitRecords(block, func(record eventlog.Record) {
 		keys := record.ConflictKeys
 		if keys.IsWholeStore() {
 			keys = wholeStoreScope

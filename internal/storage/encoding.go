@@ -22,7 +22,9 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // batch adds checksums to the values of a kv.Batch.
 type batch struct {
 	kv.Batch
-	checksum [checksumSize]byte
+	// The following are working memory, which saves allocations.
+	checksum    [checksumSize]byte
+	key, header [maxCommitHeaderSize]byte
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}

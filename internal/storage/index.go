@@ -34,7 +34,7 @@ func newIndexedEvent(key eventlog.EventKey, seq uint64) indexedEvent {
 }
 
 func appendIndexedEvents(events []indexedEvent, block eventlog.Block) ([]indexedEvent, error) {
-	err := visitRecords(block, func(record *eventlog.Record) { events = append(events, newIndexedEvent(record.Key(), record.Seq)) })
+	err := visitRecords(block, func(record eventlog.Record) { events = append(events, newIndexedEvent(record.Key(), record.Seq)) })
 	return events, err
 }
 
@@ -172,8 +172,10 @@ func scanPage(page []byte, lowByte int) (seq uint64, isFound bool, err error) {
 func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
 	for index := range events {
 		if event := &events[index]; event.hasCounter {
-			if event.source, err = m.loadSource(event.sourceKey, true); err != nil {
-				return err
+			if event.source == nil {
+				if event.source, err = m.loadSource(event.sourceKey, true); err != nil {
+					return err
+				}
 			}
 			if event.seq > 0 {
 				// The strings would keep every decompressed block of a batch in memory.

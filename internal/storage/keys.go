@@ -49,7 +49,11 @@ const (
 const spacePrefixSize = 1 + 8 + 4
 
 func groupPrefix(keySpace byte, group uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), keySpace), group)
+	return appendGroupPrefix(make([]byte, 0, 24), keySpace, group)
+}
+
+func appendGroupPrefix(key []byte, keySpace byte, group uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(key, keySpace), group)
 }
 
 func groupKey(group uint64, field byte) []byte { return append(groupPrefix(spaceGroup, group), field) }

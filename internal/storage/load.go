@@ -154,9 +154,16 @@ type MissingState struct {
 	events  []indexedEvent
 }
 
-// needsRead requires s.mutex.
+// needsRead also resolves the sources that are in memory. It requires s.mutex.
 func (s *activeStore) needsRead(events []indexedEvent) bool {
-	return !s.isLoaded || !s.index.isDiskEmpty && len(s.listMissingSources(events)) > 0
+	for index := range events {
+		if event := &events[index]; event.hasCounter {
+			if event.source = s.index.sources[event.sourceKey]; event.source == nil && !s.index.isDiskEmpty {
+				return true
+			}
+		}
+	}
+	return !s.isLoaded
 }
 
 // LoadState reads what a deferred ApplyRequest lacks, and delays no Apply meanwhile.

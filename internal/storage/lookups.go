@@ -145,7 +145,7 @@ func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQu
 		if err != nil {
 			return err
 		}
-		err = visitRecords(block, func(record *eventlog.Record) {
+		err = visitRecords(block, func(record eventlog.Record) {
 			for ; len(rest) > 0 && rest[0].seq == record.Seq; rest = rest[1:] {
 				if query := rest[0].query; query.Key == record.Key() {
 					query.IsFound, query.Outcome.Seq, query.RecordHash = true, record.Seq, xxh3.Hash128(record.Bytes)

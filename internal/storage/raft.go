@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -98,6 +99,11 @@ type raftWrite struct {
 	generations map[uint64]uint32
 }
 
+// buildEntryKey returns a key that is valid until the next call.
+func (w *raftWrite) buildEntryKey(group, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendGroupPrefix(w.key[:0], spaceRaftLog, group), index)
+}
+
 func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 	db.raftMutex.Lock()
 	defer db.raftMutex.Unlock()
@@ -140,7 +146,7 @@ func (w *raftWrite) addUpdate(update *RaftUpdate) error {
 	}
 	if !raft.IsEmptyHardState(update.HardState) {
 		state := update.HardState
-		w.set(groupKey(group, fieldHardState), appendUints(nil, state.GetTerm(), state.GetVote(), state.GetCommit()))
+		w.set(append(appendGroupPrefix(w.key[:0], spaceGroup, group), fieldHardState), appendUints(w.header[:0], state.GetTerm(), state.GetVote(), state.GetCommit()))
 	}
 	if len(update.Entries) > 0 || update.Truncate.Index > 0 {
 		if err := w.updateLog(update); err != nil {
@@ -217,13 +223,12 @@ func (w *raftWrite) updateLog(update *RaftUpdate) error {
 		if firstIndex <= bounds.truncatedIndex || firstIndex > bounds.lastIndex+1 {
 			return fmt.Errorf("append at index %d to a log from %d to %d: %w", firstIndex, bounds.truncatedIndex+1, bounds.lastIndex, eventlog.ErrInvalid)
 		}
-		var header []byte
 		for offset, entry := range update.Entries {
 			if expectedIndex := firstIndex + uint64(offset); entry.GetIndex() != expectedIndex {
 				return fmt.Errorf("append entry %d, expected %d: %w", entry.GetIndex(), expectedIndex, eventlog.ErrInvalid)
 			}
-			header = appendUints(header[:0], entry.GetTerm(), uint64(entry.GetType()))
-			w.setWithHeader(entryKey(group, entry.GetIndex()), header, entry.GetData())
+			header := appendUints(w.header[:0], entry.GetTerm(), uint64(entry.GetType()))
+			w.setWithHeader(w.buildEntryKey(group, entry.GetIndex()), header, entry.GetData())
 		}
 		lastIndex := firstIndex + uint64(len(update.Entries)) - 1
 		w.deleteEntries(group, lastIndex+1, bounds.lastIndex+1)
@@ -246,6 +251,6 @@ func (w *raftWrite) deleteEntries(group, low, high uint64) {
 		return
 	}
 	for index := low; index < high; index++ {
-		w.Delete(entryKey(group, index))
+		w.Delete(w.buildEntryKey(group, index))
 	}
 }

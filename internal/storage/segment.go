@@ -16,7 +16,7 @@ type segment struct {
 }
 
 func writeSegment(batch *batch, space space, storeID string, segment *segment) {
-	header := appendUints(appendBlockHeader(make([]byte, 0, maxCommitHeaderSize), &segment.Block), encodeFlags(segment.isSealed))
+	header := appendUints(appendBlockHeader(batch.header[:0], &segment.Block), encodeFlags(segment.isSealed))
 	batch.setWithHeader(space.buildSegmentKey(storeID, segment.End.Seq), header, segment.Data)
 }
 
@@ -121,7 +121,7 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 }
 
 // visitRecords decompresses and verifies block, and passes each record, with its Seq, to visit.
-func visitRecords(block eventlog.Block, visit func(*eventlog.Record)) error {
+func visitRecords(block eventlog.Block, visit func(eventlog.Record)) error {
 	block, err := block.Decompress()
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ func visitRecords(block eventlog.Block, visit func(*eventlog.Record)) error {
 	for reader.Next() {
 		seq++
 		reader.Record.Seq = seq
-		visit(&reader.Record)
+		visit(reader.Record)
 	}
 	if reader.Err() != nil || seq != block.End.Seq {
 		return fmt.Errorf("block after seq %d has valid records up to seq %d, expected %d: %w", block.Start.Seq, seq, block.End.Seq, eventlog.ErrCorrupt)

@@ -101,9 +101,12 @@ func (l *leaderState) runHeartbeatTimer() {
 		l.repeatTransfer()
 		l.retryCount++
 	}
-	if isQuiescent {
+	switch {
+	case isQuiescent:
 		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
-	} else {
+	case isFlowing && !l.needsHeartbeat(r.log.last.Index):
+		l.startHeartbeatTimer(r.appendTime + commitDelayFactor*interval - r.host.now)
+	default:
 		l.startHeartbeatTimer(interval << min(l.retryCount/4, 3))
 	}
 }

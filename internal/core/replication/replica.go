@@ -22,8 +22,9 @@ type replica struct {
 	hardState        *raftpb.HardState
 	isHardStateDirty bool
 	// members is as of the last entry that Raft handed over for applying.
-	members membership
-	applied storage.EntryID
+	members  membership
+	isMember bool
+	applied  storage.EntryID
 	// hasData is false until the first snapshot of an empty replica is installed.
 	hasData  bool
 	isDirty  bool
@@ -83,7 +84,7 @@ func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied s
 
 func (r *replica) setMembers(members membership) {
 	r.host.countSharedGroup(r.members, -1)
-	r.members = members
+	r.members, r.isMember = members, members.hasVoter(r.id) || members.hasLearner(r.id)
 	r.host.countSharedGroup(r.members, 1)
 }
 
@@ -117,7 +118,7 @@ func (r *replica) process() {
 		r.advanceReset()
 		return
 	}
-	if r.members.hasRemoved(r.id) {
+	if !r.isMember && r.members.hasRemoved(r.id) {
 		r.remove()
 		return
 	}

@@ -53,8 +53,11 @@ func (q *ConflictQuery) Covers(seq uint64) bool {
 // Source identifies the events of one client whose IDs are <prefix>.<counter>.
 type Source struct{ ClientID, Prefix string }
 
-// Clone returns a copy that does not retain the record of s.
-func (s Source) Clone() Source { return Source{strings.Clone(s.ClientID), strings.Clone(s.Prefix)} }
+// Clone returns a copy that does not retain the record of s. Its names are adjacent, which saves a cache miss in each comparison.
+func (s Source) Clone() Source {
+	names := s.ClientID + "." + s.Prefix
+	return Source{names[:len(s.ClientID)], names[len(s.ClientID)+1:]}
+}
 
 // ParseEventKey is injective: it accepts only decimal counters without leading zeros.
 func ParseEventKey(key eventlog.EventKey) (_ Source, counter uint64, hasCounter bool) {

@@ -96,7 +96,7 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	// The replay's writes could stall for ever without compactions.
 	scheduler.start()
 	p.stored, p.progress = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored
-	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[string]*bucket{}}
+	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[bucketID]*bucket{}}
 	for _, record := range recovered.Records {
 		// Pebble may have some of the transient writes. Repeating all of them in order gives the same state.
 		appliedSize := min(max(stored.appliedPosition, record.Start), record.End()) - record.Start

@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -13,6 +14,8 @@ import (
 // transientItem is a transient key that is only in the write-ahead log and in memory.
 type transientItem struct {
 	key, value []byte
+	// order sorts most keys of a bucket without a read of their memory.
+	order uint64
 	// position is the end of the item's batch in the write-ahead log.
 	position uint64
 }
@@ -20,25 +23,55 @@ type transientItem struct {
 // bucket holds the transient keys with one prefix of up to kv.BucketPrefixSize bytes.
 type bucket struct {
 	prefix string
+	id     bucketID
 	// items is ordered by key. They take precedence over Pebble's values.
 	items []transientItem
 	// Pebble has no key of the bucket from storedLimit on. Nil means that this is unknown.
 	storedLimit []byte
 }
 
-func (b *bucket) findIndex(key []byte) int {
-	if count := len(b.items); count == 0 || bytes.Compare(b.items[count-1].key, key) < 0 {
-		return count
-	}
-	return sort.Search(len(b.items), func(index int) bool { return bytes.Compare(b.items[index].key, key) >= 0 })
+// bucketID is a prefix, padded with zeros, and its size.
+type bucketID [kv.BucketPrefixSize + 1]byte
+
+func makeBucketID(key []byte) (id bucketID) {
+	id[kv.BucketPrefixSize] = byte(copy(id[:kv.BucketPrefixSize], key))
+	return id
 }
 
-func (b *bucket) setItem(item transientItem) {
-	if index := b.findIndex(item.key); index < len(b.items) && bytes.Equal(b.items[index].key, item.key) {
-		b.items[index] = item
-	} else {
-		b.items = slices.Insert(b.items, index, item)
+// computeOrder returns the 8 bytes after the prefix of key, padded with zeros.
+func computeOrder(key []byte) uint64 {
+	var suffix [8]byte
+	copy(suffix[:], key[len(getBucketPrefix(key)):])
+	return binary.BigEndian.Uint64(suffix[:])
+}
+
+func (b *bucket) findIndex(key []byte) int {
+	order, hasPrefix := computeOrder(key), makeBucketID(key) == b.id
+	isAtOrAfter := func(index int) bool {
+		if item := &b.items[index]; item.order != order && hasPrefix {
+			return item.order > order
+		}
+		return bytes.Compare(b.items[index].key, key) >= 0
 	}
+	if count := len(b.items); count == 0 || !isAtOrAfter(count-1) {
+		return count
+	}
+	return sort.Search(len(b.items), isAtOrAfter)
+}
+
+// setItem copies key and value into memory of their own, because the items of a batch differ in their lifetimes.
+func (b *bucket) setItem(key, value []byte, position uint64) {
+	index := b.findIndex(key)
+	if index == len(b.items) || !bytes.Equal(b.items[index].key, key) {
+		b.items = slices.Insert(b.items, index, transientItem{order: computeOrder(key)})
+	}
+	item := &b.items[index]
+	if item.position = position; item.key != nil && len(item.value) == len(value) {
+		copy(item.value, value)
+		return
+	}
+	joined := bytes.Join([][]byte{key, value}, nil)
+	item.key, item.value = joined[:len(key)], joined[len(key):]
 }
 
 func (b *bucket) deleteItems(start, end []byte) {
@@ -81,7 +114,7 @@ func getBucketPrefix(key []byte) []byte { return key[:min(len(key), kv.BucketPre
 type transientTable struct {
 	// stored reads Pebble.
 	stored   kv.Reader
-	byPrefix map[string]*bucket
+	byPrefix map[bucketID]*bucket
 	// ordered is sorted by prefix.
 	ordered []*bucket
 }
@@ -92,10 +125,10 @@ func (t *transientTable) findBucketIndex(prefix []byte) int {
 
 func (t *transientTable) getBucket(key []byte) *bucket {
 	prefix := getBucketPrefix(key)
-	found := t.byPrefix[string(prefix)]
+	found := t.byPrefix[makeBucketID(key)]
 	if found == nil {
-		found = &bucket{prefix: string(prefix), storedLimit: t.readStoredLimit(prefix)}
-		t.byPrefix[found.prefix], t.ordered = found, slices.Insert(t.ordered, t.findBucketIndex(prefix), found)
+		found = &bucket{prefix: string(prefix), id: makeBucketID(key), storedLimit: t.readStoredLimit(prefix)}
+		t.byPrefix[found.id], t.ordered = found, slices.Insert(t.ordered, t.findBucketIndex(prefix), found)
 	}
 	return found
 }
@@ -129,7 +162,7 @@ func (t *transientTable) listBuckets(start, end []byte) []*bucket {
 // deleteRange deletes the items in [start, end), and reports whether Pebble may have keys in that range.
 func (t *transientTable) deleteRange(start, end []byte) (mayBeStored bool) {
 	if prefix := getBucketPrefix(start); isTransient(start) && bytes.Equal(prefix, getBucketPrefix(end)) {
-		if only := t.byPrefix[string(prefix)]; only != nil {
+		if only := t.byPrefix[makeBucketID(prefix)]; only != nil {
 			only.deleteItems(start, end)
 			return only.storedLimit == nil || bytes.Compare(start, only.storedLimit) < 0
 		}
@@ -143,22 +176,12 @@ func (t *transientTable) deleteRange(start, end []byte) (mayBeStored bool) {
 // applyOperations applies the encoded operations, which end at position in the
 // write-ahead log, and adds those that concern Pebble to batch.
 func (t *transientTable) applyOperations(operations []byte, position uint64, batch *pebble.Batch) {
-	// One copy of all transient keys and values saves an allocation for each.
-	var size int
-	kv.VisitOperations(operations, func(kind kv.OperationKind, key, value []byte) {
-		if kind == kv.OperationSet && isTransient(key) {
-			size += len(key) + len(value)
-		}
-	})
-	copies := make([]byte, 0, size)
 	var successor []byte
 	// The methods of a batch without an index return no error.
 	kv.VisitOperations(operations, func(kind kv.OperationKind, key, value []byte) {
 		switch {
 		case kind == kv.OperationSet && isTransient(key):
-			copies = append(append(copies, key...), value...)
-			t.getBucket(key).setItem(transientItem{copies[:len(key)], copies[len(key):], position})
-			copies = copies[len(copies):]
+			t.getBucket(key).setItem(key, value, position)
 		case kind == kv.OperationSet:
 			_ = batch.Set(key, value, nil)
 		case kind == kv.OperationDelete:
