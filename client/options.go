@@ -91,7 +91,7 @@ type Options struct {
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
 	// MinSnapshotBacklog is the number of missing events from which the Store asks for a published
-	// snapshot, which it takes if that halves the download; see Cluster.RunSnapshotWorker.
+	// snapshot, which it takes if that is the smaller download; see Cluster.RunSnapshotWorker.
 	// The default is 10,000. With a negative value, it always reads the log.
 	MinSnapshotBacklog int
 	// Only package instrument sets these.

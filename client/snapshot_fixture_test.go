@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha512"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -23,10 +24,19 @@ import (
 )
 
 const (
-	minTestBacklog = 100
-	// The view of slotCount slots has several parts.
-	slotCount, slotValueSize = 64, 128 << 10
+	minTestBacklog           = 100
+	slotCount, slotValueSize = 64, 16 << 10
 )
+
+// getSlotKey gives every eighth slot a checksum that ends a part, so that a small view has several.
+func getSlotKey(index int) string {
+	for suffix := 0; ; suffix++ {
+		key := fmt.Sprintf("slot%02d-%d", index, suffix)
+		if checksum := crc32.ChecksumIEEE([]byte(key)); (index%8 == 7 && checksum < 1<<25) || (index%8 != 7 && checksum > 1<<27) {
+			return key
+		}
+	}
+}
 
 // reduceSlots extends reduce with large values, which compress well and are often overwritten.
 func reduceSlots(transaction client.Transaction, event *client.Event) error {
@@ -43,7 +53,7 @@ func newSlotEvents(eventCount, usedSlotCount int) (events []client.Event) {
 		for offset := range 8 {
 			data = fmt.Appendf(data, "%x", sha512.Sum512(fmt.Append(nil, eventCount, index, offset)))
 		}
-		events = append(events, newEvent(fmt.Sprint("slot", index%usedSlotCount), string(data)))
+		events = append(events, newEvent(getSlotKey(index%usedSlotCount), string(data)))
 	}
 	return events
 }

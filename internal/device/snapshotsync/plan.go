@@ -17,9 +17,6 @@ const (
 	DefaultMinBacklog = 10_000
 	// switchCost stands for the round trips of a switch, in bytes.
 	switchCost = 64 << 10
-	// The backlog must be minGainFactor times the download. Pushes pause during a download,
-	// and a slow link gets the log in a smaller encoding than Manifest.EventSize assumes.
-	minGainFactor = 2
 	// A snapshot is due once the log after the previous one has 1/refreshDivisor of its size.
 	refreshDivisor = 8
 )
@@ -81,7 +78,7 @@ func SelectManifest(candidates []*viewsnapshot.Manifest, seq uint64, local Local
 	bestSaving := float64(switchCost)
 	for _, manifest := range candidates {
 		backlogSize := (float64(manifest.Cursor.Seq) - float64(seq)) * float64(manifest.EventSize)
-		if saving := backlogSize/minGainFactor - float64(local.MeasureMissing(manifest.Parts)); saving > bestSaving {
+		if saving := backlogSize - float64(local.MeasureMissing(manifest.Parts)); saving > bestSaving {
 			best, bestSaving = manifest, saving
 		}
 	}

@@ -1,3 +1,5 @@
+import { readdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { createCluster, type LinealError } from "../src/index.js";
 import { runSnapshotWorker, type SnapshotWorkerOptions } from "../src/node.js";
@@ -69,6 +71,17 @@ test("the worker renews the snapshots that are due, each from the previous one",
   await node.seed("b", 10);
   await expect.poll(() => observed.seqs).toEqual({ a: 10, b: 20, c: 10 });
   expect(observed.reducedCount).toBe(40);
+});
+
+test("the worker replaces a part that the node has lost, although no snapshot is due", async () => {
+  const node = await startOwnNode();
+  await node.seed("a", 10);
+  await publishSnapshot(node.url, "a");
+  const { snapshot } = await (await fetch(`${node.url}/v1/stores/a/snapshots/1`)).json();
+  const [directory, partId] = [join(node.directory, "snapshots"), snapshot.parts[0].id];
+  rmSync(join(directory, readdirSync(directory)[0] as string, partId));
+  await publishSnapshot(node.url, "a");
+  expect((await fetch(`${node.url}/v1/stores/a/snapshot-parts/${partId}`)).status).toBe(200);
 });
 
 test("each store can have its own reducer and initial view", async () => {

@@ -77,7 +77,7 @@ export class Publisher {
       parts,
     };
     for (let roundCount = 0; ; roundCount++) {
-      const missingIds = await this.#postManifest(manifest);
+      const missingIds = await this.postManifest(manifest);
       if (missingIds.length === 0) return manifest;
       if (roundCount === MAX_UPLOAD_ROUND_COUNT)
         throw new LinealError("network", `${missingIds.length} parts are missing after ${roundCount} uploads`);
@@ -90,7 +90,8 @@ export class Publisher {
     }
   }
 
-  #postManifest(manifest: Manifest): Promise<string[]> {
+  /** Returns the IDs of the parts that a replica lacks. */
+  postManifest(manifest: Manifest): Promise<string[]> {
     const [resource, body] = [`snapshots/${manifest.reducer_version}`, JSON.stringify(manifest)];
     const parseMissing = (text: string): string[] => [...JSON.parse(text).missing];
     return this.remote.requestValue({ resource, method: "POST", body, signal: this.signal }, parseMissing);

@@ -11,8 +11,8 @@ import { decodeJsonRecord, RemoteLog } from "../transport/remote-log.js";
 import type { Entry } from "./part.js";
 
 export const SNAPSHOT_FORMAT_VERSION = 1;
-/** A browser opens six HTTP/1.1 connections to a host. */
-export const PART_CONCURRENCY = 6;
+/** Keeps a browser's six HTTP/1.1 connections to a host busy while two parts are decoded and stored. */
+export const PART_CONCURRENCY = 8;
 
 export interface PartInfo {
   readonly id: string;

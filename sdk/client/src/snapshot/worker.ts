@@ -15,6 +15,8 @@ const DEFAULT_MIN_EVENT_COUNT = 10_000;
 const DEFAULT_CONCURRENCY = 4;
 /** A snapshot is renewed once the log after it has this share of its size. */
 const MAX_LOG_SHARE = 1 / 8;
+/** How long the worker assumes that the nodes still have a snapshot. */
+const RECHECK_INTERVAL_MS = 600_000;
 const MIN_RETRY_DELAY_MS = 1000;
 const MAX_RETRY_DELAY_MS = 300_000;
 
@@ -58,6 +60,8 @@ interface StoreState {
   headSeq: number;
   /** The head at which the latest snapshot is checked again. */
   dueSeq: number;
+  /** The time from which any change of the store causes that check. */
+  recheckTime: number;
   /** Whether the store is queued, in progress or waiting for a retry. */
   isScheduled: boolean;
   failureCount: number;
@@ -100,7 +104,14 @@ class SnapshotWorker {
   }
 
   #recordHead({ storeId, headSeq, isDeleted }: StoreHead): void {
-    const store = this.#stores.get(storeId) ?? { storeId, headSeq, dueSeq: 0, isScheduled: false, failureCount: 0 };
+    const store = this.#stores.get(storeId) ?? {
+      storeId,
+      headSeq,
+      dueSeq: 0,
+      recheckTime: 0,
+      isScheduled: false,
+      failureCount: 0,
+    };
     if (isDeleted || headSeq < this.#minEventCount) {
       clearTimeout(store.retryTimer);
       this.#queue.delete(store);
@@ -115,7 +126,8 @@ class SnapshotWorker {
   }
 
   #scheduleIfDue(store: StoreState): void {
-    store.isScheduled = store.headSeq >= store.dueSeq;
+    store.isScheduled =
+      store.headSeq >= store.dueSeq || store.failureCount > 0 || performance.now() >= store.recheckTime;
     if (!store.isScheduled) return;
     this.#queue.add(store);
     this.#notifier.notify();
@@ -154,6 +166,7 @@ class SnapshotWorker {
 
   async #refreshSnapshot(store: StoreState, signal: AbortSignal): Promise<void> {
     const { storeId } = store;
+    store.recheckTime = performance.now() + RECHECK_INTERVAL_MS;
     const { reduce = this.options.selectReducer?.(storeId), skipEvent, initialView } = this.options;
     if (!reduce) {
       store.dueSeq = Infinity;
@@ -163,8 +176,10 @@ class SnapshotWorker {
     const remote = new RemoteSnapshots(this.#endpoint.withStoreId(storeId));
     const previous = await remote.readManifest(config.reducerVersion, signal);
     store.dueSeq = this.#computeDueSeq(previous);
-    if (store.headSeq < store.dueSeq) return;
-    const manifest = await new Publisher(remote, config, signal).publishSnapshot(previous);
+    const publisher = new Publisher(remote, config, signal);
+    // A replica may have lost parts.
+    if (store.headSeq < store.dueSeq && (!previous || (await publisher.postManifest(previous)).length === 0)) return;
+    const manifest = await publisher.publishSnapshot(previous);
     store.dueSeq = this.#computeDueSeq(manifest);
     const published = { storeId, seq: parseCursor(manifest.cursor).seq, size: sumPartSizes(manifest.parts) };
     runCallback(() => this.options.onPublished?.(published));

@@ -15,8 +15,6 @@ const CHECK_INTERVAL_MS = 60_000;
 const FAILURE_INTERVAL_MS = 3_600_000;
 /** What the requests and the new connection of a switch cost, in bytes. */
 const SWITCH_COST = 64 << 10;
-/** A download delays the pushes, so it must be this much smaller than the backlog. */
-const MIN_SAVING_FACTOR = 2;
 /** Hashing and storing a view whose snapshot exceeds the permitted download by this factor takes longer than reading the backlog. */
 const MAX_SIZE_RATIO = 16;
 
@@ -106,8 +104,7 @@ export class SnapshotLoader {
   }
 
   async #isCheaperThanLog({ cursor, event_size, parts }: Manifest, signal: AbortSignal): Promise<boolean> {
-    const getMaxSize = () =>
-      ((parseCursor(cursor).seq - this.#reducedSeq) * event_size) / MIN_SAVING_FACTOR - SWITCH_COST;
+    const getMaxSize = () => (parseCursor(cursor).seq - this.#reducedSeq) * event_size - SWITCH_COST;
     const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
     const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getMaxSize();
     if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getMaxSize()) await this.#hashView(signal);

@@ -1,19 +1,27 @@
 import { randomBytes } from "node:crypto";
+import { hashBytes } from "../../src/eventlog/cursor.js";
 import { runSnapshotWorker, type SnapshotWorkerOptions } from "../../src/node.js";
 import type { Events, Values } from "./jobs.js";
 import type { TestNode } from "./server.js";
 import { createApp } from "./versioned-app.js";
 
-/** The notes of seedNotes give a view of about ten parts. */
 const NOTE_COUNT = 300;
 
-/** Appends notes of 32 KB, or 4 KB compressed, that overwrite the first keyCount keys in turn. */
+/** Gives every 30th note a key whose checksum ends a part, so that a small view has about ten. */
+function getNoteIndex(position: number): number {
+  if (position % 30 !== 29) return position;
+  let index = position * 10_000;
+  while (hashBytes(Buffer.from(`note/${index}`)).low >= 1 << 24) index++;
+  return index;
+}
+
+/** Appends notes of 8 KB that overwrite the first keyCount keys in turn. */
 export async function seedNotes(node: TestNode, storeId: string, eventCount: number, keyCount = NOTE_COUNT) {
-  for (let startIndex = 0; startIndex < eventCount; startIndex += 25) {
-    await node.seed(storeId, Math.min(25, eventCount - startIndex), (offset) =>
+  for (let startIndex = 0; startIndex < eventCount; startIndex += 100) {
+    await node.seed(storeId, Math.min(100, eventCount - startIndex), (offset) =>
       JSON.stringify({
-        index: (startIndex + offset) % keyCount,
-        text: `é${randomBytes(4000).toString("hex")}`.repeat(4),
+        index: getNoteIndex((startIndex + offset) % keyCount),
+        text: `é${randomBytes(4000).toString("hex")}`,
       }),
     );
   }
