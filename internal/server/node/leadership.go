@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// handoverLingerTime lets the peers read the last answers before they see a connection close.
-	handoverLingerTime   = 100 * time.Millisecond
 	handoverPollInterval = 5 * time.Millisecond
 	// handoverStallTimeout ends a handover that makes no progress, as when the other
 	// replicas are down.
@@ -49,11 +47,7 @@ func (l *Leadership) handOverLeaderships(ctx context.Context) {
 		count, err := runOnLoop(ctx, l.loop, func(time.Time) int {
 			return max(l.loop.engine.Host.LeaderCount(), len(l.loop.engine.Leader.ListPartitions()))
 		})
-		if err != nil {
-			return
-		}
-		if count == 0 {
-			l.sleep(handoverLingerTime)
+		if err != nil || count == 0 {
 			return
 		}
 		if count < lowestCount {

@@ -39,6 +39,9 @@ type sender struct {
 	queued    chan struct{}
 	contacted chan struct{}
 	segments  segmentCounter
+	// isDraining holds from Drain until drained is signaled.
+	isDraining atomic.Bool
+	drained    chan struct{}
 
 	mutex     sync.Mutex
 	queue     frameBuffer
@@ -53,7 +56,10 @@ type sender struct {
 }
 
 func newSender(transport *Transport, key senderKey) *sender {
-	return &sender{senderKey: key, transport: transport, queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1)}
+	return &sender{
+		senderKey: key, transport: transport,
+		queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1), drained: make(chan struct{}, 1),
+	}
 }
 
 func (s *sender) enqueue(message Message, canWrite bool) bool {
@@ -121,6 +127,7 @@ func (s *sender) stopIfIdle() bool {
 	defer s.mutex.Unlock()
 	if len(s.queue) == 0 {
 		s.queue, s.isRunning = nil, false
+		s.endDrain()
 	}
 	return !s.isRunning
 }
@@ -166,6 +173,7 @@ func (s *sender) connect() (net.Conn, error) {
 func (s *sender) reportFailure(err error) {
 	// Messages that waited for a failed connection are obsolete before the next one opens.
 	s.transport.budget.release(s.takeQueue())
+	s.endDrain()
 	// While a cluster starts, its nodes are expected to find each other missing.
 	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
 		s.isFailing = true
@@ -183,7 +191,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.transport.ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { connection.Close() })
-	var outstandingPing atomic.Pointer[time.Time]
+	var outstandingPing atomic.Pointer[ping]
 	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing)) })
 
 	idleTicker := time.NewTicker(idleTimeout)
@@ -205,14 +213,16 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			continue
 		case <-s.queued:
 		}
+		// Read after takeQueue, the flag could cover a message that is still queued.
+		needsFinalPing := s.isDraining.Load() && outstandingPing.Load() == nil
 		queued := s.takeQueue()
 		frames := queued
-		if len(frames) == 0 {
+		if len(frames) == 0 && !needsFinalPing {
 			continue
 		}
 		now := time.Now()
-		if outstandingPing.Load() == nil && (now.Sub(pingTime) >= pingInterval || s.class == ClassLive && s.transport.delayMeter.takeProbe(now)) {
-			outstandingPing.Store(new(now))
+		if outstandingPing.Load() == nil && (needsFinalPing || now.Sub(pingTime) >= pingInterval || s.class == ClassLive && s.transport.delayMeter.takeProbe(now)) {
+			outstandingPing.Store(&ping{sendTime: now, isFinal: needsFinalPing})
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
@@ -233,7 +243,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 }
 
 // readPongs returns when the peer closes connection or misses a ping's deadline.
-func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[time.Time]) error {
+func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[ping]) error {
 	minRoundTrip := s.transport.pingTimeouts[s.class]
 	var pong [1]byte
 	for {
@@ -243,11 +253,15 @@ func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[
 		if err := connection.SetReadDeadline(time.Time{}); err != nil {
 			return err
 		}
-		if pingTime := outstandingPing.Swap(nil); pingTime != nil && s.class == ClassLive {
+		answered := outstandingPing.Swap(nil)
+		if answered == nil {
+			continue
+		}
+		if s.advanceDrain(answered); s.class == ClassLive {
 			now := time.Now()
 			// The minimum creeps up, so that it follows a change of route.
-			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(*pingTime))
-			s.transport.delayMeter.recordDelay(now, now.Sub(*pingTime)-minRoundTrip)
+			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(answered.sendTime))
+			s.transport.delayMeter.recordDelay(now, now.Sub(answered.sendTime)-minRoundTrip)
 		}
 	}
 }

@@ -158,6 +158,32 @@ func TestSilentAndStoppedPeersAreReportedAndRedialed(t *testing.T) {
 	receive(t, sender.unreachable)
 }
 
+func TestDrainWaitsUntilThePeerHasHandledEveryMessage(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPairWithoutTimeouts(t)
+	// The ping behind the first message is outstanding when the drain starts.
+	sender.Send(2, ClassLive, rawMessage("first"))
+	require.Eventually(t, func() bool { return sender.Counters.Writes.Load() > 0 }, testTimeout, time.Millisecond)
+	sender.Send(2, ClassLive, rawMessage("last"))
+	result := make(chan error, 1)
+	go func() { result <- sender.Drain(t.Context()) }()
+	for _, expected := range []string{"first", "last"} {
+		require.Never(t, func() bool { return len(result) > 0 }, 100*time.Millisecond, time.Millisecond)
+		require.Equal(t, expected, string(receive(t, receiver.received[ClassLive])))
+	}
+	require.NoError(t, receive(t, result))
+}
+
+func TestDrainDoesNotWaitForAStoppedPeer(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPairWithoutTimeouts(t)
+	receiver.Close()
+	sender.Send(2, ClassLive, rawMessage("lost"))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, sender.Drain(ctx))
+}
+
 func TestHandshakeNamesTheMismatch(t *testing.T) {
 	t.Parallel()
 	receiver := startEndpoint(t, 2, nil)
