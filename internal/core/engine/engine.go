@@ -142,7 +142,9 @@ func New(now time.Time, config Config) (*Engine, error) {
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset
-	e.health = health.NewMonitor(now, health.Config{NodeID: config.NodeID, Node: collaborator{e}, Random: random, MinOutlierDelay: config.MinOutlierDelay})
+	e.health = health.NewMonitor(now, health.Config{
+		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random, MinOutlierDelay: config.MinOutlierDelay,
+	})
 	e.health.SetMembers(current.Nodes())
 	return e, nil
 }

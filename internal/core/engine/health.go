@@ -23,6 +23,9 @@ func (e *Engine) flushHealth(now time.Time) {
 	verdict := e.health.Verdict()
 	e.output.Health = &verdict
 	e.Host.SetAvoidLeadership(e.avoidsLeadership || verdict.AvoidsLeadership)
+	for _, nodeID := range verdict.UnreachablePeers {
+		e.Host.ConfirmSilence(now, nodeID)
+	}
 	if verdict.State != health.CutOff {
 		e.contactTime = now
 	} else if now.Sub(e.contactTime) >= cutOffLinkTimeout {

@@ -13,9 +13,10 @@ const ms = time.Millisecond
 
 // testCluster runs Monitors in steps of a millisecond.
 type testCluster struct {
-	random *rand.Rand
-	now    time.Duration
-	nodes  []*testNode
+	random  *rand.Rand
+	now     time.Duration
+	nodes   []*testNode
+	members []placement.Node
 	// arrivals holds the deliveries of probes, by time.
 	arrivals     map[time.Duration][]func()
 	arrivalTimes map[[2]uint64]time.Duration
@@ -43,22 +44,28 @@ type testNode struct {
 
 func startCluster(seed uint64, nodeCount int, configure func(*testNode)) *testCluster {
 	c := &testCluster{random: rand.New(rand.NewPCG(seed, 0)), arrivals: map[time.Duration][]func(){}, arrivalTimes: map[[2]uint64]time.Duration{}}
-	var members []placement.Node
 	for index := range nodeCount {
 		n := &testNode{Node: placement.Node{ID: uint64(index + 1)}, cluster: c, diskDelay: 2 * ms, deviceCount: 100}
-		n.monitor = health.NewMonitor(c.readClock(), health.Config{NodeID: n.ID, Node: n, Random: c.random})
+		n.startMonitor()
 		if configure != nil {
 			configure(n)
 		}
-		c.nodes, members = append(c.nodes, n), append(members, n.Node)
+		c.nodes, c.members = append(c.nodes, n), append(c.members, n.Node)
 	}
 	for _, n := range c.nodes {
 		if n.monitor != nil {
-			n.monitor.SetMembers(members)
+			n.monitor.SetMembers(c.members)
 		}
 	}
 	c.run(2 * time.Second)
 	return c
+}
+
+func (n *testNode) startMonitor() {
+	c := n.cluster
+	n.monitor = health.NewMonitor(c.readClock(), health.Config{NodeID: n.ID, Incarnation: uint64(c.now) + 1, Node: n, Random: c.random})
+	n.inbox = nil
+	n.monitor.SetMembers(c.members)
 }
 
 func (c *testCluster) readClock() time.Time { return time.Unix(1_800_000_000, 0).Add(c.now) }
@@ -79,6 +86,19 @@ func (c *testCluster) run(duration time.Duration) {
 			n.inbox = nil
 			n.monitor.Tick(c.readClock())
 		}
+	}
+}
+
+// exchangePings makes the first two nodes send each other requests, as replicas of one group do.
+func (c *testCluster) exchangePings(duration time.Duration) {
+	for range duration / (100 * ms) {
+		for index, from := range c.nodes[:2] {
+			if from.monitor != nil {
+				from.monitor.RecordSend(c.nodes[1-index].ID, true)
+				c.transmit(from, c.nodes[1-index], func() {})
+			}
+		}
+		c.run(100 * ms)
 	}
 }
 

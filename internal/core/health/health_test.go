@@ -23,6 +23,7 @@ func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
 		{"long delay", health.Network, 3 * time.Second, func(n *testNode) { n.sendDelay = 400 * ms }},
 		{"loss", health.Network, 30 * time.Second, func(n *testNode) { n.lossRate = 0.2 }},
 		{"loss under load", health.Network, 4 * time.Second, func(n *testNode) { n.lossRate, n.segmentsPerTick = 0.1, 30 }},
+		{"loss on idle links", health.Network, 5 * time.Second, func(n *testNode) { n.lossRate, n.segmentsPerTick = 0.1, 3 }},
 		{"quota", health.Processor, 4 * time.Second, func(n *testNode) { n.quotaPause = 90 * ms }},
 		{"disk", health.Disk, 3 * time.Second, func(n *testNode) { n.diskDelay = 100 * ms }},
 	} {
@@ -46,10 +47,15 @@ func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
 func TestDisturbancesEvictNobody(t *testing.T) {
 	// Each function runs on every node, twice a second.
 	for name, disturb := range map[string]func(c *testCluster, n *testNode){
-		"all processors overloaded": func(c *testCluster, n *testNode) { n.quotaPause = time.Duration(40+c.random.IntN(55)) * ms },
-		"all links lossy":           func(_ *testCluster, n *testNode) { n.lossRate, n.segmentsPerTick = 0.05, 30 },
-		"all links congested":       func(c *testCluster, n *testNode) { n.sendDelay = time.Duration(50+c.random.IntN(350)) * ms },
-		"all disks overloaded":      func(c *testCluster, n *testNode) { n.diskDelay = time.Duration(2+c.random.IntN(900)) * ms },
+		"all processors overloaded":     func(c *testCluster, n *testNode) { n.quotaPause = time.Duration(40+c.random.IntN(55)) * ms },
+		"all links lossy":               func(_ *testCluster, n *testNode) { n.lossRate, n.segmentsPerTick = 0.05, 30 },
+		"all links congested":           func(c *testCluster, n *testNode) { n.sendDelay = time.Duration(50+c.random.IntN(350)) * ms },
+		"all disks overloaded":          func(c *testCluster, n *testNode) { n.diskDelay = time.Duration(2+c.random.IntN(900)) * ms },
+		"all idle links slightly lossy": func(_ *testCluster, n *testNode) { n.lossRate, n.segmentsPerTick = 0.01, 3 },
+		"busy machines with jitter": func(c *testCluster, n *testNode) {
+			n.sendDelay, n.quotaPause = time.Duration(10+c.random.IntN(40))*ms, time.Duration(c.random.IntN(50))*ms
+			n.lossRate, n.segmentsPerTick = 0.002, 10
+		},
 		"uneven overload": func(_ *testCluster, n *testNode) {
 			if n.diskDelay = 150 * ms; n.ID == 1 {
 				n.diskDelay = 900 * ms
@@ -188,45 +194,78 @@ func TestDetourFollowsACutLink(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/nodes=%d", name, nodeCount), func(t *testing.T) {
 				c := startCluster(1, nodeCount, nil)
 				sender := c.nodes[0]
-				exchangePings := func(duration time.Duration) {
-					for range duration / (100 * ms) {
-						for index, from := range c.nodes[:2] {
-							from.monitor.RecordSend(c.nodes[1-index].ID, true)
-							c.transmit(from, c.nodes[1-index], func() {})
-						}
-						c.run(100 * ms)
-					}
-				}
-				exchangePings(time.Second)
+				c.exchangePings(time.Second)
 				require.Zero(t, sender.monitor.FindDetour(2))
 				c.isCut = isCut
-				exchangePings(900 * ms)
+				c.exchangePings(900 * ms)
 				require.NotZero(t, sender.monitor.FindDetour(2))
 				c.isCut = nil
-				exchangePings(400 * ms)
-				require.Zero(t, sender.monitor.FindDetour(2), "a brief cut leaves no detour")
-				c.isCut = isCut
-				exchangePings(900 * ms)
-				c.isCut = nil
-				exchangePings(400 * ms)
+				c.exchangePings(2 * time.Second)
 				require.NotZero(t, sender.monitor.FindDetour(2), "an intermittent link keeps its detour")
 
-				exchangePings(4 * time.Second)
+				c.exchangePings(4 * time.Second)
 				c.isCut = isCut
-				exchangePings(900 * ms)
+				for range 9 {
+					c.exchangePings(100 * ms)
+					require.Empty(t, sender.monitor.Verdict().UnreachablePeers)
+				}
 				via := sender.monitor.FindDetour(2)
 				require.NotZero(t, via)
 
 				c.nodes[via-1].monitor = nil
-				exchangePings(1200 * ms)
+				c.exchangePings(1200 * ms)
 				require.NotContains(t, []uint64{0, via}, sender.monitor.FindDetour(2))
 
 				c.isCut = nil
-				exchangePings(4 * time.Second)
+				c.exchangePings(4 * time.Second)
 				require.Zero(t, sender.monitor.FindDetour(2))
 				require.Empty(t, c.listEvictedNodes())
 			})
 		}
+	}
+}
+
+func TestRestartLeavesNoDetour(t *testing.T) {
+	for restartedIndex := range 2 {
+		c := startCluster(1, 3, nil)
+		// The delay makes forwarded answers arrive after the direct link has connected.
+		c.nodes[2].sendDelay = 45 * ms
+		c.nodes[restartedIndex].monitor = nil
+		c.run(time.Second)
+		c.nodes[restartedIndex].startMonitor()
+		c.isCut = func(from, to *testNode) bool { return from.ID == 1 && to.ID == 2 }
+		c.run(2500 * ms)
+		require.NotZero(t, c.nodes[0].monitor.FindDetour(2))
+		c.isCut = nil
+		c.run(200 * ms)
+		for range 10 {
+			require.Zero(t, c.nodes[0].monitor.FindDetour(2), "restarted index %d", restartedIndex)
+			c.run(100 * ms)
+		}
+	}
+}
+
+func TestPauseLeavesNoDetour(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		c := startCluster(seed, 3, nil)
+		c.nodes[0].pauseEndTime = c.now + 2*time.Second
+		c.run(2500 * ms)
+		for _, n := range c.nodes {
+			require.Empty(t, n.monitor.Verdict().Detours, "seed %d, node %d", seed, n.ID)
+		}
+	}
+}
+
+func TestThirdNodesConfirmASilence(t *testing.T) {
+	// Two nodes have no third one. Among 40, the first two are no neighbors.
+	for nodeCount, expected := range map[int][]uint64{2: nil, 3: {2}, 40: {2}} {
+		c := startCluster(1, nodeCount, nil)
+		c.exchangePings(time.Second)
+		c.nodes[1].monitor = nil
+		c.exchangePings(400 * ms)
+		require.Empty(t, c.nodes[0].monitor.Verdict().UnreachablePeers)
+		c.exchangePings(300 * ms)
+		require.Equal(t, expected, c.nodes[0].monitor.Verdict().UnreachablePeers, "%d nodes", nodeCount)
 	}
 }
 

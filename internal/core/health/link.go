@@ -16,9 +16,8 @@ const (
 	suspicionDelay = 300 * time.Millisecond
 	// detourHoldTime keeps an intermittent link out of use. Each change of route reorders messages.
 	detourHoldTime = 3 * time.Second
-	// A link that works within minCutDuration was only connecting, as after a restart. Holding
-	// its detour would make it depend on the next node of a rolling restart.
-	minCutDuration = time.Second
+	// A silent node is unreachable once minUnansweredCount probes through third nodes have had no answer.
+	minUnansweredCount = 3
 	// unusedTimeout ends the probes of a link to a node that is no neighbor.
 	unusedTimeout = 5 * time.Second
 )
@@ -47,12 +46,16 @@ type link struct {
 	losses               lossMeter
 	gauge                gauge
 
-	// Until cutEndTime, the direct link counts as cut, because the peer has said so. A report
-	// before holdEndTime continues the cut from cutStartTime, even if that has ended early.
-	cutStartTime, cutEndTime, holdEndTime time.Duration
+	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
+	cutEndTime time.Duration
+	// confirmationTime is the peer's clock in its latest probe that said that the direct link works.
+	// It is 0 until the link has worked between the current incarnations of both nodes.
+	confirmationTime time.Duration
 	// via is the last node through which a probe was answered, at viaTime.
 	via     uint64
 	viaTime time.Duration
+	// unansweredCount counts the requests through third nodes since the last message by any route.
+	unansweredCount int
 	// returnEndTime is returnPeriod after the peer was last out of service.
 	returnEndTime time.Duration
 }
@@ -75,6 +78,11 @@ func (m *Monitor) getLink(nodeID uint64) *link {
 
 func (m *Monitor) isSilent(l *link) bool {
 	return l.report != nil && m.now-l.contactTime >= l.getSilenceTimeout()
+}
+
+// isUnreachable reports whether third nodes confirm a silence. Unlike isSilent, it also applies to a node that is no neighbor.
+func (m *Monitor) isUnreachable(l *link) bool {
+	return l.unansweredCount >= minUnansweredCount && !m.isReceiving(l) && !m.hasWorkingDetour(l)
 }
 
 func (m *Monitor) isReceiving(l *link) bool {
@@ -108,7 +116,7 @@ func (m *Monitor) RecordSend(to uint64, isRequest bool) {
 func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	m.now = m.clock.Advance(now)
 	l := m.getLink(from)
-	l.receiveTime, l.hasReceived, l.isWaiting = m.now, true, false
+	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
 }
 
 // ReceiveProbe handles a probe that has arrived directly or, if via is not 0, through that node. It retains probe.
@@ -118,11 +126,9 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	if l.report == nil || (via == 0 && probe.GetIsReceiving()) {
 		l.contactTime = m.now
 	}
-	l.report = probe
+	m.updateCut(l, via, probe)
+	l.report, l.unansweredCount = probe, 0
 	if via == 0 {
-		if probe.GetIsReceiving() && m.now-l.cutStartTime < minCutDuration {
-			l.cutEndTime = 0
-		}
 		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
 			l.clockOffset, l.hasOffset, l.isEchoDue = offset, true, true
@@ -130,19 +136,32 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 		if probe.GetEchoTimeNs() != 0 {
 			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
 		}
-	} else {
-		if !probe.GetIsRequest() {
-			l.via, l.viaTime, l.contactTime = via, m.now, m.now
-		}
-		if !probe.GetIsReceiving() {
-			if m.now >= l.holdEndTime {
-				l.cutStartTime = m.now
-			}
-			l.cutEndTime, l.holdEndTime = m.now+detourHoldTime, m.now+detourHoldTime
-		}
+	} else if !probe.GetIsRequest() {
+		l.via, l.viaTime, l.contactTime = via, m.now, m.now
 	}
 	if probe.GetIsRequest() {
 		m.sendProbe(now, l, via, false)
+	}
+}
+
+// updateCut applies what probe says about the direct link to its sender.
+func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
+	if probe.GetIncarnation() != l.report.GetIncarnation() {
+		l.confirmationTime = 0
+	}
+	switch sendTime := time.Duration(probe.GetSendTimeNs()); {
+	case sendTime <= l.confirmationTime:
+		// A later probe has overtaken this one.
+	case probe.GetIsReceiving():
+		// A link that works for the first time was only connecting. Holding its detour
+		// would make it depend on the next node of a rolling restart.
+		if l.confirmationTime == 0 {
+			l.cutEndTime = 0
+		}
+		l.confirmationTime = sendTime
+	case via != 0 && !probe.GetIsRequest():
+		// Only an answer counts, because a request may date from a pause of this node.
+		l.cutEndTime = m.now + detourHoldTime
 	}
 }
 
@@ -163,6 +182,7 @@ func (m *Monitor) probeLink(now time.Time, l *link) {
 	}
 	if isSuspect {
 		if via := m.chooseForwarder(l); via != 0 {
+			l.unansweredCount++
 			m.sendProbe(now, l, via, true)
 		}
 	}
@@ -183,18 +203,16 @@ func (m *Monitor) chooseForwarder(target *link) uint64 {
 }
 
 func (m *Monitor) sendProbe(now time.Time, l *link, via uint64, isRequest bool) {
+	elapsed := now.Sub(m.startTime)
 	probe := &peerwire.Probe{
-		IsReceiving: m.isReceiving(l), IsRequest: isRequest,
+		Incarnation: m.config.Incarnation, SendTimeNs: int64(elapsed), IsReceiving: m.isReceiving(l), IsRequest: isRequest,
 		State: string(m.judgment.State), DelaysNs: make([]int64, resourceCount), DeviceCount: uint64(m.deviceCount),
 	}
 	for resource := range resourceCount {
 		probe.DelaysNs[resource] = int64(m.findLowestDelay(resource, (*gauge).getReportedDelay))
 	}
-	if via == 0 {
-		elapsed := now.Sub(m.startTime)
-		if probe.SendTimeNs = int64(elapsed); l.hasOffset && probe.IsReceiving {
-			probe.EchoTimeNs, l.isEchoDue = int64(elapsed+l.clockOffset), false
-		}
+	if via == 0 && l.hasOffset && probe.IsReceiving {
+		probe.EchoTimeNs, l.isEchoDue = int64(elapsed+l.clockOffset), false
 	}
 	m.config.Node.SendProbe(l.nodeID, via, probe)
 }

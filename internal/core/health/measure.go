@@ -64,16 +64,27 @@ const (
 	// TCP's retransmission timeout, which most commits then wait for.
 	fullLossDelay = 2 * time.Second
 	// lossDecay weights the last second or so. priorSegmentCount keeps one loss on an idle link from counting.
-	lossDecay, priorSegmentCount = 0.9, 100
+	lossDecay, priorSegmentCount = 0.9, 20
+	// lossTickCount is how long a retransmission counts, so that one burst of any size evicts nobody.
+	lossTickCount = 10
 )
 
 // lossMeter sees packet loss in all traffic. Too few probes meet a retransmission to show it quickly.
-type lossMeter struct{ sentCount, retransmittedCount float64 }
+type lossMeter struct {
+	sentCount, retransmittedCount float64
+	// losslessTickCount counts the ticks since the last one with a retransmission.
+	losslessTickCount int
+}
 
 // takeDelay ends a tick with the given counts.
 func (l *lossMeter) takeDelay(sentCount, retransmittedCount uint32) time.Duration {
 	l.sentCount = lossDecay*l.sentCount + float64(sentCount)
 	l.retransmittedCount = lossDecay*l.retransmittedCount + float64(retransmittedCount)
+	if l.losslessTickCount++; retransmittedCount > 0 {
+		l.losslessTickCount = 0
+	} else if l.losslessTickCount >= lossTickCount {
+		l.retransmittedCount = 0
+	}
 	return time.Duration(l.retransmittedCount / (l.sentCount + priorSegmentCount) * float64(fullLossDelay))
 }
 
@@ -83,7 +94,7 @@ type gauge struct {
 	// delay is the current measurement. lastDelay and average skip the ticks without one.
 	delay, lastDelay, average time.Duration
 	isKnown                   bool
-	// queueDelay is the part of a link's delay that its last two samples share.
+	// queueDelay is the part of a link's delay that its last two samples share, plus that of ongoing loss.
 	queueDelay time.Duration
 	// score rises while delay is an outlier, and falls otherwise.
 	score int
@@ -119,6 +130,10 @@ func (m *Monitor) measureDelays() {
 		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
 			neighbor.gauge.setDelay(min(max(excess, lossDelay), maxSilenceTimeout), true)
 			neighbor.gauge.queueDelay = neighbor.roundTrips.recent.getSustained() - neighbor.roundTrips.baseline
+			if neighbor.losses.losslessTickCount == 0 {
+				// A full link with a short queue drops the packets that it would otherwise delay.
+				neighbor.gauge.queueDelay += lossDelay
+			}
 			m.gauges[Network] = append(m.gauges[Network], &neighbor.gauge)
 		}
 	}

@@ -37,8 +37,10 @@ type Node interface {
 // Config configures a Monitor.
 type Config struct {
 	NodeID uint64
-	Node   Node
-	Random *rand.Rand
+	// Incarnation must differ on every start.
+	Incarnation uint64
+	Node        Node
+	Random      *rand.Rand
 	// MinOutlierDelay is the delay below which a node is never slow. 0 selects DefaultMinOutlierDelay.
 	MinOutlierDelay time.Duration
 }
@@ -120,6 +122,8 @@ func (m *Monitor) Verdict() Verdict {
 	for _, listed := range m.orderedLinks {
 		if via := m.FindDetour(listed.nodeID); via != 0 {
 			verdict.Detours = append(verdict.Detours, Detour{To: listed.nodeID, Via: via})
+		} else if m.isUnreachable(listed) {
+			verdict.UnreachablePeers = append(verdict.UnreachablePeers, listed.nodeID)
 		}
 	}
 	for _, neighbor := range m.neighbors {

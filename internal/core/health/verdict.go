@@ -58,7 +58,9 @@ type Verdict struct {
 	Delays [resourceCount]time.Duration
 	// SilentPeers lists the neighbors with which there is no contact in both directions, by any route.
 	SilentPeers []uint64
-	Detours     []Detour
+	// UnreachablePeers lists the nodes that send nothing and answer no probe through a third node either.
+	UnreachablePeers []uint64
+	Detours          []Detour
 	// SurplusDeviceCount is the number of devices that should gradually leave, for a peer that has recovered.
 	SurplusDeviceCount int
 	// EvictionCount counts the times that the node began to shed its devices.

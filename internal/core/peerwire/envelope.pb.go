@@ -219,7 +219,7 @@ func (x *Forwarded) GetEnvelope() *Envelope {
 // Measures a link and reports the sender's health; see internal/core/health.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's clock. It is 0 in a forwarded probe.
+	// The sender's clock.
 	SendTimeNs int64 `protobuf:"varint,1,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
 	// A recent send_time_ns from the receiver, plus the time since it arrived, or 0.
 	EchoTimeNs int64 `protobuf:"varint,2,opt,name=echo_time_ns,json=echoTimeNs,proto3" json:"echo_time_ns,omitempty"`
@@ -230,8 +230,10 @@ type Probe struct {
 	// A health.State.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The sender's recent delays, by health.Resource. A negative one is unknown.
-	DelaysNs      []int64 `protobuf:"zigzag64,6,rep,packed,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty"`
-	DeviceCount   uint64  `protobuf:"varint,7,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	DelaysNs    []int64 `protobuf:"zigzag64,6,rep,packed,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty"`
+	DeviceCount uint64  `protobuf:"varint,7,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// Differs on every start of the sender.
+	Incarnation   uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *Probe) GetDelaysNs() []int64 {
 func (x *Probe) GetDeviceCount() uint64 {
 	if x != nil {
 		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *Probe) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -669,7 +678,7 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x17\n" +
 	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x124\n" +
-	"\benvelope\x18\x04 \x01(\v2\x18.lineal.peer.v1.EnvelopeR\benvelope\"\xe3\x01\n" +
+	"\benvelope\x18\x04 \x01(\v2\x18.lineal.peer.v1.EnvelopeR\benvelope\"\x85\x02\n" +
 	"\x05Probe\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
 	"sendTimeNs\x12 \n" +
@@ -680,7 +689,8 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"is_request\x18\x04 \x01(\bR\tisRequest\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1b\n" +
 	"\tdelays_ns\x18\x06 \x03(\x12R\bdelaysNs\x12!\n" +
-	"\fdevice_count\x18\a \x01(\x04R\vdeviceCount\"C\n" +
+	"\fdevice_count\x18\a \x01(\x04R\vdeviceCount\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\"C\n" +
 	"\bDataLoss\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +

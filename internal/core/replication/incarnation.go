@@ -37,3 +37,6 @@ func (l *incarnationList) recordHeader(envelope *replicationpb.Envelope) (isNew,
 	l[0] = incarnation{envelope.Incarnation, envelope.Sequence}
 	return true, index > 0
 }
+
+// Incarnation returns the number by which peers tell this process from earlier ones of the node.
+func (h *Host) Incarnation() uint64 { return h.incarnation }

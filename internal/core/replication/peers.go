@@ -93,6 +93,15 @@ func (h *Host) ReportPeerClosed(now time.Time, nodeID uint64) {
 	}
 }
 
+// ConfirmSilence tells the Host that third nodes cannot reach nodeID either. That rules
+// out a fault of one link, so half of Tuning.PeerTimeout suffices.
+func (h *Host) ConfirmSilence(now time.Time, nodeID uint64) {
+	h.now = h.clock.Advance(now)
+	if p := h.peers.get(nodeID); p != nil && h.now-p.receiveTime >= h.tuning.PeerTimeout/2 {
+		h.setPeerLive(p, false)
+	}
+}
+
 func (h *Host) setPeerLive(p *peer, isLive bool) {
 	if p.isLive == isLive {
 		return
