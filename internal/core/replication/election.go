@@ -162,7 +162,8 @@ func (e *election) restartTerm() {
 	r := e.replica
 	r.raft.adoptTerm(r.leader.term + 1)
 	r.process()
-	if !r.isClosed && r.canCampaign() {
+	// Behind a slow link, a handover may have succeeded unnoticed, and a vote would depose the new leader.
+	if !r.isClosed && r.canCampaign() && !r.host.avoidsLeadership {
 		r.raft.startVote()
 	}
 }

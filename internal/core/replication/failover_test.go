@@ -168,6 +168,28 @@ func TestGroupRecoversFromFailedHandover(t *testing.T) {
 	require.LessOrEqual(t, leader.Host.Counters().TransferCount, uint64(2))
 }
 
+func TestHandoverCrossesASlowLinkOnce(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c, _ := startIdleCluster(t, 1, 1)
+			leader := c.FindLeader(0)
+			first, second := findFollowers(c, leader)
+			defer c.StartWrites(50*time.Millisecond, 0)()
+			// The delay grows gradually, like a queue, so the leader is never silent.
+			for leader.SendDelay < delay {
+				leader.SendDelay += 100 * time.Millisecond
+				c.Run(200 * time.Millisecond)
+			}
+			leader.Host.SetAvoidLeadership(true)
+			c.Run(delay + 200*time.Millisecond)
+			require.Equal(t, 1, first.Host.LeaderCount()+second.Host.LeaderCount())
+			expected := first.Host.Leadership(0)
+			c.Run(5 * time.Second)
+			require.Equal(t, expected, first.Host.Leadership(0))
+		})
+	}
+}
+
 func TestIsolatedLeaderStopsAnswering(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	leader := c.FindLeader(0)

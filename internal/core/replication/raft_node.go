@@ -3,6 +3,7 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // raftNode adds the operations that etcd raft offers only through its own timers, or not at all.
@@ -75,9 +76,14 @@ func (n raftNode) retryAppend(to replicaID) {
 	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(n.BasicStatus().GetTerm())})
 }
 
-// repeatTransfer tells the transferee to campaign. Raft does so only once, unless the transfer is cancelled first.
-func (n raftNode) repeatTransfer(transferee replicaID) {
-	n.TransferLeader(n.BasicStatus().ID)
+// hasSentEntry reports whether a leader has sent its log up to index to a follower that accepts its appends.
+func (n raftNode) hasSentEntry(to replicaID, index uint64) bool {
+	progress := n.Status().Progress[uint64(to)]
+	return progress.Match >= index || (progress.State == tracker.StateReplicate && progress.Next > index)
+}
+
+// startTransfer makes a leader refuse proposals, and tell the transferee to campaign once that has the whole log.
+func (n raftNode) startTransfer(transferee replicaID) {
 	n.TransferLeader(uint64(transferee))
 	n.markDirty()
 }
@@ -90,6 +96,11 @@ func (n raftNode) offerSnapshot(from, term uint64, snapshot *raftpb.Snapshot) {
 // reportApplied acknowledges entries, which may be only a part of those in one Ready.
 func (n raftNode) reportApplied(entries []*raftpb.Entry) {
 	n.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+}
+
+// buildCampaignRequest makes a follower campaign without a pre-vote.
+func buildCampaignRequest(to replicaID, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(to)), Term: &term}
 }
 
 // buildRollbackRejection tells a leader that this follower lacks the entry at index. Unlike

@@ -138,11 +138,22 @@ func TestRaftRetriesAnAppendAfterACacheMissAndSendsNoSnapshot(t *testing.T) {
 	require.Equal(t, []raftpb.MessageType{raftpb.MsgApp}, n.takeMessages())
 }
 
-func TestRaftRepeatsATransfer(t *testing.T) {
+func TestRaftReportsTheEntriesThatItHasSent(t *testing.T) {
 	n := newLeader(t)
+	require.NoError(t, n.Propose([]byte("entry 5")))
+	n.takeMessages()
+	require.True(t, n.hasSentEntry(2, 5))
+	require.False(t, n.hasSentEntry(2, 6))
+	require.False(t, n.hasSentEntry(3, 4), "replica 3 may reject its first append")
+}
+
+func TestRaftFollowsACampaignRequestOnlyOnce(t *testing.T) {
+	n, request := newFollower(), buildCampaignRequest(1, 1)
+	request.From = new(uint64(2))
 	for range 2 {
-		n.repeatTransfer(2)
-		require.Equal(t, []raftpb.MessageType{raftpb.MsgTimeoutNow}, n.takeMessages())
+		n.step(request)
+		n.takeMessages()
+		n.requireStatus(t, raft.StateCandidate, 2, 0)
 	}
 }
 

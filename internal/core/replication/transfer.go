@@ -105,15 +105,16 @@ func (l *leaderState) startTransfer(nodeID uint64) bool {
 	l.isReady = false
 	l.transferee = best.id
 	l.transferDeadline = r.host.scheduleScan(r.host.now + r.host.tuning.PeerTimeout)
-	l.repeatTransfer()
+	r.raft.startTransfer(l.transferee)
 	l.expectResponses()
 	r.host.scheduleScan(r.host.now)
 	return true
 }
 
-// repeatTransfer makes Raft tell the transferee, if any, to campaign.
+// repeatTransfer tells the transferee, if any, to campaign. Raft first waits for the acknowledgement
+// of the last entry, so that a handover would cross the queue of a full link twice.
 func (l *leaderState) repeatTransfer() {
-	if l.transferee != 0 {
-		l.replica.raft.repeatTransfer(l.transferee)
+	if r := l.replica; l.transferee != 0 && r.raft.hasSentEntry(l.transferee, r.log.last.Index) {
+		r.sendRaftMessage(buildCampaignRequest(l.transferee, l.term))
 	}
 }

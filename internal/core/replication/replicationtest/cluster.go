@@ -67,6 +67,8 @@ type Node struct {
 	Extension Extension
 	Engine    *kv.Memory
 	DB        *storage.DB
+	// SendDelay is added to the transit time of each envelope from the node.
+	SendDelay time.Duration
 	// SyncDelay is the mean duration of a synced write.
 	SyncDelay time.Duration
 	// LoadDelay is added to the mean duration of the next task of a load worker.
@@ -196,7 +198,7 @@ func (c *Cluster) sendEnvelope(from uint64, envelope replication.Envelope) {
 		return
 	}
 	for isCopy := true; isCopy; isCopy = c.Random.Float64() < c.DuplicateRate {
-		c.Schedule(500*time.Microsecond+c.DrawDuration(c.MaxDelay), func() {
+		c.Schedule(500*time.Microsecond+c.GetNode(from).SendDelay+c.DrawDuration(c.MaxDelay), func() {
 			receiver := c.GetNode(envelope.To)
 			receiver.schedule(0, func() { require.NoError(c.t, receiver.Host.Receive(receiver.Now(), from, envelope.Data)) })
 		})
