@@ -129,6 +129,8 @@ func (m *Monitor) Verdict() Verdict {
 	for _, neighbor := range m.neighbors {
 		if m.isSilent(neighbor) {
 			verdict.SilentPeers = append(verdict.SilentPeers, neighbor.nodeID)
+		} else if neighbor.report != nil && neighbor.getState() != Healthy {
+			verdict.DegradedPeers = append(verdict.DegradedPeers, neighbor.nodeID)
 		}
 	}
 	slices.Sort(verdict.SilentPeers)

@@ -58,6 +58,8 @@ type Verdict struct {
 	Delays [resourceCount]time.Duration
 	// SilentPeers lists the neighbors with which there is no contact in both directions, by any route.
 	SilentPeers []uint64
+	// DegradedPeers lists the other neighbors that have judged themselves slow or cut off.
+	DegradedPeers []uint64
 	// UnreachablePeers lists the nodes that send nothing and answer no probe through a third node either.
 	UnreachablePeers []uint64
 	Detours          []Detour

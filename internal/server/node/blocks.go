@@ -17,6 +17,8 @@ const (
 	blockCallTimeout  = 2 * time.Second
 	minBlockReadDelay = 2 * time.Millisecond
 	maxBlockReadDelay = 200 * time.Millisecond
+	// During such an attempt, the local read is repeated after growing multiples of localPollDelay.
+	localPollDelay = 25 * time.Millisecond
 	// maxForwardedReadSize keeps the replies to all of a peer's calls within the bulk connection's queue.
 	maxForwardedReadSize = 1 << 20
 )
@@ -25,13 +27,16 @@ const (
 // recovering, because whatever a replica has applied is committed.
 func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
+	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readBlocks(storeID, afterSeq, maxSize) }
 	for delay := minBlockReadDelay; ; delay = min(2*delay, maxBlockReadDelay) {
-		blocks, err := b.replicas.readBlocks(storeID, afterSeq, maxSize)
+		blocks, err := readLocal()
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 			return blocks, err
 		}
 		for _, nodeID := range b.calls.listRemoteReplicas(b.placement.Load().FindPartition(storeID)) {
-			blocks, err = b.readRemoteBlocks(ctx, nodeID, storeID, afterSeq, maxSize)
+			blocks, err = readFirstAvailable(ctx, readLocal, func(ctx context.Context) ([]eventlog.Block, error) {
+				return b.readRemoteBlocks(ctx, nodeID, storeID, afterSeq, maxSize)
+			})
 			if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 				return blocks, err
 			}
@@ -41,6 +46,33 @@ func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint6
 		}
 		if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
 			return nil, err
+		}
+	}
+}
+
+// readFirstAvailable returns the result of readRemote, unless readLocal has blocks before that.
+// All readers of a block share one read, so a peer that has just failed would delay them all.
+func readFirstAvailable(
+	ctx context.Context, readLocal func() ([]eventlog.Block, error), readRemote func(context.Context) ([]eventlog.Block, error),
+) ([]eventlog.Block, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var remoteBlocks []eventlog.Block
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		remoteBlocks, err = readRemote(ctx)
+		result <- err
+	}()
+	for delay := localPollDelay; ; delay += localPollDelay {
+		select {
+		case err := <-result:
+			return remoteBlocks, err
+		case <-time.After(delay):
+		}
+		// After a local error, the peer may still answer.
+		if blocks, _ := readLocal(); len(blocks) > 0 {
+			return blocks, nil
 		}
 	}
 }

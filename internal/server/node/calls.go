@@ -203,14 +203,15 @@ func (c *peerCalls) sendBulk(to uint64, envelope *peerwire.Envelope) {
 }
 
 // listRemoteReplicas returns the other replicas of a partition in random order, but
-// those that have failed a call recently last. It omits the silent ones: after a failover,
+// those that are degraded or have failed a call recently last. It omits the silent ones: after a failover,
 // the events that only the old leader had applied soon appear on the others.
 func (c *peerCalls) listRemoteReplicas(partition uint64) []uint64 {
 	var healthy, suspect []uint64
+	verdict := c.health.verdict.Load()
 	for _, nodeID := range c.placement.Load().Replicas(partition) {
 		switch {
-		case nodeID == c.config.NodeID || slices.Contains(c.health.verdict.Load().SilentPeers, nodeID):
-		case c.isSuspect(nodeID):
+		case nodeID == c.config.NodeID || slices.Contains(verdict.SilentPeers, nodeID):
+		case c.isSuspect(nodeID) || slices.Contains(verdict.DegradedPeers, nodeID):
 			suspect = append(suspect, nodeID)
 		default:
 			healthy = slices.Insert(healthy, rand.IntN(len(healthy)+1), nodeID)
