@@ -52,6 +52,20 @@ func (r *run) closeProbes() {
 	}
 }
 
+// prepareProbes makes the HTTP writers read the events since their last probe, as the devices
+// have. That backlog grows with the run, and a delayed link alone can need r.probeTimeout for its pages.
+func (r *run) prepareProbes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, probe := range r.probes {
+		probe.writer.urls = r.cluster.urls
+		group.Go(func() { probe.writer.readToHead(ctx, "") })
+	}
+	group.Wait()
+	return ctx.Err()
+}
+
 // probeAvailability records whether every store accepts writes within r.probeTimeout.
 func (r *run) probeAvailability(ctx context.Context, urls []string) {
 	ctx, cancel := context.WithTimeout(ctx, r.probeTimeout)

@@ -48,7 +48,7 @@ func (r *run) injectFaults(ctx context.Context, random *rand.Rand) error {
 func (r *run) runFaultScript(ctx context.Context, random *rand.Rand, script string) error {
 	// Availability is not promised if a node fails while the previous script's last one is still restarting.
 	if strings.Contains(script, "probe:") {
-		script = "heal " + script
+		script = "heal prepare " + script
 	}
 	permutation := random.Perm(r.nodeCount)
 	log.Printf("node indexes %v: %s", permutation, script)
@@ -80,6 +80,8 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 		return waitUntil(ctx, func() error { return checkRecovered(ctx, c.listURLs(indexes)) })
 	case "exclude":
 		return waitForExclusion(ctx, r.binary, c.listURLs(indexes))
+	case "prepare":
+		return r.prepareProbes(ctx)
 	case "probe":
 		r.probeAvailability(ctx, c.listURLs(indexes))
 	case "cut", "delay", "limit":
