@@ -34,7 +34,7 @@ func (r *run) openProbes() error {
 	}
 	for index, h := range r.histories {
 		writer, device := r.newWriter(h, "probe-writer"), r.newActor(h, &observer{Name: "probe-device"})
-		writer.usesUUIDs = index%2 == 0
+		writer.usesUUIDs, writer.usesFullPages = index%2 == 0, true
 		store, err := client.Open(client.Options{
 			StoreID: h.StoreID, ClientID: device.Name, Storage: client.InMemory(), Server: client.Server{URLs: r.cluster.urls}, Reduce: reduceEvent,
 		})

@@ -55,9 +55,11 @@ func (a *actor) readPage(ctx context.Context, query string) (result page, isRead
 // pageReader follows the log by pages.
 type pageReader struct {
 	*actor
-	log     []eventSummary
-	cursor  string
-	digests scopeDigests
+	// usesFullPages omits the random limit, with which a delayed link reads more slowly than a busy store grows.
+	usesFullPages bool
+	log           []eventSummary
+	cursor        string
+	digests       scopeDigests
 }
 
 func newPageReader(actor *actor) *pageReader {
@@ -71,8 +73,11 @@ func (r *pageReader) readToHead(ctx context.Context, query string) bool {
 		if r.cursor != "" && r.random.IntN(4) > 0 {
 			position = "cursor=" + url.QueryEscape(r.cursor)
 		}
+		if !r.usesFullPages {
+			position += fmt.Sprint("&limit=", 1+r.random.IntN(500))
+		}
 		start := time.Now()
-		result, isRead := r.readPage(ctx, fmt.Sprintf("%s&limit=%d%s", position, 1+r.random.IntN(500), query))
+		result, isRead := r.readPage(ctx, position+query)
 		if !isRead {
 			continue
 		}
