@@ -33,7 +33,7 @@ func (o *Options) isolateFunctions() {
 	}
 	if reduce := o.Reduce; reduce != nil {
 		o.Reduce = func(transaction Transaction, event *Event) error {
-			call := &reducerCall{transaction, cloneEvent(*event), event.Data}
+			call := newReducerCall(transaction, event)
 			defer func() { call.transaction = nil }()
 			return reduce(call, &call.event)
 		}
@@ -70,13 +70,22 @@ func (c copyingView) Scan(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
-// reducerCall holds both arguments of one call of the Reducer, in one allocation.
+// reducerCall holds both arguments of one call of the Reducer.
 type reducerCall struct {
 	// transaction is nil after the call.
 	transaction Transaction
 	event       Event
 	// originalData is the payload that the app cannot reach.
 	originalData []byte
+}
+
+func newReducerCall(transaction Transaction, event *Event) *reducerCall {
+	arena := callArenas.Get().(*callArena)
+	call := arena.allocateCall()
+	*call = reducerCall{transaction, *event, event.Data}
+	call.event.Data, call.event.ConflictKeys = arena.cloneBytes(event.Data), slices.Clone(event.ConflictKeys)
+	callArenas.Put(arena)
+	return call
 }
 
 func (c *reducerCall) getTransaction() Transaction {

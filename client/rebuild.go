@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -43,7 +44,7 @@ func (s *Store) prepareRebuild(state, initial *storedState, start *Snapshot) {
 	}
 	s.header.RebuildVersion, s.header.RebuildCursor, s.header.StartSeq = version, cursor, cursor.Seq
 	s.rebuildView = keyvalue.NewTable(entries)
-	change.addChanges(entries)
+	change.addChanges(slices.Clone(entries)) // A table changes its entries in place.
 	change.size = s.rebuildView.Size()
 }
 

@@ -27,10 +27,10 @@ func TestUnsavedViewChangesStayBounded(t *testing.T) {
 	checkpoint.add(&syncstate.Checkpoint{ViewChanges: []keyvalue.Entry{{Key: "deleted"}}})
 	for size := range 1000 {
 		checkpoint.add(&syncstate.Checkpoint{ViewChanges: []keyvalue.Entry{{Key: "large", Value: value}, {Key: "small", Value: value[:size]}}})
-		require.Less(t, measureEntries(checkpoint.viewChanges), viewChangesSlackSize+3*len(value))
+		require.Less(t, measureEntries(checkpoint.listChanges()), viewChangesSlackSize+3*len(value))
 	}
 	view := keyvalue.NewTable([]keyvalue.Entry{{Key: "deleted", Value: value}})
-	view.Apply(checkpoint.viewChanges)
+	view.Apply(checkpoint.listChanges())
 	require.Equal(t, map[string][]byte{"large": value, "small": value[:999]}, collectEntries(view))
 }
 

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
@@ -94,7 +96,7 @@ func (v *viewTables) saveViews(t *sqliteTransaction, checkpoint *summedCheckpoin
 	if rebuild.isComplete {
 		v.current.replaceTable(t, &v.rebuild)
 	}
-	v.current.saveChanges(t, checkpoint.viewChanges, checkpoint.ViewSize)
+	v.current.saveChanges(t, checkpoint.listChanges(), checkpoint.ViewSize)
 	v.download.saveTableChange(t, &checkpoint.download)
 }
 
@@ -104,7 +106,7 @@ func (l *viewLog) saveTableChange(t *sqliteTransaction, change *tableChange) {
 		l.createTable(t)
 		l.viewIndex = viewIndex{}
 	}
-	l.saveChanges(t, change.viewChanges, change.size)
+	l.saveChanges(t, change.listChanges(), change.size)
 }
 
 // replaceTable renames source. That takes no time in proportion to its size, so commits hardly wait.
@@ -115,17 +117,20 @@ func (l *viewLog) replaceTable(t *sqliteTransaction, source *viewLog) {
 
 // summedChanges is the sum of consecutive changes to a view.
 type summedChanges struct {
-	// viewChanges may repeat keys, so that the saver and not the sync goroutine merges them.
-	viewChanges []keyvalue.Entry
+	// batches may repeat keys, so that the saver and not the sync goroutine copies and merges them.
+	batches [][]keyvalue.Entry
 	// mergedSize is what changesSize was after the last merge.
 	changesSize, mergedSize int
 }
 
+func (c *summedChanges) listChanges() []keyvalue.Entry { return slices.Concat(c.batches...) }
+
+// addChanges keeps changes, which the caller may not modify afterwards.
 func (c *summedChanges) addChanges(changes []keyvalue.Entry) {
-	c.viewChanges, c.changesSize = append(c.viewChanges, changes...), c.changesSize+measureEntries(changes)
+	c.batches, c.changesSize = append(c.batches, changes), c.changesSize+measureEntries(changes)
 	if c.changesSize > 2*c.mergedSize+viewChangesSlackSize {
-		c.viewChanges = keepLastEntries(c.viewChanges, true)
-		c.changesSize = measureEntries(c.viewChanges)
+		merged := keepLastEntries(c.listChanges(), true)
+		c.batches, c.changesSize = [][]keyvalue.Entry{merged}, measureEntries(merged)
 		c.mergedSize = c.changesSize
 	}
 }
