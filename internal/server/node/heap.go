@@ -14,6 +14,9 @@ const (
 	minCollectionInterval = 2 * time.Second
 	garbageDivisor        = 8
 	defaultGCPercent      = 100
+	// A node whose garbage of quietCollectionInterval fits in less gets down to minGCPercent.
+	quietCollectionInterval = 30 * time.Second
+	minGCPercent            = 50
 	// minBaseSize keeps a tiny heap that grows quickly from being multiplied by a large percentage.
 	minBaseSize    = 32 << 20
 	minRuntimeSize = 64 << 20
@@ -33,7 +36,8 @@ func TuneHeap(ctx context.Context, memoryBudget int64) {
 }
 
 // runCollectorPacer spends memory on rarer collections only while the node is busy. By
-// default, one with a small live heap collects several times a second.
+// default, one with a small live heap collects several times a second, and one with
+// idle connections holds as much garbage as their heap and stacks.
 func runCollectorPacer(ctx context.Context, maxGarbageSize float64) {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(heapTuningInterval)
@@ -46,10 +50,17 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64) {
 		garbageSize = garbageSize*(1-float64(heapTuningInterval)/float64(minCollectionInterval)) + allocatedSize - previousAllocatedSize
 		previousAllocatedSize = allocatedSize
 		// A change stops the world, so small ones are skipped.
-		target := max(int(100*min(garbageSize, maxGarbageSize)/max(baseSize, minBaseSize)), defaultGCPercent)
-		if target != percent && (target == defaultGCPercent || 4*max(target, percent) > 5*min(target, percent)) {
+		target := chooseGCPercent(min(garbageSize, maxGarbageSize), baseSize)
+		if target != percent && (target == defaultGCPercent || target == minGCPercent || 4*max(target, percent) > 5*min(target, percent)) {
 			percent = target
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// chooseGCPercent takes the bytes that are allocated in minCollectionInterval, and those that a collection scans.
+func chooseGCPercent(garbageSize, baseSize float64) int {
+	percent := 100 * garbageSize / max(baseSize, minBaseSize)
+	quietPercent := percent * float64(quietCollectionInterval/minCollectionInterval)
+	return int(max(percent, min(quietPercent, defaultGCPercent), minGCPercent))
 }
