@@ -96,7 +96,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 		return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 	}
 	// TCP keep-alives would pass the emulation.
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: prepareSocket}
 	raw, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package link
 import (
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -44,6 +45,15 @@ func (s *selector) listReadable(events []socketEvent) []socketEvent {
 		}
 	}
 	return events
+}
+
+// prepareSocket makes connect choose among all ephemeral ports alike. By default it tries every
+// even port first, which takes milliseconds once a destination has used them up.
+func prepareSocket(_, _ string, socket syscall.RawConn) error {
+	const anyRange = -1 << 16 // The upper half is the highest port. The system's range still applies.
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, anyRange) // It needs Linux 6.8.
+	})
 }
 
 // readSocket also returns how long ago the last of the bytes reached this machine, so

@@ -5,6 +5,7 @@ package link
 import (
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,3 +47,5 @@ func readSocket(socket int, buffer []byte) (size int, age time.Duration, err err
 	size, err = unix.Read(socket, buffer)
 	return max(0, size), 0, err
 }
+
+func prepareSocket(_, _ string, _ syscall.RawConn) error { return nil }
