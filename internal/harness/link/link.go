@@ -95,9 +95,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if !l.clock.SleepUntil(ctx, l.model.GetConnectTime(now)) {
 		return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 	}
-	// TCP keep-alives would pass the emulation.
-	dialer := net.Dialer{KeepAlive: -1, Control: prepareSocket}
-	raw, err := dialer.DialContext(ctx, network, address)
+	raw, err := sockets.openSocket(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

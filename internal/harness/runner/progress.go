@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 )
 
@@ -61,9 +62,9 @@ func (g *generator) getPreloadDeadline() time.Time {
 
 // logLoad logs the state of the devices and of this process, until stop is called.
 func (g *generator) logLoad(ctx context.Context) (stop func()) {
-	cpuTime := ReadProcessCPUTime()
+	cpuTime, now := ReadProcessCPUTime(), g.clock.Now()
 	return repeatPeriodically(ctx, func() {
-		liveCount, pendingCount, previousCPUTime := 0, 0, cpuTime
+		liveCount, pendingCount, previousCPUTime, previousTime := 0, 0, cpuTime, now
 		for _, s := range g.stores {
 			for _, d := range s.devices {
 				status := d.sdk.Status()
@@ -72,11 +73,13 @@ func (g *generator) logLoad(ctx context.Context) (stop func()) {
 				}
 			}
 		}
-		now := g.clock.Now()
-		cpuTime = ReadProcessCPUTime()
+		cpuTime, now = ReadProcessCPUTime(), g.clock.Now()
 		attributes := []any{
 			"time_s", math.Round(now.Seconds()), "live", fmt.Sprintf("%d/%d", liveCount, g.share.DeviceCount), "pending", pendingCount,
-			"cores", fmt.Sprintf("%.2f", float64(cpuTime-previousCPUTime)/float64(progressInterval)), "peak_mib", readPeakResidentSize() >> 20,
+			"cores", fmt.Sprintf("%.2f", float64(cpuTime-previousCPUTime)/float64(now-previousTime)), "peak_mib", readPeakResidentSize() >> 20,
+		}
+		if dialCount := link.CountDelayedDials(); dialCount > 0 {
+			attributes = append(attributes, "dials_without_port_or_descriptor", dialCount)
 		}
 		maxLagMs := 0.0
 		for index, group := range g.source.Workload.Groups {
