@@ -107,8 +107,11 @@ type distributionJSON struct {
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 	Count uint64  `json:"count"`
-	// Buckets holds two uvarints for each bucket with samples: its distance from the
-	// previous one, or from bucket 0, and its count.
+	// Deltas holds a varint for each bucket from FirstBucket on: its count less that of the previous one.
+	FirstBucket int    `json:"first_bucket,omitempty"`
+	Deltas      []byte `json:"deltas,omitempty"`
+	// Buckets is from format 2. It holds two uvarints for each bucket with samples: its
+	// distance from the previous one, or from bucket 0, and its count.
 	Buckets []byte `json:"buckets,omitempty"`
 }
 
@@ -117,14 +120,16 @@ func roundFigure(value float64) float64 { return math.Round(value*100) / 100 }
 // MarshalJSON implements json.Marshaler.
 func (d Distribution) MarshalJSON() ([]byte, error) {
 	encoded := distributionJSON{P50: roundFigure(d.Quantile(0.5)), P99: roundFigure(d.Quantile(0.99)), Max: roundFigure(d.maximum), Count: d.count}
-	previous := 0
-	for index, sampleCount := range d.counts {
-		if bucket := d.firstBucket + index; sampleCount != 0 {
-			encoded.Buckets = binary.AppendUvarint(binary.AppendUvarint(encoded.Buckets, uint64(bucket-previous)), sampleCount)
-			previous = bucket
-		}
+	encoded.FirstBucket = d.firstBucket
+	var previousCount uint64
+	for _, sampleCount := range d.counts {
+		encoded.Deltas, previousCount = binary.AppendVarint(encoded.Deltas, int64(sampleCount-previousCount)), sampleCount
 	}
 	return json.Marshal(encoded)
+}
+
+func newBucketError(rest []byte) error {
+	return fmt.Errorf("distribution has a malformed bucket %d bytes before the end", len(rest))
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -134,11 +139,19 @@ func (d *Distribution) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*d = Distribution{maximum: encoded.Max}
+	for rest, bucket, sampleCount := encoded.Deltas, encoded.FirstBucket, int64(0); len(rest) > 0; bucket++ {
+		delta, size := binary.Varint(rest)
+		if sampleCount += delta; size <= 0 || sampleCount < 0 || bucket < minBucket || bucket > maxBucket {
+			return newBucketError(rest)
+		}
+		d.addToBucket(bucket, uint64(sampleCount))
+		rest = rest[size:]
+	}
 	for rest, bucket := encoded.Buckets, 0; len(rest) > 0; {
 		distance, distanceSize := binary.Uvarint(rest)
 		sampleCount, countSize := binary.Uvarint(rest[max(distanceSize, 0):])
 		if bucket += int(distance); distanceSize <= 0 || countSize <= 0 || bucket < minBucket || bucket > maxBucket {
-			return fmt.Errorf("distribution has a malformed bucket %d bytes before the end", len(rest))
+			return newBucketError(rest)
 		}
 		d.addToBucket(bucket, sampleCount)
 		rest = rest[distanceSize+countSize:]

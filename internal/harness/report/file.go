@@ -45,8 +45,8 @@ func ReadFile(path string) (*Report, error) {
 	if err == nil {
 		err = json.NewDecoder(reader).Decode(report)
 	}
-	if err == nil && report.FormatVersion != FormatVersion {
-		err = fmt.Errorf("format_version is %d, expected %d", report.FormatVersion, FormatVersion)
+	if err == nil && (report.FormatVersion < minFormatVersion || report.FormatVersion > FormatVersion) {
+		err = fmt.Errorf("format_version is %d, expected %d to %d", report.FormatVersion, minFormatVersion, FormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read report %s: %w", path, err)

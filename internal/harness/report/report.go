@@ -13,7 +13,8 @@ import (
 
 const (
 	// FormatVersion is the version of the JSON form.
-	FormatVersion = 2
+	FormatVersion    = 3
+	minFormatVersion = 2
 	// WindowDuration is the length of a Window.
 	WindowDuration = 5 * time.Second
 )

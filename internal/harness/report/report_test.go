@@ -38,6 +38,10 @@ func TestQuantilesOfMergedDistributions(t *testing.T) {
 	require.InEpsilon(t, samples[29_699], total.Quantile(0.99), 0.008)
 	require.InDelta(t, samples[29_999], total.Max(), 0.01)
 	require.Error(t, json.Unmarshal([]byte(`{"buckets": "AQE="}`), &total))
+	require.Error(t, json.Unmarshal([]byte(`{"first_bucket": 65644, "deltas": "AQ=="}`), &total), "a negative count")
+
+	require.NoError(t, json.Unmarshal([]byte(`{"max": 9, "buckets": "7IAEAQsBBAELAQEB"}`), &total), "format 2")
+	require.EqualValues(t, 5, total.Count())
 }
 
 func buildReport() *Report {
