@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -122,7 +121,7 @@ func (r *run) applyLoad(ctx context.Context, stop func()) (err error) {
 	w, group := r.workload, r.workload.Groups[0]
 	// The heap lasts for a few seconds of deliveries.
 	const heapSizePerDeliveryRate = 5 << 10
-	defer runtime.KeepAlive(runner.PrepareHeap(group.EventRate * float64(len(r.devices)) * heapSizePerDeliveryRate))
+	defer runner.PrepareHeap(group.EventRate * float64(len(r.devices)) * heapSizePerDeliveryRate)()
 	r.clock.SetOrigin(time.Now().Add(startDelay))
 	defer time.AfterFunc(w.Duration+w.DrainTimeout-r.clock.Now(), stop).Stop()
 	var tasks sync.WaitGroup

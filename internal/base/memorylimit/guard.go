@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,12 +25,9 @@ func (l Limit) getReserveSize() int64 { return max(l.Size/reserveDivisor, minRes
 // Meanwhile it lowers the garbage collector's soft limit, since garbage alone would
 // otherwise double the heap. maxResidentSize, unless it is 0, limits this process alone.
 func Guard(ctx context.Context, maxResidentSize int64) error {
-	initialSoftLimit := debug.SetMemoryLimit(-1)
-	defer debug.SetMemoryLimit(initialSoftLimit)
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	defer setSoftLimit(&softLimits.guard, math.MaxInt64)
 	for ticks, softLimit := time.Tick(pollInterval), int64(math.MaxInt64); ; {
-		metrics.Read(samples)
-		runtimeSize := int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+		runtimeSize, _ := readRuntimeSizes()
 		headroom, err := computeHeadroom(readLimits("/", maxResidentSize))
 		if err != nil {
 			return fmt.Errorf("%w; the heap and stacks of this process take %s", err, formatSize(runtimeSize))
@@ -40,7 +35,7 @@ func Guard(ctx context.Context, maxResidentSize int64) error {
 		// A change stops the world, so small ones are skipped.
 		if target := max(runtimeSize+headroom, 0); max(target-softLimit, softLimit-target) > max(headroom/4, minReserveSize/4) {
 			softLimit = target
-			debug.SetMemoryLimit(min(softLimit, initialSoftLimit))
+			setSoftLimit(&softLimits.guard, softLimit)
 		}
 		select {
 		case <-ctx.Done():

@@ -50,7 +50,7 @@ type generator struct {
 	recorder       history.Recorder
 	statistics     []*groupStatistics
 	stores         []*storeRun
-	ballast        []byte
+	releaseHeap    func()
 	preloadedCount atomic.Int64
 	// stopWorker is nil without a snapshot worker.
 	stopWorker func()
@@ -64,7 +64,7 @@ type generator struct {
 func newGenerator(r *run, work assignment) *generator {
 	g := &generator{
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
-		clock: link.NewClock(), report: r.newReport(), share: work.Share,
+		clock: link.NewClock(), report: r.newReport(), share: work.Share, releaseHeap: func() {},
 	}
 	g.share.CoreCount, g.report.Run.StoreCount, g.report.Run.DeviceCount = runtime.GOMAXPROCS(0), g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
@@ -117,7 +117,7 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 	if g.config.MaxMemoryMiB > 0 {
 		heapSize = min(heapSize, maxMemoryShare*float64(g.config.MaxMemoryMiB<<20))
 	}
-	g.ballast = PrepareHeap(heapSize)
+	g.releaseHeap = PrepareHeap(heapSize)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
@@ -212,7 +212,7 @@ func (g *generator) releaseDevices() {
 	for _, s := range g.stores {
 		s.devices, s.readers, s.decodeCache = nil, nil, nil
 	}
-	g.ballast = nil
+	g.releaseHeap()
 	runtime.GC()
 }
 
@@ -266,6 +266,9 @@ func (g *generator) addResults() {
 	share := &g.share
 	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)
 	generator.Shares = []report.Share{*share}
+	if dialCount := link.CountDelayedDials(); dialCount > 0 {
+		g.report.Notes = append(g.report.Notes, fmt.Sprintf("In %v, %d dials waited for a source port or a descriptor.", share, dialCount))
+	}
 	if generator.IsBottleneck = isLagging || share.CPUCores > maxCoreShare*float64(share.CoreCount); generator.IsBottleneck {
 		g.report.Notes = append(g.report.Notes, fmt.Sprintf("The %v was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",
 			share, share.CPUCores, share.CoreCount, share.LagP99Ms))
@@ -305,6 +308,7 @@ func (g *generator) writeHistory() (err error) {
 }
 
 func (g *generator) close() {
+	defer g.releaseHeap()
 	if g.stopDevices(); g.recorder.Spool != nil {
 		_ = g.recorder.Spool.Close() // Its content is no longer needed.
 	}

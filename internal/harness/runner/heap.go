@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memorylimit"
+	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
@@ -18,6 +19,8 @@ const (
 	// What a generator allocates for a live event, for a device, for an event of a
 	// store's longest backlog, and for a delivery without shared decoding.
 	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 32 << 10, 2 << 10, 512
+	// replayHeapSize is added for a delivery in store scope.
+	replayHeapSize = 48
 	// heapDuration is the time for which the prepared heap should last.
 	heapDuration = 30 * time.Second
 
@@ -33,6 +36,9 @@ func (s *storeRun) estimateHeapSize() float64 {
 	for _, d := range s.devices {
 		backlogCount = max(backlogCount, s.PreloadCount-d.StartSeq)
 	}
+	if s.config.ConflictScope == app.StoreScope {
+		eventSize += len(s.devices) * replayHeapSize
+	}
 	if s.decodeCache == nil {
 		eventSize += len(s.devices) * deliveryHeapSize
 	}
@@ -42,10 +48,10 @@ func (s *storeRun) estimateHeapSize() float64 {
 
 // PrepareHeap keeps memory management out of the measured latencies. The first access
 // to a page can take milliseconds on a virtual machine, so it touches the heap now and
-// leaves it to the runtime for reuse. The result is ballast that makes collections
-// rare; it is never touched, and the caller must keep it alive.
-func PrepareHeap(requestedSize float64) (ballast []byte) {
+// makes the runtime reuse those pages, until release is called.
+func PrepareHeap(requestedSize float64) (release func()) {
 	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(memorylimit.ReadCapacity())))
+	release = memorylimit.FixHeap(int64(size))
 	heap := make([]byte, size)
 	requestHugePages(heap)
 	var group sync.WaitGroup
@@ -57,10 +63,8 @@ func PrepareHeap(requestedSize float64) (ballast []byte) {
 		})
 	}
 	group.Wait()
-	ballast = make([]byte, size/2)
-	runtime.KeepAlive(heap)
 	runtime.GC()
-	return ballast
+	return release
 }
 
 // runWithinMemory returns the result of work. If the memory runs out first, it aborts

@@ -1,0 +1,37 @@
+package memorylimit
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var allocation []byte
+
+func countCollections() uint32 {
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return statistics.NumGC
+}
+
+func TestFixedHeapIsCollectedWhenFullAndGrowsWithLiveData(t *testing.T) {
+	const extraSize = 128 << 20
+	initialLimit := debug.SetMemoryLimit(-1)
+	release := FixHeap(extraSize)
+	defer release()
+	fixedLimit, collectionCount := debug.SetMemoryLimit(-1), countCollections()
+	for range 4 * fixedLimit >> 16 {
+		allocation = make([]byte, 1<<16)
+	}
+	require.InDelta(t, 7, countCollections()-collectionCount, 5)
+
+	allocation = make([]byte, fixedLimit)
+	runtime.GC()
+	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) > fixedLimit/2*3 }, time.Minute, pollInterval)
+	allocation = nil
+	release()
+	require.Equal(t, initialLimit, debug.SetMemoryLimit(-1))
+}
