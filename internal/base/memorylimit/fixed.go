@@ -3,6 +3,7 @@ package memorylimit
 import (
 	"context"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -35,13 +36,15 @@ func readRuntimeSizes() (totalSize, liveSize int64) {
 	return totalSize, totalSize - getSize(2) - getSize(3) - getSize(4) + getSize(5)
 }
 
-// FixHeap makes the collector run only when the process has grown by extraSize bytes, until
-// release is called. The runtime then reuses the same pages, and returns none to the system.
-// The size grows only if less than a third of it would be left for garbage.
-func FixHeap(extraSize int64) (release func()) {
+// FixHeap calls allocateGarbage, and from then until release is called, runs the collector only
+// when the heap has that size again. The runtime then reuses the same pages, and returns none to
+// the system. The size grows only if less than a third of it would be left for garbage.
+func FixHeap(allocateGarbage func()) (release func()) {
 	percent := debug.SetGCPercent(-1)
+	allocateGarbage()
 	size, _ := readRuntimeSizes()
-	size += max(extraSize, minReserveSize)
+	size = max(size, minReserveSize)
+	runtime.GC()
 	setSoftLimit(&softLimits.fixed, size)
 	ctx, cancel := context.WithCancel(context.Background())
 	var poller sync.WaitGroup

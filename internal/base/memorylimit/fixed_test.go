@@ -20,9 +20,11 @@ func countCollections() uint32 {
 func TestFixedHeapIsCollectedWhenFullAndGrowsWithLiveData(t *testing.T) {
 	const extraSize = 128 << 20
 	initialLimit := debug.SetMemoryLimit(-1)
-	release := FixHeap(extraSize)
+	release := FixHeap(func() { runtime.KeepAlive(make([]byte, extraSize)) })
 	defer release()
 	fixedLimit, collectionCount := debug.SetMemoryLimit(-1), countCollections()
+	time.Sleep(2 * pollInterval)
+	require.Equal(t, fixedLimit, debug.SetMemoryLimit(-1), "the garbage counted as live data")
 	for range 4 * fixedLimit >> 16 {
 		allocation = make([]byte, 1<<16)
 	}

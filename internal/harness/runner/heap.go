@@ -51,7 +51,10 @@ func (s *storeRun) estimateHeapSize() float64 {
 // makes the runtime reuse those pages, until release is called.
 func PrepareHeap(requestedSize float64) (release func()) {
 	size := int(min(requestedSize, maxHeapSize, maxHeapSizePerCore*float64(runtime.GOMAXPROCS(0)), maxMemoryShare*float64(memorylimit.ReadCapacity())))
-	release = memorylimit.FixHeap(int64(size))
+	return memorylimit.FixHeap(func() { touchHeap(size) })
+}
+
+func touchHeap(size int) {
 	heap := make([]byte, size)
 	requestHugePages(heap)
 	var group sync.WaitGroup
@@ -63,8 +66,6 @@ func PrepareHeap(requestedSize float64) (release func()) {
 		})
 	}
 	group.Wait()
-	runtime.GC()
-	return release
 }
 
 // runWithinMemory returns the result of work. If the memory runs out first, it aborts
