@@ -190,6 +190,19 @@ func TestHandoverCrossesASlowLinkOnce(t *testing.T) {
 	}
 }
 
+func TestSuccessorKeepsServingWhenItsPredecessorStops(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	leader := c.FindLeader(0)
+	successor, late := findFollowers(c, leader)
+	late.Pause(200 * time.Millisecond)
+	require.NoError(t, leader.Host.TransferLeadership(0, successor.ID))
+	leader.Wake()
+	stepUntil(t, c, func() bool { return successor.Host.Leadership(0).IsReady })
+	leader.Crash(true)
+	c.Run(50 * time.Millisecond)
+	require.True(t, successor.Host.HasMajorityContact(0))
+}
+
 func TestIsolatedLeaderStopsAnswering(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	leader := c.FindLeader(0)

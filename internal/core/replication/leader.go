@@ -15,6 +15,7 @@ import (
 type leaderState struct {
 	replica   *replica
 	term      uint64
+	startTime time.Duration
 	followers []*follower
 	isReady   bool
 	// contactTime is the last time at which a majority was in contact.
@@ -67,6 +68,7 @@ func (r *replica) beginLeadership() {
 	r.leader = &leaderState{
 		replica:           r,
 		term:              r.hardState.GetTerm(),
+		startTime:         r.host.now,
 		contactTime:       r.host.now,
 		idleHeartbeatTime: r.host.peers.alignWithPings(r.host.now + r.host.drawJitter(r.host.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    r.host.now + r.host.tuning.CheckpointInterval/10 + r.host.drawJitter(r.host.tuning.CheckpointInterval),
@@ -161,9 +163,11 @@ func (r *replica) hasMajorityContact() bool {
 
 // hasContactWithMajorityOf is true for no voters, as the outgoing ones are outside a joint configuration.
 func (r *replica) hasContactWithMajorityOf(voters []uint64) bool {
+	// A live follower may not have answered yet when the previous leader stops after its handover.
+	isNewTerm := r.host.now-r.leader.startTime < r.host.tuning.PeerTimeout/2
 	contactCount := 0
 	for _, id := range voters {
-		if f := r.leader.findFollower(replicaID(id).nodeID()); replicaID(id) == r.id || (f != nil && f.isResponsive) {
+		if f := r.leader.findFollower(replicaID(id).nodeID()); replicaID(id) == r.id || (f != nil && (f.isResponsive || isNewTerm && f.peer.isLive)) {
 			contactCount++
 		}
 	}
