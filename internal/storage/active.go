@@ -40,6 +40,7 @@ type activeStore struct {
 	storeState
 	openSpan     *openSpan
 	openSpanSize int64
+	writeCache   writeCache
 	// resetCount counts the times that a part of storeState may have left the memory.
 	resetCount int
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
@@ -111,7 +112,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	if store.isRemoved.Load() {
 		return
 	}
-	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize
+	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize + store.writeCache.size
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
 	// The next checkpoint seals the blocks that end in the buffer.
 	if (store.head.tailSize >= store.bufferedSize+uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {

@@ -98,18 +98,16 @@ func (c *conflictSearch) searchPage(page []byte, endSeq uint64, hashes []uint64)
 
 func (c *conflictSearch) searchLog(interval seqInterval) error {
 	writes, blocks := map[uint64][]uint64{}, blockReader{db: c.db, group: c.group, storeID: c.storeID}
+	store := c.db.active.find(c.group, c.storeID)
 	for afterSeq := max(interval.afterSeq, c.afterSeq); afterSeq < min(interval.untilSeq, c.untilSeq); clear(writes) {
-		block, err := blocks.readBlock(afterSeq)
+		block, err := c.db.readBlockWrites(store, &blocks, afterSeq)
 		if err != nil {
 			return err
 		}
-		err = visitWrites(block, func(hash, seq uint64) {
-			if c.queries[hash] != nil {
-				writes[hash] = append(writes[hash], seq)
+		for _, write := range block.writes {
+			if c.queries[write.hash] != nil {
+				writes[write.hash] = append(writes[write.hash], write.seq)
 			}
-		})
-		if err != nil {
-			return err
 		}
 		for hash, seqs := range writes {
 			slices.Reverse(seqs)
@@ -122,7 +120,7 @@ func (c *conflictSearch) searchLog(interval seqInterval) error {
 				}
 			}
 		}
-		afterSeq = block.End.Seq
+		afterSeq = block.endSeq
 	}
 	return nil
 }

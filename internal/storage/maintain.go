@@ -108,6 +108,7 @@ func (s *activeStore) flushIndex(batch *batch, pages map[string][]byte, isDirty 
 // expireStore renews a store that is in use, or seals a block or indexes a span if it can.
 // Otherwise it releases the store, or renews it if it was written recently.
 func (db *DB) expireStore(store *activeStore) error {
+	db.discardWriteCache(store)
 	db.stateMutex.Lock()
 	// Releasing and loading a store reads and writes about twenty keys, whatever it received meanwhile.
 	if store.renewalCount < maxRenewalCount && db.active.isInUse(store.writeTime, &db.options) {
