@@ -252,6 +252,7 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 			isDue = true
 		case event.hasCounter:
 			store.index.addPending(event)
+			event.source.isLive = !commit.Block.IsCompressed
 		default:
 			isDue = store.addPendingID(a.batch, event) || isDue
 		}
@@ -264,6 +265,10 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 		store.appendBlock(block, uint64(a.db.options.BlockSize))
 		buffer.size += block.PlainSize
 		a.db.bufferSize += block.PlainSize
+		if block.IsCompressed {
+			// No checkpoint rewrites an imported block, so none would write its index.
+			store.renewalCount = maxRenewalCount
+		}
 		if store.head.tailSize >= 2*uint64(a.db.options.BlockSize) {
 			buffer.dueTime = time.Time{}
 		}

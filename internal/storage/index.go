@@ -48,6 +48,8 @@ type source struct {
 	pending []pendingEntry
 	// pendingLimit is above every counter in pending. It saves reading that array for a new event.
 	pendingLimit uint64
+	// isLive says that it had a pushed event since the last discardIdleSources.
+	isLive bool
 }
 
 func (s *source) findPending(counter uint64) (index int, isFound bool) {
@@ -249,6 +251,20 @@ func (m *memoryIndex) clearPending() {
 	m.pendingSources, m.pendingCount = nil, 0
 	if len(m.sources) >= maxCachedSourceCount {
 		m.sources = nil
+	}
+}
+
+// discardIdleSources bounds the memory of a store that stays active while its devices change their
+// ID prefixes, or after an import. It requires DB.stateMutex and s.mutex.
+func (s *activeStore) discardIdleSources() {
+	previous := s.index.sources
+	s.index.sources = nil
+	s.resetCount++
+	for _, current := range previous {
+		if current.isLive || len(current.pending) > 0 {
+			current.isLive = false
+			s.index.addSource(current)
+		}
 	}
 }
 

@@ -152,6 +152,12 @@ func (db *DB) expireStore(store *activeStore) error {
 		db.active.remove(store)
 		store.mutex.Unlock()
 	} else {
+		if store.renewalCount == maxRenewalCount {
+			store.mutex.Lock()
+			store.discardIdleSources()
+			db.active.update(store, &db.options)
+			store.mutex.Unlock()
+		}
 		store.renewalCount = 0
 		db.active.renewOldest()
 	}

@@ -157,6 +157,7 @@ func (r *tailRewrite) writeRuns(batch *batch) (isCurrent bool) {
 	}
 	if r.shouldFlushIndex = store.renewalCount >= indexRenewalCount; r.shouldFlushIndex {
 		store.renewalCount = 0
+		store.discardIdleSources()
 	}
 	return true
 }

@@ -140,3 +140,19 @@ func TestApplyWritesOnlyTheExcessOverMaxBufferSize(t *testing.T) {
 	applyToGroups(t, db, 50, 50, 50)
 	require.Equal(t, []uint64{1, 0, 0}, listCheckpointIndexes(db))
 }
+
+func TestImportLeavesTheMemoryOfAStoreInUse(t *testing.T) {
+	db := openDB(t, kv.NewMemory(), Options{})
+	maintainFully(t, db, startTime)
+	imported := eventlog.EventKey{ClientID: "retired", ID: "p.1"}
+	block := buildBlock(eventlog.StartCursor("store"), imported).Compress()
+	applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"store", eventlog.Commit{Block: block}}}})
+	for second := range 31 {
+		appendEvents(t, db, "store", 1)
+		maintainFully(t, db, startTime.Add(time.Duration(second)*time.Second))
+	}
+	require.Len(t, db.active.find(testGroup, "store").index.sources, 1)
+	outcome, _, err := findOutcome(db, testGroup, "store", imported)
+	require.NoError(t, err)
+	require.Equal(t, uint64(1), outcome.Seq)
+}
