@@ -21,6 +21,8 @@ const (
 	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 32 << 10, 2 << 10, 512
 	// replayHeapSize is added for a delivery in store scope.
 	replayHeapSize = 48
+	// skippedEventHeapSize stands for the view of its own that a device gets with a snapshot.
+	skippedEventHeapSize = 256
 	// heapDuration is the time for which the prepared heap should last.
 	heapDuration = 30 * time.Second
 
@@ -32,9 +34,12 @@ const (
 
 // estimateHeapSize returns what the store allocates in heapDuration.
 func (s *storeRun) estimateHeapSize() float64 {
-	backlogCount, eventSize := 0, eventHeapSize
+	backlogCount, eventSize, viewsSize := 0, eventHeapSize, 0
 	for _, d := range s.devices {
 		backlogCount = max(backlogCount, s.PreloadCount-d.StartSeq)
+		if s.config.HasSnapshots {
+			viewsSize += (s.PreloadCount - d.StartSeq) * skippedEventHeapSize
+		}
 	}
 	if s.config.ConflictScope == app.StoreScope {
 		eventSize += len(s.devices) * replayHeapSize
@@ -43,7 +48,7 @@ func (s *storeRun) estimateHeapSize() float64 {
 		eventSize += len(s.devices) * deliveryHeapSize
 	}
 	eventCount := s.EventRate * min(heapDuration, s.Workload.Duration).Seconds()
-	return eventCount*float64(eventSize) + float64(len(s.devices)*deviceHeapSize+backlogCount*backlogEventHeapSize)
+	return eventCount*float64(eventSize) + float64(len(s.devices)*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
 }
 
 // PrepareHeap keeps memory management out of the measured latencies. The first access
