@@ -45,8 +45,8 @@ type timeline struct {
 	unconfirmed map[[workload.UUIDSize]byte]timedEvent
 	// confirmed follows releasedCount other events. Its elements never change, so a reader
 	// may keep a slice of it without the mutex.
-	confirmed     []timedEvent
-	releasedCount uint64
+	confirmed                     []timedEvent
+	releasedCount, nextReleaseSeq uint64
 	// releasedTime is the confirmedTime of the last released event, and releasedGaps the longest gaps until then.
 	releasedTime time.Duration
 	releasedGaps []report.AckGap
@@ -136,6 +136,11 @@ func (t *timeline) getPreviousTime(index int) time.Duration {
 func (t *timeline) releaseEvents(seq uint64, warmup, duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// The scans take time in proportion to a backlog, so they become rarer with it.
+	if seq < t.nextReleaseSeq {
+		return
+	}
+	defer func() { t.nextReleaseSeq = seq + uint64(len(t.unconfirmed)+len(t.confirmed))/2 }()
 	waitingSince := link.Forever
 	for _, event := range t.unconfirmed {
 		waitingSince = min(waitingSince, event.serverTime)
