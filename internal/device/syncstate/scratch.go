@@ -77,7 +77,8 @@ func (s *scratchView) confirm(record *eventlog.Record) {
 		first := s.steps.items[0]
 		isTombstone := first.record.IsTombstone()
 		if !isTombstone && !bytes.Equal(first.record.Bytes, record.Bytes) {
-			s.reset()
+			s.clearForReuse()
+			s.steps.truncate(0)
 			return
 		}
 		s.release(first.endWrite)

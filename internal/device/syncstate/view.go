@@ -109,6 +109,14 @@ func (l *layer) clear() {
 	if len(l.undo.items) > maxRetainedWriteCount {
 		l.values, l.undo = nil, deque[undoRecord]{}
 	}
+	l.clearForReuse()
+}
+
+// clearForReuse keeps the memory of l, unless its writes have used little of it.
+func (l *layer) clearForReuse() {
+	if len(l.undo.buffer) > max(8*len(l.undo.items), 2*maxRetainedWriteCount) {
+		l.values, l.undo = nil, deque[undoRecord]{}
+	}
 	clear(l.values)
 	l.undo.truncate(0)
 }
