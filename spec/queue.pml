@@ -6,7 +6,7 @@
  * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
  * absence of invalid end states shows that every event gets an outcome (P7).
  * An atomic group counts as one event with the union of its scopes.
- * chain.pml has chains of several events. Timers are left to the simulator.
+ * chain.pml and lazy.pml have chains of several events. Timers are left to the simulator.
  *
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
@@ -30,6 +30,7 @@ bit isValid[N], isSpeculative[N];
 byte queue[N], queueLength;   /* published: QUEUED events and those PROPOSED from there */
 byte log[N], logLength, head; /* log[head] and later are proposed */
 byte revision, reorderedSeq, horizonSeq;
+bit wasQueued[N];
 
 /* The devices. A replay reads the published state; its result arrives later. */
 byte original[N], sentVersion[N], replayRevision[N], replaySeq[N];
@@ -41,7 +42,7 @@ byte changeCount, evictionCount, failoverCount;
 
 hidden byte i, j, other, position;
 hidden int history, actual, expected, rest, weight;
-hidden byte isBlocked, isCurrent, hasPassed;
+hidden byte isBlocked, isCurrent, hasPassed, k, seq;
 
 inline readState(e, seenLength) {
 	history = 0;
@@ -64,7 +65,7 @@ inline propose(e) {
 	keepDependencies(history, actual, e);
 	keepDependencies(provenHistory[e], expected, e);
 	assert(actual == expected);
-	log[logLength] = e; logLength++; state[e] = PROPOSED;
+	wasQueued[e] = state[e] == QUEUED; log[logLength] = e; logLength++; state[e] = PROPOSED;
 	provenHistory[e] = 0; pushHistory[e] = 0; baseSeq[e] = 0; minRevision[e] = 0; minSeq[e] = 0; isValid[e] = 0; isSpeculative[e] = 0
 }
 
@@ -83,16 +84,37 @@ inline removeFromQueue(e) {
 	fi
 }
 
+/* An event with one key need not see the commit of the queued events with that key. */
+inline setMinSeq(e) {
+	seq = (scope[e] == KEY_A || scope[e] == KEY_B -> (head > horizonSeq -> head : horizonSeq) : reorderedSeq);
+	for (k : 0 .. queueLength - 1) { seq = (scope[queue[k]] == WHOLE -> reorderedSeq : seq) }
+#ifndef IGNORE_UNQUEUED_WRITES
+	for (k : seq .. logLength - 1) { seq = (!wasQueued[log[k]] && dependsOn(scope[e], scope[log[k]]) -> k + 1 : seq) }
+#endif
+	minSeq[e] = (seq < reorderedSeq -> seq : reorderedSeq)
+}
+
 inline invalidateDependents(e, wholeOnly) {
 	findPosition(e);
 	for (j : position + 1 .. queueLength - 1) {
 		other = queue[j];
 		if
 		:: state[other] == QUEUED && dependsOn(scope[other], scope[e]) && (!wholeOnly || scope[other] == WHOLE) ->
-			isValid[other] = 0; minRevision[other] = revision; minSeq[other] = reorderedSeq
+			isValid[other] = 0; minRevision[other] = revision; setMinSeq(other)
 		:: else
 		fi
 	}
+}
+
+inline dequeue(e) {
+	revision++;
+#ifndef IGNORE_REMOVAL
+	if
+	:: !(version[e] & DROPPED) -> invalidateDependents(e, 0)
+	:: else
+	fi;
+#endif
+	removeFromQueue(e); state[e] = WAITING; isValid[e] = 0
 }
 
 #define blocks(other, e) (state[other] == QUEUED && (dependsOn(scope[e], scope[other]) || scope[other] == WHOLE))
@@ -130,7 +152,7 @@ inline admit(e) {
 	:: isCurrent && !isBlocked -> provenHistory[e] = pushHistory[e]; propose(e); reorderedSeq = logLength
 	:: else ->
 		revision++; state[e] = QUEUED; queue[queueLength] = e; queueLength++;
-		isValid[e] = scope[e] == EMPTY; minRevision[e] = revision; minSeq[e] = reorderedSeq
+		isValid[e] = scope[e] == EMPTY; minRevision[e] = revision; setMinSeq(e)
 	fi
 }
 
@@ -139,16 +161,16 @@ inline receiveReplay(e) {
 	:: state[e] == QUEUED || state[e] == WAITING ->
 		if
 		:: sentVersion[e] != version[e] ->
+#ifndef IGNORE_WIDENING
+			if
+			:: state[e] == QUEUED && unite(scope[e], scopeOf(sentVersion[e])) != scope[e] -> dequeue(e)
+			:: else
+			fi;
+#endif
 			version[e] = sentVersion[e]; isSpeculative[e] = 1; pushHistory[e] = 0;
-			isBlocked = unite(scope[e], scopeOf(version[e])) != scope[e];
 			scope[e] = unite(scope[e], scopeOf(version[e]));
 			if
-			:: state[e] == QUEUED ->
-				revision++; invalidateDependents(e, 0);
-#ifndef IGNORE_WIDENING
-				minRevision[e] = (isBlocked -> revision : minRevision[e]);
-				minSeq[e] = (isBlocked -> reorderedSeq : minSeq[e])
-#endif
+			:: state[e] == QUEUED -> revision++; invalidateDependents(e, 0)
 			:: else
 			fi
 		:: else
@@ -230,25 +252,17 @@ end:
 	/* An eviction after a timeout, or a demotion after a change ahead. */
 	:: d_step {
 		state[e] == QUEUED && !isValid[e] && evictionCount == 0 ->
-		evictionCount++; revision++;
-#ifndef IGNORE_REMOVAL
-		if
-		:: !(version[e] & DROPPED) -> invalidateDependents(e, 0)
-		:: else
-		fi;
-#endif
-		removeFromQueue(e); state[e] = WAITING
+		evictionCount++; dequeue(e)
 	}
 	:: d_step {
 		state[e] == QUEUED && isValid[e] && canPass(e) ->
 		findPosition(e); checkBlocked(e, position);
 		propose(e);
-#ifndef IGNORE_PASSING
+		/* This rule matters only with three queued events, which lazy.pml has. */
 		if
 		:: hasPassed -> reorderedSeq = logLength; invalidateDependents(e, 1)
 		:: else
 		fi
-#endif
 	}
 	/* The retry of an event that survived a leader change. */
 	:: d_step {
@@ -275,7 +289,7 @@ init {
 		e = 0
 	}
 	do
-	:: d_step { head < logLength -> state[log[head]] = CONFIRMED; removeFromQueue(log[head]); head++ }
+	:: d_step { head < logLength -> state[log[head]] = CONFIRMED; wasQueued[log[head]] = 0; removeFromQueue(log[head]); head++ }
 	/* The memory limit makes the leader forget scopes, also after a lookup. */
 	:: d_step { horizonSeq < logLength && (state[0] == PUSHED || state[1] == PUSHED || state[2] == PUSHED) -> horizonSeq = logLength }
 	/* A leader change keeps any prefix of the proposals and loses the soft state. */
@@ -288,7 +302,7 @@ init {
 		d_step {
 			for (i : 0 .. N - 1) {
 				queue[i] = 0; log[i] = (i < head -> log[i] : 0);
-				hasReplay[i] = 0; isValid[i] = 0; minRevision[i] = 0; minSeq[i] = 0;
+				hasReplay[i] = 0; wasQueued[i] = 0; isValid[i] = 0; minRevision[i] = 0; minSeq[i] = 0;
 				replayHistory[i] = 0; replayRevision[i] = 0; replaySeq[i] = 0;
 				if
 				:: state[i] != CONFIRMED ->

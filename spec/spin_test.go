@@ -15,7 +15,7 @@ import (
 func TestQueueModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
 	t.Run("with probes", func(t *testing.T) { requireModelHolds(t, "queue.pml", "PROBES=1") })
-	for _, rule := range []string{"REVISION", "WIDENING", "PASSING", "SPECULATION", "DUPLICATES", "HORIZON", "LOG_ONLY", "REMOVAL"} {
+	for _, rule := range []string{"REVISION", "WIDENING", "SPECULATION", "DUPLICATES", "HORIZON", "LOG_ONLY", "REMOVAL", "UNQUEUED_WRITES"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "queue.pml", "IGNORE_"+rule) })
 	}
 }
@@ -24,6 +24,15 @@ func TestChainModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "chain.pml", "CHANGE_LIMIT=2") })
 	for _, rule := range []string{"CONTENT", "HIDDEN_WRITES", "REPLAY_BASE"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "chain.pml", "IGNORE_"+rule) })
+	}
+}
+
+func TestLazyPublicationModel(t *testing.T) {
+	const threeChains, longChain = "CHAIN_STARTS=13", "CHAIN_STARTS=9"
+	t.Run("three chains", func(t *testing.T) { requireModelHolds(t, "lazy.pml", threeChains) })
+	t.Run("long chain", func(t *testing.T) { requireModelHolds(t, "lazy.pml", longChain) })
+	for _, rule := range []string{"DEPENDENCIES", "INDIRECT_DEPENDENCIES", "LAZY_CHANGE", "LAZY_ORDER", "PASSING", "WHOLE_STORE_ORDER", "WHOLE_STORE_SEQ", "WIDENING"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "lazy.pml", threeChains, "IGNORE_"+rule) })
 	}
 }
 

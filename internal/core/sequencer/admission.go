@@ -85,7 +85,7 @@ func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.config.ChainWindowSize && s.queue.size < s.config.WindowSize
+		hasRoom := c.queuedSize < s.config.ChainWindowSize && !s.queue.isFull()
 		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}

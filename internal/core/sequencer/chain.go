@@ -37,8 +37,13 @@ type item struct {
 
 	// stagedRef is 0 unless the item waits and the devices have its record.
 	stagedRef uint64
-	// ref is the published version, or 0 outside the queue.
-	ref              uint64
+	// position orders the queue.
+	position uint64
+	// ref is the published version, or 0. firstRef orders the devices' copy of the queue.
+	ref, firstRef uint64
+	// isDependent reports that it depended on an unproposed item outside its chain when it was queued.
+	isDependent      bool
+	isLazy           bool // see lazy.go
 	endsEntry        bool
 	replacementCount int // since it was queued
 	// isValid reports that the author replayed this version on everything ahead.
@@ -174,8 +179,8 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 			return
 		}
 		items[offset] = &item{
-			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(), isSpeculative: push.GetIsSpeculative(),
-			refusal: pushed.refusal,
+			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(),
+			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal,
 		}
 		size += len(pushed.record.Bytes)
 	}

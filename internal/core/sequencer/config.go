@@ -23,6 +23,9 @@ type Config struct {
 	WindowEntryCount, WindowSize int
 	// ChainWindowSize bounds one device's share of the window, in bytes.
 	ChainWindowSize int
+	// UnpublishedSize bounds the bytes of queued events that are outside the window, as no replay needs them.
+	// All may be published at once, so with one more group it must not exceed wire.MaxChainSize.
+	UnpublishedSize int
 	// StagingSize bounds the bytes of waiting events that are published ahead of their admission.
 	StagingSize int
 	// MaxSize bounds the unconfirmed events of a store, in bytes.
@@ -65,7 +68,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
-		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, StagingSize: 1 << 20,
+		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, UnpublishedSize: 3 << 20, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
 		OldConflictEventCount: 1000, MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowWait: 700 * time.Millisecond, MaxDemotionCount: 8,
@@ -87,6 +90,8 @@ type Counters struct {
 	EvictionCount    uint64
 	TurnCount        uint64
 	SupersededCount  uint64
+	// LazyEventCount counts the events that were queued without publication, and LatePublicationCount those of them that had one later.
+	LazyEventCount, LatePublicationCount uint64
 
 	// highestRevision lets a store's next Sequencer in the same term continue above
 	// the revisions that a lagging device may still hold.

@@ -14,6 +14,7 @@ const noChain = 0
 type lastWrite struct {
 	seq, chainID uint64
 	otherSeq     uint64 // the latest event of a chain other than chainID
+	unqueuedSeq  uint64 // the latest event that was proposed from outside the queue
 }
 
 func (w lastWrite) add(seq, chainID uint64) lastWrite {
@@ -41,14 +42,14 @@ func newWriteHistory(headSeq uint64) writeHistory {
 	return writeHistory{anyScope: lastWrite{seq: headSeq}, keyIndex: keyIndex{horizonSeq: headSeq, currentSeq: headSeq, lastSeq: headSeq}}
 }
 
-func (x *logIndex) recordWrite(seq, chainID uint64, scope eventlog.Scope) {
+func (x *logIndex) recordWrite(seq, chainID uint64, scope eventlog.Scope, isQueued bool) {
 	h, account := &x.history, &x.config.Counters.keys
 	h.anyScope = h.anyScope.add(seq, chainID)
 	if scope.IsWholeStore() {
 		h.wholeStore = h.wholeStore.add(seq, chainID)
 	}
 	for _, key := range scope {
-		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID)
+		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID, isQueued)
 	}
 	if len(h.current) >= x.config.GenerationKeyCount && x.canDropGeneration() {
 		account.dropGeneration(&h.keyIndex)

@@ -4,7 +4,7 @@ import "github.com/wistera/lineal/internal/storage/lookup"
 
 // The bytes that a map uses for one key and for one source without its names, just after it has grown.
 const (
-	keyEntrySize    = 80
+	keyEntrySize    = 100
 	sourceEntrySize = 128
 )
 
@@ -42,13 +42,17 @@ func (a *keyAccount) addIndex(index *keyIndex) {
 	a.indexes[index] = struct{}{}
 }
 
-func (a *keyAccount) addWrite(index *keyIndex, hash, seq, chainID uint64) {
+func (a *keyAccount) addWrite(index *keyIndex, hash, seq, chainID uint64, isQueued bool) {
 	if index.current == nil {
 		index.current = map[uint64]lastWrite{}
 		a.addIndex(index)
 	}
 	previousCount := len(index.current)
-	index.current[hash], index.lastSeq = index.findWrite(hash).add(seq, chainID), seq
+	write := index.findWrite(hash).add(seq, chainID)
+	if !isQueued {
+		write.unqueuedSeq = seq
+	}
+	index.current[hash], index.lastSeq = write, seq
 	a.size += keyEntrySize * (len(index.current) - previousCount)
 }
 

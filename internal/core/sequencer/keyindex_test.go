@@ -27,12 +27,12 @@ func TestKeyIndexesShareOneLimit(t *testing.T) {
 	config.MaxKeyIndexSize = 4 << 20
 	startSize := measureHeap()
 	small := New(config, 1, eventlog.Cursor{})
-	small.index.recordWrite(1, noChain, eventlog.Scope{"written"})
+	small.index.recordWrite(1, noChain, eventlog.Scope{"written"}, false)
 	large := make([]*Sequencer, 20)
 	for index := range large {
 		large[index] = New(config, 1, eventlog.Cursor{})
 		for seq := uint64(1); seq <= 30_000; seq++ {
-			large[index].index.recordWrite(seq, noChain, eventlog.Scope{fmt.Sprint(seq)})
+			large[index].index.recordWrite(seq, noChain, eventlog.Scope{fmt.Sprint(seq)}, false)
 		}
 		require.Less(t, measureHeap()-startSize, config.MaxKeyIndexSize)
 	}

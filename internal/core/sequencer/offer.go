@@ -52,10 +52,19 @@ func (s *scheduler) sendOffer(now time.Time, c *chain) {
 	if offset == c.queuedCount && !c.isDeferred {
 		return
 	}
+	minSeq := s.log.reorderedSeq
 	if c.isDeferred {
 		s.queue.stageItems(c)
 	}
-	s.addOffer(now, c, &wire.Offer{Term: s.log.term, FirstIndex: c.firstIndex + uint64(offset), MinSeq: s.log.reorderedSeq, MinRevision: s.queue.revision})
+	if offset < c.queuedCount && s.queue.byScope.wholeStoreCount == 0 {
+		minSeq = min(minSeq, s.log.head.Seq)
+		for _, queued := range c.items[offset:c.queuedCount] {
+			if !queued.isValid {
+				minSeq = max(minSeq, queued.minSeq)
+			}
+		}
+	}
+	s.addOffer(now, c, &wire.Offer{Term: s.log.term, FirstIndex: c.firstIndex + uint64(offset), MinSeq: minSeq, MinRevision: s.queue.revision})
 }
 
 func (s *scheduler) addOffer(now time.Time, c *chain, message *wire.Offer) {

@@ -1,5 +1,7 @@
 package sequencer
 
+import "github.com/wistera/lineal/internal/base/planted"
+
 // proposeUnblockedItems is the fast path: no queue, no offer, no second round trip.
 func (t *chainTable) proposeUnblockedItems(c *chain) {
 	for c.queuedCount == 0 && len(c.items) > 0 && t.log.canProposeNext(c) && t.index.isCurrentInLog(c.items[0]) {
@@ -19,17 +21,20 @@ func (t *chainTable) proposeReadyItems() {
 		return
 	}
 	t.queue.isDirty = false
+	// remaining has no keys, because the index of the queue does.
 	var remaining, passed scopeSet
 	for _, queued := range t.queue.items {
-		// With one key, an item cannot depend on both sides of a change of order.
-		if passed.isDependencyOf(queued.scope) && len(queued.scope) != 1 {
+		// The items of one chain keep their order. So do those of one key, except
+		// that a whole-store item may be published ahead of an earlier lazy one.
+		if queued.isDependent && (len(queued.scope) != 1 || remaining.hasWholeStore) && passed.isDependencyOf(queued.scope) {
 			t.queue.invalidateItem(queued)
 		}
 		switch {
 		case queued.isProposed:
 			// It passed the remaining items in an earlier call, and blocks nothing.
-		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope):
-			if remaining.add(queued.scope); remaining.hasWholeStore && !passed.hasAny {
+		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope) || t.queue.byScope.hasUnproposedPredecessor(queued):
+			remaining.hasAny, remaining.hasWholeStore = true, remaining.hasWholeStore || queued.scope.IsWholeStore()
+			if remaining.hasWholeStore && !passed.hasAny {
 				return
 			}
 		case !t.log.canProposeNext(queued.chain):
@@ -40,7 +45,8 @@ func (t *chainTable) proposeReadyItems() {
 				queued.chain.isEnded = true
 				defer t.restartAfterRefusal(queued) // It changes t.queue.items.
 			}
-			if remaining.hasAny && !queued.record.IsTombstone() {
+			isReordered := remaining.hasAny || (queued.isLazy && !planted.IsActive(planted.TrustLazyOrder))
+			if isReordered && !queued.record.IsTombstone() {
 				t.log.reorderedSeq = t.log.proposedHead.Seq
 				passed.add(queued.scope)
 			}
@@ -67,7 +73,7 @@ func (t *chainTable) proposeFirstGroup(c *chain) {
 func (t *chainTable) proposeFirstItem(c *chain) {
 	first := c.items[0]
 	t.queue.unstageItem(first)
-	if first.ref != 0 {
+	if first.isQueued() {
 		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
 		t.queue.releaseWindow(first)
 	}
@@ -97,6 +103,6 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 // proposeItem gives proposed its final position.
 func (t *chainTable) proposeItem(proposed *item, chainID uint64) {
 	if t.log.addItem(proposed); !proposed.record.IsTombstone() {
-		t.index.recordWrite(t.log.proposedHead.Seq, chainID, proposed.record.ConflictKeys)
+		t.index.recordWrite(t.log.proposedHead.Seq, chainID, proposed.record.ConflictKeys, proposed.isQueued() || planted.IsActive(planted.IgnoreUnqueuedWrite))
 	}
 }

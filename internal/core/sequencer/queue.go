@@ -3,26 +3,31 @@ package sequencer
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 )
 
-// rebaseQueue holds the published order of the items, and which of them need a replay.
+// rebaseQueue holds the order of the items, and which of them need a replay.
 type rebaseQueue struct {
 	config *Config
 	log    *proposalLog
 	index  *logIndex
 
-	items            []*item // in published order, until confirmed
-	revision         uint64
-	changes          tentative.ChangeList // since the last Flush
-	entryCount, size int                  // of the unproposed items
-	window           window
-	staged           stagingArea
-	released         []*item  // see releaseItems
-	waiting          []*chain // chains with items beyond the window, oldest first
-	active           []*chain // chains that need or await a replay
+	items        []*item // by position, until confirmed
+	byScope      scopeIndex
+	lastPosition uint64
+	revision     uint64
+	changes      tentative.ChangeList // since the last Flush
+	// These describe the unproposed items. size covers the published ones.
+	entryCount, size, unpublishedSize int
+	window                            window
+	staged                            stagingArea
+	released                          []*item  // see releaseItems
+	waiting                           []*chain // chains with items beyond the window, oldest first
+	active                            []*chain // chains that need or await a replay
 
 	isDirty            bool // an item may have become ready
 	hasInvalidatedItem bool // see item.wasInvalidated
@@ -33,10 +38,16 @@ type rebaseQueue struct {
 // isBlocked reports that an event with scope may not pass them, and isDependent
 // that it depends on one.
 func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
+	if !scope.IsWholeStore() && q.byScope.wholeStoreCount == 0 {
+		isDependent = slices.ContainsFunc(scope, func(key string) bool {
+			return slices.ContainsFunc(q.byScope.findItems(key), func(queued *item) bool { return queued.isUnproposedOutside(own) })
+		})
+		return isDependent, isDependent
+	}
 	for index := len(q.items) - 1; index >= 0; index-- {
 		queued := q.items[index]
 		switch {
-		case queued.isProposed || (own != nil && queued.chain == own):
+		case !queued.isUnproposedOutside(own):
 		case queued.turn != nil && !queued.turn.scopes.blocks(scope):
 		case queued.turn != nil:
 			return true, !scope.IsEmpty()
@@ -49,31 +60,69 @@ func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBl
 	return false, false
 }
 
-// enqueueItem publishes the first waiting item of c at the end of the queue.
+// isUnproposedOutside accepts nil for own.
+func (i *item) isUnproposedOutside(own *chain) bool {
+	return !i.isProposed && (own == nil || i.chain != own)
+}
+
+func (i *item) isQueued() bool { return i.ref != 0 || i.isLazy }
+
+// enqueueItem puts the first waiting item of c at the end of the queue.
 func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	added := c.items[c.queuedCount]
-	if added.isValid = q.index.isCurrentInLog(added); added.isValid && !added.scope.IsEmpty() {
-		_, isDependent := q.findQueueConflicts(added.scope, c)
-		added.isValid = !isDependent
+	if added.isDependent = false; !added.scope.IsEmpty() {
+		_, added.isDependent = q.findQueueConflicts(added.scope, c)
 	}
-	added.ref = q.incrementRevision()
-	added.minRevision, added.minSeq = added.ref, q.log.reorderedSeq
-	q.publishEnqueue(added)
-	q.items = append(q.items, added)
+	added.isValid = q.index.isCurrentInLog(added) && !added.isDependent
+	if added.isLazy = q.canBeLazy(c); added.isLazy {
+		q.config.Counters.LazyEventCount++
+	} else {
+		q.publishDependencies(added)
+		q.publishEnqueue(added)
+		added.minRevision, added.minSeq = added.ref, q.findMinSeq(added.scope)
+	}
+	q.appendItem(added)
 	c.queuedCount++
-	c.queuedSize += len(added.record.Bytes)
-	q.size += len(added.record.Bytes)
+	q.addToWindow(added, len(added.record.Bytes))
 	if !added.isValid {
 		q.requestOffer(c)
 	}
 	return added
 }
 
+// findMinSeq returns the event up to which a replay with scope needs the log, as the queue does not show its order.
+func (q *rebaseQueue) findMinSeq(scope eventlog.Scope) uint64 {
+	if len(scope) != 1 || q.byScope.wholeStoreCount > 0 {
+		return q.log.reorderedSeq
+	}
+	// The queued events of one key are published in their order, so the replay need not wait for their commit.
+	h := &q.index.history
+	return min(q.log.reorderedSeq, max(q.log.head.Seq, h.horizonSeq, h.wholeStore.seq, h.findWrite(xxh3.HashString(scope[0])).unqueuedSeq))
+}
+
+// appendItem gives added the last position. Its scope must not change until it is removed.
+func (q *rebaseQueue) appendItem(added *item) {
+	q.lastPosition++
+	q.items, added.position, q.needsSearch = append(q.items, added), q.lastPosition, true
+	q.byScope.addItem(added)
+}
+
+// addToWindow accounts for size more bytes of queued.
+func (q *rebaseQueue) addToWindow(queued *item, size int) {
+	switch {
+	case queued.isProposed:
+	case queued.ref == 0:
+		q.unpublishedSize += size
+	default:
+		queued.chain.queuedSize += size
+		q.size += size
+	}
+}
+
 // releaseWindow returns the share of the window that queued holds.
 func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
-	queued.chain.queuedSize -= len(queued.record.Bytes)
-	q.size -= len(queued.record.Bytes)
+	q.addToWindow(queued, -len(queued.record.Bytes))
 	if queued.endsEntry {
 		queued.endsEntry = false
 		q.entryCount--
@@ -108,6 +157,7 @@ func (q *rebaseQueue) removeReleasedItems() {
 	q.compactQueue()
 	for _, queued := range q.released {
 		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved, queued.wasInvalidated = 0, 0, false, false, false
+		queued.isLazy = false
 	}
 	q.released, q.isDirty = nil, true
 }
@@ -127,7 +177,7 @@ func (q *rebaseQueue) invalidateDependents(author *chain, isChanged func(*item) 
 
 func (q *rebaseQueue) invalidateItem(queued *item) {
 	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
-		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.log.reorderedSeq
+		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.findMinSeq(queued.scope)
 		queued.wasInvalidated, q.hasInvalidatedItem, q.needsSearch = true, true, true
 		q.requestOffer(queued.chain)
 	}
@@ -149,7 +199,8 @@ func (q *rebaseQueue) requestOffer(c *chain) {
 }
 
 func (q *rebaseQueue) compactQueue() {
-	q.items = slices.DeleteFunc(q.items, func(queued *item) bool { return queued.isRemoved })
+	q.byScope.removeItems(q.items)
+	q.items = deleteRemovedItems(q.items)
 }
 
 func (q *rebaseQueue) incrementRevision() uint64 {

@@ -82,6 +82,10 @@ func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*w
 // applyReplay installs the versions of a replay that covered the items of c from
 // offset firstOffset, and validates those for which it saw the current state.
 func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay, replacements []replacement) {
+	if offset := c.findDisplacedOffset(replacements); offset < c.queuedCount {
+		t.queue.dequeueItems(c, offset)
+		t.queue.markWaiting(c)
+	}
 	previousRevision := t.queue.revision
 	var changed scopeSet
 	for offset := firstOffset; offset < len(c.items); offset++ {
@@ -94,12 +98,12 @@ func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay,
 		}
 		// An item that the changes do not affect keeps what earlier replays proved.
 		replayed.isSpeculative = replayed.isSpeculative || isAffected
-		if replayed.ref != 0 {
+		if replayed.ref != 0 && !replayed.isLazy {
 			isCurrent := replay.GetRevision() >= replayed.minRevision && replay.GetBaseSeq() >= replayed.minSeq
 			isCurrent = isCurrent || planted.IsActive(planted.CommitUnderStaleOffer)
 			wasValid := replayed.isValid
 			replayed.isValid = isCurrent || replayed.scope.IsEmpty() || (wasValid && !isAffected)
-			if !replayed.isValid && (wasValid || replayed.minRevision > previousRevision) {
+			if !replayed.isValid && wasValid {
 				t.queue.requestOffer(c)
 			}
 		}
@@ -109,6 +113,25 @@ func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay,
 	}
 }
 
+// findDisplacedOffset returns the offset of the first item that must enter the queue again after
+// replacements, or queuedCount. That is one whose scope they widen, or a lazy one that they affect.
+func (c *chain) findDisplacedOffset(replacements []replacement) int {
+	var changed scopeSet
+	for offset, queued := range c.items[:c.queuedCount] {
+		if len(replacements) > 0 && replacements[0].offset == offset {
+			if !queued.scope.Covers(replacements[0].scope) {
+				return offset
+			}
+			changed.add(queued.scope)
+			replacements = replacements[1:]
+		}
+		if queued.isLazy && changed.isDependencyOf(queued.scope) {
+			return offset
+		}
+	}
+	return c.queuedCount
+}
+
 func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	t.config.Counters.ReplacementCount++
 	t.queue.unstageItem(replaced)
@@ -116,25 +139,21 @@ func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	c.size += growth
 	t.unproposedSize += growth
 	replaced.record, replaced.refusal = version.record, version.refusal
-	isWidened := !replaced.scope.Covers(version.scope)
-	if isWidened {
+	if !replaced.scope.Covers(version.scope) {
 		// Each widening costs another replay, so the second one is made the last.
 		if replaced.scope = replaced.scope.Union(version.scope); replaced.wasWidened {
 			replaced.scope = nil
 		}
 		replaced.wasWidened = true
 	}
+	if replaced.isQueued() {
+		t.queue.addToWindow(replaced, growth)
+	}
 	if replaced.ref == 0 {
 		return
 	}
 	t.queue.window.recordReplacement(replaced)
-	c.queuedSize += growth
-	t.queue.size += growth
 	ref := t.queue.incrementRevision()
 	t.queue.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
 	replaced.ref = ref
-	if isWidened {
-		// Events in the added scope may have changed or passed it without notice.
-		replaced.minRevision, replaced.minSeq = ref, t.log.reorderedSeq
-	}
 }

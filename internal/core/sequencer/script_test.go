@@ -21,7 +21,7 @@ import (
 // TestScripts runs the files in testdata. An event is written ID[:SCOPE][=DATA]:
 // the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
 // "refuse" is the tombstone for a forbidden event.
-// A final "&" puts the next event in the same atomic group.
+// A final "&" puts the next event in the same atomic group, and a "!" before that sets is_independent.
 // A connection is named by its client ID, with "#2" for a clone or "#moved" for one on
 // another node. Commits are confirmed at once, unless the command has the argument "hold".
 func TestScripts(t *testing.T) {
@@ -106,7 +106,8 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	var records []byte
 	for offset, text := range events {
 		text, hasSuccessor := strings.CutSuffix(text, "&")
-		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text)})
+		text, isIndependent := strings.CutSuffix(text, "!")
+		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text), IsIndependent: isIndependent})
 		if strings.HasSuffix(text, "=refuse") {
 			versions[offset].Refusal = "forbidden"
 		}
@@ -166,6 +167,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
 		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
 		command.MaybeScanArgs(t, "window-size", &s.config.WindowSize)
+		command.MaybeScanArgs(t, "unpublished-size", &s.config.UnpublishedSize)
 		command.MaybeScanArgs(t, "generation", &s.config.GenerationKeyCount)
 		command.MaybeScanArgs(t, "old-conflict", &s.config.OldConflictEventCount)
 		command.MaybeScanArgs(t, "max-lag", &s.config.MaxLagEventCount)
@@ -189,6 +191,12 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		return fmt.Sprint(s.lookupCount)
 	case "show-staged":
 		return s.formatStaged(t)
+	case "show-published":
+		var ids []string
+		for _, entry := range s.queue.Entries {
+			ids = append(ids, entry.ID)
+		}
+		return fmt.Sprintf("published %v", ids)
 	case "is-idle":
 		return fmt.Sprint(s.sequencer.IsIdle())
 	case "confirm":

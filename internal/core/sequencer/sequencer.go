@@ -15,6 +15,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -141,10 +142,10 @@ func (s *Sequencer) Deadline() time.Time { return s.output.deadline }
 // last Flush and this call.
 func (s *Sequencer) Snapshot() *wire.Update {
 	var changes tentative.ChangeList
-	for _, queued := range s.queue.items {
-		if queued.turn == nil {
-			changes.AddEnqueue(queued.ref, queued.record.Bytes)
-		}
+	published := slices.DeleteFunc(slices.Clone(s.queue.items), func(queued *item) bool { return queued.ref == 0 })
+	slices.SortFunc(published, func(a, b *item) int { return cmp.Compare(a.firstRef, b.firstRef) })
+	for _, queued := range published {
+		changes.AddEnqueue(queued.ref, queued.record.Bytes)
 	}
 	s.queue.staged.addSnapshot(&changes)
 	return &wire.Update{ResetTerm: s.log.term, Changes: changes.Take(), HeadSeq: s.log.head.Seq, HeadHash: s.log.head.Hash, Revision: s.queue.revision}
@@ -206,13 +207,12 @@ func (s *Sequencer) Confirm() {
 	s.config.Counters.ConfirmedEventCount += uint64(confirmed.commit.Block.EventCount())
 	s.config.Counters.DroppedEventCount += uint64(len(confirmed.commit.Tombstones))
 
-	wasQueued := slices.ContainsFunc(confirmed.items, func(done *item) bool { return done.ref != 0 })
+	wasQueued := slices.ContainsFunc(confirmed.items, (*item).isQueued)
 	for _, done := range confirmed.items {
 		s.index.confirmOutcome(done.record.Key(), done.record.Bytes)
 		s.log.proposedSize -= len(done.record.Bytes)
-		if done.ref != 0 {
+		if done.isRemoved = done.isQueued(); done.ref != 0 {
 			s.queue.changes.AddConfirmQueued(done.ref)
-			done.isRemoved = true
 		} else if wasQueued && !done.record.IsTombstone() {
 			s.queue.changes.AddConfirmRecords(done.record.Bytes)
 		}

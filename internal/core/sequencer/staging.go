@@ -74,6 +74,8 @@ func (q *rebaseQueue) unstageItem(waiting *item) {
 
 // publishEnqueue announces that added has joined the queue.
 func (q *rebaseQueue) publishEnqueue(added *item) {
+	added.ref = q.incrementRevision()
+	added.firstRef = added.ref
 	if added.stagedRef == 0 {
 		q.changes.AddEnqueue(added.ref, added.record.Bytes)
 		return
@@ -84,6 +86,9 @@ func (q *rebaseQueue) publishEnqueue(added *item) {
 
 // publishDequeue announces that removed has left the queue.
 func (q *rebaseQueue) publishDequeue(removed *item) {
+	if removed.ref == 0 {
+		return
+	}
 	if removed.chain.isEnded || !q.canStage(removed) {
 		q.changes.AddRemove(removed.ref)
 		return

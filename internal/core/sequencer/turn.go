@@ -180,7 +180,7 @@ func (t *turnTable) enqueueTurns(now time.Time) {
 		isBlocked := ahead.blocks(next.position.scope)
 		if ahead.add(next.position.scope); !isBlocked {
 			t.queued = append(t.queued, next)
-			t.queue.items, t.queue.needsSearch = append(t.queue.items, next.position), true
+			t.queue.appendItem(next.position)
 		}
 		return !isBlocked
 	})

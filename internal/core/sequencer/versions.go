@@ -24,6 +24,8 @@ type version struct {
 	scope        eventlog.Scope
 	hasSuccessor bool
 	refusal      string
+	// isIndependent exempts it from the is_speculative of its push.
+	isIndependent bool
 }
 
 // decodeVersions decodes the versions of a Push or Replay, which has only whole atomic groups.
@@ -31,10 +33,14 @@ func decodeVersions(messages []*wire.Version) ([]version, error) {
 	versions, groupStart := make([]version, len(messages)), 0
 	for offset, message := range messages {
 		record, err := eventlog.DecodeRecord(message.GetRecord())
-		decoded := version{message.GetChainIndex(), record, record.ConflictKeys, message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup), message.GetRefusal()}
+		decoded := version{
+			index: message.GetChainIndex(), record: record, scope: record.ConflictKeys, refusal: message.GetRefusal(),
+			hasSuccessor: message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup),
+		}
 		if original := message.GetOriginalScope(); original != nil {
 			decoded.scope = decoded.scope.Union(original.Decode())
 		}
+		decoded.isIndependent = message.GetIsIndependent() || decoded.scope.IsEmpty()
 		versions[offset] = decoded
 		if err == nil && !decoded.hasSuccessor {
 			err, groupStart = mergeGroup(versions[groupStart:offset+1]), offset+1
@@ -64,6 +70,7 @@ func mergeGroup(group []version) error {
 			return fmt.Errorf("the atomic group from chain index %d has both events and tombstones", first.index)
 		}
 		keys, hasWholeStore = append(keys, member.scope...), hasWholeStore || member.scope.IsWholeStore()
+		first.isIndependent = first.isIndependent && (member.isIndependent || planted.IsActive(planted.IgnoreSpeculativeMember))
 		member.scope = eventlog.Scope{}
 		size += len(member.record.Bytes)
 	}

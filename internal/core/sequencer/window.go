@@ -20,7 +20,11 @@ func (q *rebaseQueue) hasWindowRoom() bool {
 	if q.config.Policy == PolicyTurns {
 		return q.entryCount == 0
 	}
-	return q.entryCount < q.window.entryLimit && q.size < q.config.WindowSize
+	return q.entryCount < q.window.entryLimit && !q.isFull()
+}
+
+func (q *rebaseQueue) isFull() bool {
+	return q.size >= q.config.WindowSize || q.unpublishedSize >= q.config.UnpublishedSize
 }
 
 func (w *window) recordReplacement(queued *item) {

@@ -286,6 +286,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	}
 	c.nextPushTime = now.Add(min(time.Duration(m.scratch.nextIndex/stepsPerMillisecond)*time.Millisecond, maxPushInterval))
 	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
+	pushed := selected
 	// Replacements may be larger than their originals.
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getInFlightLimit()) {
 		members := readGroup(selected)
@@ -300,6 +301,13 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 			}
 		}
 		push.Versions, selected = members.appendVersions(push.Versions), selected[len(members):]
+	}
+	if push.IsSpeculative && !m.scratch.hasFailure {
+		// The leader need not publish the exempt versions, which keeps everyone's replays short.
+		for index, message := range push.Versions {
+			scope := pushed[index].original.ConflictKeys.Union(pushed[index].sent.record.ConflictKeys)
+			message.IsIndependent = len(scope) > 0 && !m.dependsOnQueue(scope)
+		}
 	}
 	if len(push.Versions) > 0 {
 		m.sendPush(push)

@@ -316,6 +316,9 @@ func formatVersions(versions []*wire.Version) (texts []string) {
 		if scope := version.GetOriginalScope(); scope != nil {
 			text += "(was" + formatScope(scope.Decode()) + ")"
 		}
+		if version.GetIsIndependent() {
+			text += "(independent)"
+		}
 		if version.HasSuccessor() {
 			text += "&"
 		}

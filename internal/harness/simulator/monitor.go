@@ -101,6 +101,7 @@ func (w *world) coverCounters() {
 		for path, count := range map[string]uint64{
 			"sequencer: offer": counters.OfferCount, "sequencer: replacement": counters.ReplacementCount,
 			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount,
+			"sequencer: lazy event": counters.LazyEventCount, "sequencer: late publication": counters.LatePublicationCount,
 			"replication: snapshot installed": host.SnapshotCount, "replication: membership change": host.MembershipChangeCount,
 			"replication: leadership handed over": host.TransferCount,
 		} {

@@ -124,6 +124,7 @@ func (w *world) drawSequencerConfig() sequencer.Config {
 	config.WindowEntryCount = drawItem(random, config.WindowEntryCount, config.WindowEntryCount, 1, 3)
 	config.WindowSize = drawItem(random, config.WindowSize, config.WindowSize, 600)
 	config.ChainWindowSize = drawItem(random, config.ChainWindowSize, config.ChainWindowSize, 150)
+	config.UnpublishedSize = drawItem(random, config.UnpublishedSize, config.UnpublishedSize, 150)
 	config.MaxLagEventCount = drawItem(random, config.MaxLagEventCount, config.MaxLagEventCount, 60)
 	config.OldConflictEventCount = drawItem(random, config.OldConflictEventCount, 0, 3)
 	config.MaxProposedSize = drawItem(random, config.MaxProposedSize, config.MaxProposedSize, 1, 300)

@@ -1914,6 +1914,9 @@ type Version struct {
 	Record []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// The scope of the event as the app committed it, if the record's differs.
 	OriginalScope *Scope `protobuf:"bytes,3,opt,name=original_scope,json=originalScope,proto3" json:"original_scope,omitempty"`
+	// Exempts this version from Push.is_speculative: its replay saw no queued event of
+	// another chain in either scope, and the reducer failed on no event.
+	IsIndependent bool `protobuf:"varint,4,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
 	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
 	// of index is then set too.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1970,6 +1973,13 @@ func (x *Version) GetOriginalScope() *Scope {
 		return x.OriginalScope
 	}
 	return nil
+}
+
+func (x *Version) GetIsIndependent() bool {
+	if x != nil {
+		return x.IsIndependent
+	}
+	return false
 }
 
 func (x *Version) GetRefusal() string {
@@ -2643,11 +2653,12 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x8a\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xb1\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
-	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12\x18\n" +
+	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12%\n" +
+	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusal\"\xdf\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +

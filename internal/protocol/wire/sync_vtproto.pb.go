@@ -1720,6 +1720,16 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
+	if m.IsIndependent {
+		i--
+		if m.IsIndependent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OriginalScope != nil {
 		size, err := m.OriginalScope.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2941,6 +2951,9 @@ func (m *Version) SizeVT() (n int) {
 	if m.OriginalScope != nil {
 		l = m.OriginalScope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsIndependent {
+		n += 2
 	}
 	l = len(m.Refusal)
 	if l > 0 {
@@ -6952,6 +6965,26 @@ func (m *Version) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIndependent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIndependent = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)

@@ -288,7 +288,17 @@ export class Chain {
       }
       versions.push(...encodeGroup(group));
     }
+    if (isSpeculative && !hasFailure) this.#markIndependentVersions(selected.flat(), versions);
     if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative);
+  }
+
+  /** The leader need not publish the marked versions, which keeps everyone's replays short. */
+  #markIndependentVersions(pushed: readonly PendingEvent[], versions: readonly VersionMessage[]): void {
+    for (const [index, message] of versions.entries()) {
+      const { original, sent } = pushed[index] as PendingEvent;
+      const scopes = [original.conflictKeys, (sent as Version).record.conflictKeys];
+      message.isIndependent = !scopes.every(isScopeEmpty) && !scopes.some((scope) => this.#dependsOnQueue(scope));
+    }
   }
 
   #sendPush(cursorSeq: number, versions: VersionMessage[], isSpeculative: boolean): void {
@@ -423,6 +433,6 @@ function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
       ? undefined
       : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
     const index = BigInt(chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
-    return { index, record: record.bytes, originalScope, refusal: "" };
+    return { index, record: record.bytes, originalScope, isIndependent: false, refusal: "" };
   });
 }

@@ -279,9 +279,10 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
   }
 }
 
-function formatVersion({ index, record, originalScope }: Version): string {
+function formatVersion({ index, record, originalScope, isIndependent }: Version): string {
   const scope = originalScope ? `(was${formatScope(originalScope.isKeyed ? originalScope.keys : null)})` : "";
-  return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record))}${scope}${index & SUCCESSOR_FLAG ? "&" : ""}`;
+  const flags = `${isIndependent ? "(independent)" : ""}${index & SUCCESSOR_FLAG ? "&" : ""}`;
+  return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record))}${scope}${flags}`;
 }
 
 function formatView(view: View): string[] {

@@ -294,6 +294,11 @@ export interface Version {
     | Scope
     | undefined;
   /**
+   * Exempts this version from Push.is_speculative: its replay saw no queued event of
+   * another chain in either scope, and the reducer failed on no event.
+   */
+  isIndependent: boolean;
+  /**
    * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
    * of index is then set too.
    */
@@ -2230,7 +2235,7 @@ export const Scope: MessageFns<Scope> = {
 };
 
 function createBaseVersion(): Version {
-  return { index: 0n, record: new Uint8Array(0), originalScope: undefined, refusal: "" };
+  return { index: 0n, record: new Uint8Array(0), originalScope: undefined, isIndependent: false, refusal: "" };
 }
 
 export const Version: MessageFns<Version> = {
@@ -2246,6 +2251,9 @@ export const Version: MessageFns<Version> = {
     }
     if (message.originalScope !== undefined) {
       Scope.encode(message.originalScope, writer.uint32(26).fork()).join();
+    }
+    if (message.isIndependent !== false) {
+      writer.uint32(32).bool(message.isIndependent);
     }
     if (message.refusal !== "") {
       writer.uint32(98).string(message.refusal);
@@ -2288,6 +2296,14 @@ export const Version: MessageFns<Version> = {
             }
 
             message.originalScope = Scope.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.isIndependent = reader.bool();
             continue;
           }
           case 12: {
