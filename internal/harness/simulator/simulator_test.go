@@ -18,7 +18,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
-	summary := RunSeeds(t.Context(), 1, 100, 1)
+	summary := RunSeeds(t.Context(), 1, 250, 1)
 	for _, failure := range summary.Failures {
 		t.Fatalf("seed %d: %v", failure.Seed, failure.Violations[0])
 	}
@@ -27,7 +27,7 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	for _, path := range []string{
 		"append: turn granted", "append: import", "device: event dropped", "device: event refused", "stream: rollback",
-		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction",
+		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction", "sequencer: late publication",
 		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
 		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
 		"device: switch of connections", "device: connections overlap", "device: ping after a push",
