@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/failover"
@@ -174,7 +173,7 @@ func (c *connection) runWriter() {
 				messages[index] = wire.EncodeUpload(message)
 			}
 		}
-		data, err := proto.Marshal(&wire.ClientEnvelope{Messages: messages})
+		data, err := (&wire.ClientEnvelope{Messages: messages}).MarshalVT()
 		if err == nil {
 			err = c.socket.Write(context.Background(), websocket.MessageBinary, data)
 		}
@@ -194,7 +193,7 @@ func (c *connection) takeEnvelope() (messages []*wire.ClientMessage) {
 	defer c.mutex.Unlock()
 	messageCount, size := 0, 0
 	for _, message := range c.outbox {
-		if size += proto.Size(message); messageCount > 0 && size > eventlog.MaxPushSize {
+		if size += message.SizeVT(); messageCount > 0 && size > eventlog.MaxPushSize {
 			break
 		}
 		messageCount++

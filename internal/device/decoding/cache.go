@@ -7,7 +7,6 @@ import (
 	"unique"
 
 	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
@@ -66,7 +65,7 @@ func internClientIDs(records []eventlog.Record) {
 func (c *Cache) DecodeEnvelope(data []byte) ([]*wire.ServerMessage, error) {
 	decode := func() ([]*wire.ServerMessage, error) {
 		var envelope wire.ServerEnvelope
-		err := proto.Unmarshal(data, &envelope)
+		err := envelope.UnmarshalVT(data)
 		return envelope.GetMessages(), err
 	}
 	if c == nil || len(data) < minSharedEnvelopeSize {
@@ -153,7 +152,14 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 	}
 	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()), uint64(frame.GetStructuredSize()))
 	decoded, err := c.frames.getOrCompute(key, size, func() (decodedFrame, error) {
-		decoder := previous.takeDecoder()
+		var decoder *wire.FrameDecoder
+		if isStart && *position != nil {
+			// The previous stream has ended, and its decoder has megabytes of buffers.
+			decoder = (*position).decoder.Swap(nil)
+		}
+		if decoder == nil {
+			decoder = previous.takeDecoder()
+		}
 		update, err := decoder.Decode(frame)
 		decoded := decodedFrame{Update: Update{update, &transition{}}}
 		if err == nil && (isStart || isNext) {

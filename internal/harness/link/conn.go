@@ -225,7 +225,7 @@ func (c *delayedConn) flush(now time.Duration, buffer []byte) {
 			c.link.removeConnection(c)
 			return
 		}
-		switch writtenSize, err := unix.Write(c.descriptor, buffer[:size]); {
+		switch writtenSize, err := writeSocket(c.descriptor, buffer[:size]); {
 		case errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR):
 			return
 		case err != nil:

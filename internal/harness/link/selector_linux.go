@@ -39,7 +39,9 @@ func (s *selector) remove(socket int) {
 // listReadable appends to events without blocking.
 func (s *selector) listReadable(events []socketEvent) []socketEvent {
 	for eventCount := len(s.events); eventCount == len(s.events); {
-		eventCount, _ = unix.EpollWait(int(s.descriptor.Load()), s.events[:], 0) // The next tick tries again.
+		// After an error, the next tick tries again.
+		result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.descriptor.Load()), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
+		eventCount = int(result)
 		for _, event := range s.events[:max(0, eventCount)] {
 			events = append(events, socketEvent{descriptor: int(event.Fd), isEnding: event.Events&^unix.EPOLLIN != 0})
 		}
@@ -54,6 +56,15 @@ func prepareSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, anyRange) // It needs Linux 6.8.
 	})
+}
+
+// writeSocket is unix.Write without a notice to the scheduler, since the socket cannot block.
+func writeSocket(socket int, data []byte) (int, error) {
+	result, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
 }
 
 // readSocket also returns how long ago the last of the bytes reached this machine, so

@@ -48,4 +48,6 @@ func readSocket(socket int, buffer []byte) (size int, age time.Duration, err err
 	return max(0, size), 0, err
 }
 
+func writeSocket(socket int, data []byte) (int, error) { return unix.Write(socket, data) }
+
 func prepareSocket(_, _ string, _ syscall.RawConn) error { return nil }

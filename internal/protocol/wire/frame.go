@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
@@ -38,7 +37,7 @@ func (d *FrameDecoder) Decode(frame *Frame) (*Update, error) {
 		return nil, fmt.Errorf("decode frame with %v: %w", frame.GetEncoding(), err)
 	}
 	update := &Update{}
-	if err := proto.Unmarshal(plain, update); err != nil {
+	if err := update.UnmarshalVT(plain); err != nil {
 		return nil, fmt.Errorf("decode update: %w", err)
 	}
 	return update, nil
