@@ -29,6 +29,8 @@ func (c *Clock) SetOrigin(origin time.Time) {
 	c.origin.Store(int64(time.Since(c.creation) + time.Until(origin)))
 }
 
+func (c *Clock) hasOrigin() bool { return c.origin.Load() != int64(preparationTime) }
+
 // Now returns the time since time 0.
 func (c *Clock) Now() time.Duration { return time.Since(c.creation) - time.Duration(c.origin.Load()) }
 

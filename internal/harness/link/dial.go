@@ -3,62 +3,61 @@ package link
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
-	"sync"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// While an address lacks a port or a descriptor, it has turnCount attempts at a time, and each that fails keeps its turn for shortageDelay.
-const turnCount, shortageDelay = 16, 500 * time.Millisecond
+const (
+	// dialRatePerCore, in dials per second, takes about a tenth of the core.
+	dialRatePerCore, dialBurstPerCore = 200, 500
+	// shortageCost is the number of dials whose time the kernel takes to find no free port.
+	shortageCost               = 20
+	minDialDelay, maxDialDelay = 50 * time.Millisecond, 2 * time.Second
+)
 
-// socketDialer hides from the devices that they share source ports and descriptors. Without a
-// free port, each attempt costs the kernel milliseconds. Thousands of them would starve
-// the pollers that close sockets, and the shortage would never end. So they take turns.
+// socketDialer hides from the devices that they share processors, source ports and descriptors.
+// When a generator lags, its devices open second connections. Without a limit, their dials
+// would add to the lag and starve the pollers that close sockets, and that would never end.
 type socketDialer struct {
-	dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// queues maps an address to its *dialQueue.
-	queues       sync.Map
+	dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	limiter      *rate.Limiter
 	delayedCount atomic.Int64
 }
 
-type dialQueue struct {
-	length atomic.Int64
-	turn   chan struct{}
+var sockets = socketDialer{
+	// TCP keep-alives would pass the emulation.
+	dial:    (&net.Dialer{KeepAlive: -1, Control: prepareSocket}).DialContext,
+	limiter: rate.NewLimiter(rate.Limit(dialRatePerCore*runtime.GOMAXPROCS(0)), dialBurstPerCore*runtime.GOMAXPROCS(0)),
 }
 
-// TCP keep-alives would pass the emulation.
-var sockets = socketDialer{dial: (&net.Dialer{KeepAlive: -1, Control: prepareSocket}).DialContext}
-
-// CountDelayedDials returns how many dials of this process have waited for a port or a descriptor.
+// CountDelayedDials returns how many dials of this process have waited for its processors, a port or a descriptor.
 func CountDelayedDials() int64 { return sockets.delayedCount.Load() }
 
-func isShortage(err error) bool {
-	return errors.Is(err, syscall.EADDRNOTAVAIL) || errors.Is(err, syscall.EMFILE)
-}
-
-func (d *socketDialer) openSocket(ctx context.Context, network, address string) (socket net.Conn, err error) {
-	found, _ := d.queues.LoadOrStore(address, &dialQueue{turn: make(chan struct{}, turnCount)})
-	queue := found.(*dialQueue)
-	if queue.length.Load() == 0 {
-		if socket, err = d.dial(ctx, network, address); !isShortage(err) {
-			return socket, err
+// openSocket exempts the first attempt from the rate limit unless isLimited. Waiting dials
+// retry at random, since a queue would admit only those that are about to time out.
+func (d *socketDialer) openSocket(ctx context.Context, network, address string, isLimited bool) (socket net.Conn, err error) {
+	for delay := minDialDelay; ; delay, isLimited = min(2*delay, maxDialDelay), true {
+		if !isLimited || d.limiter.Allow() {
+			if socket, err = d.dial(ctx, network, address); !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EMFILE) {
+				return socket, err
+			}
+			if now := time.Now(); d.limiter.TokensAt(now) >= 0 {
+				d.limiter.ReserveN(now, shortageCost)
+			}
 		}
-	}
-	d.delayedCount.Add(1)
-	queue.length.Add(1)
-	defer queue.length.Add(-1)
-	for {
+		if delay == minDialDelay {
+			d.delayedCount.Add(1)
+		}
 		select {
-		case queue.turn <- struct{}{}:
+		case <-time.After(rand.N(delay)):
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), err)
 		}
-		if socket, err = d.dial(ctx, network, address); !isShortage(err) {
-			<-queue.turn
-			return socket, err
-		}
-		time.AfterFunc(shortageDelay, func() { <-queue.turn })
 	}
 }

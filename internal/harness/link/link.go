@@ -95,7 +95,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if !l.clock.SleepUntil(ctx, l.model.GetConnectTime(now)) {
 		return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 	}
-	raw, err := sockets.openSocket(ctx, network, address)
+	raw, err := sockets.openSocket(ctx, network, address, l.clock.hasOrigin())
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type generator struct {
 	sources  []*workload.Store
 	endpoint *endpoint
 	logger   *slog.Logger
+	// processCount covers this machine.
+	processCount int
 	// abort ends the run with an error that is not a finding about the cluster.
 	abort context.CancelCauseFunc
 
@@ -64,7 +66,7 @@ type generator struct {
 func newGenerator(r *run, work assignment) *generator {
 	g := &generator{
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
-		clock: link.NewClock(), report: r.newReport(), share: work.Share, releaseHeap: func() {},
+		clock: link.NewClock(), report: r.newReport(), share: work.Share, processCount: work.ProcessCount, releaseHeap: func() {},
 	}
 	g.share.CoreCount, g.report.Run.StoreCount, g.report.Run.DeviceCount = runtime.GOMAXPROCS(0), g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
@@ -80,6 +82,9 @@ func newGenerator(r *run, work assignment) *generator {
 func (g *generator) prepare(ctx context.Context) (err error) {
 	if g.recorder.Spool, err = history.NewSpool(g.config.Directory, g.abort); err != nil {
 		return err
+	}
+	if !g.config.IsPreloadOnly {
+		g.prepareHeap()
 	}
 	if err := g.preloadStores(ctx); err != nil || g.config.IsPreloadOnly {
 		return err
@@ -107,17 +112,11 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	heapSize := 0.0
 	for _, s := range g.stores {
-		heapSize += s.estimateHeapSize()
 		if err := s.openReaders(); err != nil {
 			return err
 		}
 	}
-	if g.config.MaxMemoryMiB > 0 {
-		heapSize = min(heapSize, maxMemoryShare*float64(g.config.MaxMemoryMiB<<20))
-	}
-	g.releaseHeap = PrepareHeap(heapSize)
 	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
@@ -267,7 +266,7 @@ func (g *generator) addResults() {
 	share.CPUCores, share.LagP99Ms = generator.CPUCores, generator.LagMs.Quantile(0.99)
 	generator.Shares = []report.Share{*share}
 	if dialCount := link.CountDelayedDials(); dialCount > 0 {
-		g.report.Notes = append(g.report.Notes, fmt.Sprintf("In %v, %d dials waited for a source port or a descriptor.", share, dialCount))
+		g.report.Notes = append(g.report.Notes, fmt.Sprintf("In %v, %d dials waited for the generator's processors, source ports or descriptors.", share, dialCount))
 	}
 	if generator.IsBottleneck = isLagging || share.CPUCores > maxCoreShare*float64(share.CoreCount); generator.IsBottleneck {
 		g.report.Notes = append(g.report.Notes, fmt.Sprintf("The %v was a bottleneck: it used %.1f of %d cores, and its p99 lag was %.1f ms.",

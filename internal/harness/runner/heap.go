@@ -17,8 +17,9 @@ import (
 
 const (
 	// What a generator allocates for a live event, for a device, for an event of a
-	// store's longest backlog, and for a delivery without shared decoding.
-	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 32 << 10, 2 << 10, 512
+	// store's longest backlog, and for a delivery without shared decoding. A device holds a fifth
+	// of its size; the rest makes collections rare, since each takes 50 µs for it.
+	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 160 << 10, 2 << 10, 512
 	// replayHeapSize is added for a delivery in store scope.
 	replayHeapSize = 48
 	// skippedEventHeapSize stands for the view of its own that a device gets with a snapshot.
@@ -26,29 +27,41 @@ const (
 	// heapDuration is the time for which the prepared heap should last.
 	heapDuration = 30 * time.Second
 
-	maxHeapSize, maxHeapSizePerCore = 4 << 30, 512 << 20
-	// maxMemoryShare bounds the prepared heap by the memory of the machine or cgroup.
-	maxMemoryShare = 0.125
-	touchChunkSize = 64 << 20
+	maxHeapSize, maxHeapSizePerCore = 4 << 30, 1 << 30
+	// maxMemoryShare bounds the prepared heap by the memory of the machine or cgroup, and maxTotalMemoryShare those of all processes.
+	maxMemoryShare, maxTotalMemoryShare = 0.25, 0.6
+	touchChunkSize                      = 64 << 20
 )
 
-// estimateHeapSize returns what the store allocates in heapDuration.
-func (s *storeRun) estimateHeapSize() float64 {
-	backlogCount, eventSize, viewsSize := 0, eventHeapSize, 0
-	for _, d := range s.devices {
-		backlogCount = max(backlogCount, s.PreloadCount-d.StartSeq)
-		if s.config.HasSnapshots {
-			viewsSize += (s.PreloadCount - d.StartSeq) * skippedEventHeapSize
+// estimateHeapSize returns what s allocates in heapDuration.
+func (g *generator) estimateHeapSize(s *workload.Store) float64 {
+	backlogCount, eventSize, viewsSize, deviceCount := 0, eventHeapSize, 0, s.Group.DeviceCount
+	for index := 0; index < deviceCount && len(s.Group.OfflineRules) > 0; index++ {
+		missingCount := s.PreloadCount - s.GetDevice(index).StartSeq
+		if backlogCount = max(backlogCount, missingCount); g.config.HasSnapshots {
+			viewsSize += missingCount * skippedEventHeapSize
 		}
 	}
-	if s.config.ConflictScope == app.StoreScope {
-		eventSize += len(s.devices) * replayHeapSize
+	if g.config.ConflictScope == app.StoreScope {
+		eventSize += deviceCount * replayHeapSize
 	}
-	if s.decodeCache == nil {
-		eventSize += len(s.devices) * deliveryHeapSize
+	if !g.sharesDecoding(s) {
+		eventSize += deviceCount * deliveryHeapSize
 	}
 	eventCount := s.EventRate * min(heapDuration, s.Workload.Duration).Seconds()
-	return eventCount*float64(eventSize) + float64(len(s.devices)*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
+	return eventCount*float64(eventSize) + float64(deviceCount*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
+}
+
+// prepareHeap must precede the allocation of the devices, which then lie on huge pages.
+func (g *generator) prepareHeap() {
+	size := 0.0
+	for _, s := range g.sources {
+		size += g.estimateHeapSize(s)
+	}
+	if g.config.MaxMemoryMiB > 0 {
+		size = min(size, maxMemoryShare*float64(g.config.MaxMemoryMiB<<20))
+	}
+	g.releaseHeap = PrepareHeap(min(size, maxTotalMemoryShare*float64(memorylimit.ReadCapacity())/float64(g.processCount)))
 }
 
 // PrepareHeap keeps memory management out of the measured latencies. The first access

@@ -79,7 +79,7 @@ func (g *generator) logLoad(ctx context.Context) (stop func()) {
 			"cores", fmt.Sprintf("%.2f", float64(cpuTime-previousCPUTime)/float64(now-previousTime)), "peak_mib", readPeakResidentSize() >> 20,
 		}
 		if dialCount := link.CountDelayedDials(); dialCount > 0 {
-			attributes = append(attributes, "dials_without_port_or_descriptor", dialCount)
+			attributes = append(attributes, "delayed_dials", dialCount)
 		}
 		maxLagMs := 0.0
 		for index, group := range g.source.Workload.Groups {

@@ -34,6 +34,8 @@ const (
 type assignment struct {
 	Share  report.Share
 	Stores []storeIndex
+	// ProcessCount covers this machine.
+	ProcessCount int
 }
 
 type storeIndex struct{ Group, Store int }
@@ -165,6 +167,9 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 			}
 			assignments = append(assignments, added)
 		}
+	}
+	for index := range assignments {
+		assignments[index].ProcessCount = len(assignments)
 	}
 	return assignments, nil
 }

@@ -45,6 +45,10 @@ type storeRun struct {
 	readers      []*reader
 }
 
+func (g *generator) sharesDecoding(source *workload.Store) bool {
+	return source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders
+}
+
 // preloadStore generates the preloaded events and imports those that the store lacks.
 func (g *generator) preloadStore(ctx context.Context, source *workload.Store, api *apiclient.Client) (*storeRun, error) {
 	store := app.NewStore(source, g.config.StorePrefix+source.Name(), g.config.ConflictScope)
@@ -74,7 +78,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	}
 	s.recorder.Reduce = store.ReduceFullView
 	s.timeline.splitWriterTime = s.splitWriterTime
-	if source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders {
+	if g.sharesDecoding(source) {
 		s.batchDigests = new(history.BatchDigests)
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))
 	}
