@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
@@ -10,10 +11,14 @@ import (
 
 const (
 	heapTuningInterval = 250 * time.Millisecond
-	// Garbage may grow for minCollectionInterval, up to the budget divided by garbageDivisor.
-	minCollectionInterval = 2 * time.Second
-	garbageDivisor        = 8
-	defaultGCPercent      = 100
+	// Garbage may grow for collectionCostFactor times the CPU time of a collection, and at
+	// least for minCollectionInterval, up to the budget divided by garbageDivisor.
+	collectionCostFactor  = 200
+	minCollectionInterval = 3 * time.Second
+	garbageDivisor        = 2
+	// A busy node starts a collection when it has earlyCollectionShare of that garbage.
+	earlyCollectionShare = 0.75
+	defaultGCPercent     = 100
 	// A node whose garbage of quietCollectionInterval fits in less gets down to minGCPercent.
 	quietCollectionInterval = 30 * time.Second
 	minGCPercent            = 50
@@ -25,42 +30,80 @@ const (
 // TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
 func TuneHeap(ctx context.Context, memoryBudget int64) {
-	requestHugePages(memoryBudget / 2)
+	pages := requestHugePages(memoryBudget / 4 * 3)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The program's code does not shrink with the budget.
 		debug.SetMemoryLimit(memoryBudget - max(memoryBudget/runtimeDivisor, min(memoryBudget/4, minRuntimeSize)))
 	}
 	if os.Getenv("GOGC") == "" {
-		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor))
+		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor), pages)
 	}
 }
 
 // runCollectorPacer spends memory on rarer collections only while the node is busy. By
 // default, one with a small live heap collects several times a second, and one with
 // idle connections holds as much garbage as their heap and stacks.
-func runCollectorPacer(ctx context.Context, maxGarbageSize float64) {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePageRange) {
 	ticker := time.NewTicker(heapTuningInterval)
 	defer ticker.Stop()
-	var previousAllocatedSize, garbageSize float64
-	for percent := defaultGCPercent; ctx.Err() == nil; <-ticker.C {
-		runtimemetrics.Read(samples)
-		allocatedSize, baseSize := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
-		// This exponential sum is the size allocated in about minCollectionInterval.
-		garbageSize = garbageSize*(1-float64(heapTuningInterval)/float64(minCollectionInterval)) + allocatedSize - previousAllocatedSize
-		previousAllocatedSize = allocatedSize
+	var allocationRate, markSeconds float64
+	previous := readHeapState()
+	collectedSize := previous.allocatedSize
+	for percent := defaultGCPercent; ctx.Err() == nil; {
+		<-ticker.C
+		heap := readHeapState()
+		elapsed := heap.time.Sub(previous.time).Seconds()
+		allocationRate += (heap.allocatedSize - previous.allocatedSize - allocationRate*elapsed) / max(elapsed, minCollectionInterval.Seconds())
+		if heap.cycleCount > previous.cycleCount {
+			markSeconds = (heap.collectorSeconds - previous.collectorSeconds) / (heap.cycleCount - previous.cycleCount)
+			collectedSize = heap.allocatedSize
+		}
+		previous = heap
 		// A change stops the world, so small ones are skipped.
-		target := chooseGCPercent(min(garbageSize, maxGarbageSize), baseSize)
-		if target != percent && (target == defaultGCPercent || target == minGCPercent || 4*max(target, percent) > 5*min(target, percent)) {
+		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, maxGarbageSize)
+		switch {
+		case target != percent && (target == defaultGCPercent || target == minGCPercent || 4*max(target, percent) > 5*min(target, percent)):
 			percent = target
 			debug.SetGCPercent(percent)
+		case percent < defaultGCPercent:
+		case heap.allocatedSize-collectedSize >= earlyCollectionShare*(heap.goalSize-heap.liveSize):
+			// The runtime would start so late that the goroutines that allocate must assist, which delays events.
+			runtime.GC()
+		default:
+			pages.populate(int(heap.objectSize + heap.otherSize + 2*allocationRate*heapTuningInterval.Seconds()))
 		}
 	}
 }
 
-// chooseGCPercent takes the bytes that are allocated in minCollectionInterval, and those that a collection scans.
-func chooseGCPercent(garbageSize, baseSize float64) int {
-	percent := 100 * garbageSize / max(baseSize, minBaseSize)
-	quietPercent := percent * float64(quietCollectionInterval/minCollectionInterval)
-	return int(max(percent, min(quietPercent, defaultGCPercent), minGCPercent))
+// heapState holds the runtime's metrics. Sizes are in bytes.
+type heapState struct {
+	time time.Time
+	// These three count from the start of the process.
+	allocatedSize, cycleCount, collectorSeconds float64
+	// otherSize is the part of the heap's pages in use that holds no object.
+	liveSize, stackSize, objectSize, otherSize, goalSize float64
+}
+
+func readHeapState() heapState {
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/cpu/classes/gc/pause:cpu-seconds"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	getCount := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
+	return heapState{
+		time: time.Now(), allocatedSize: getCount(0), cycleCount: getCount(1), collectorSeconds: samples[2].Value.Float64() - samples[3].Value.Float64(),
+		liveSize: getCount(4), stackSize: getCount(5), objectSize: getCount(6), otherSize: getCount(7) + getCount(8), goalSize: getCount(9),
+	}
+}
+
+// chooseGCPercent takes the bytes that are allocated in a second, and the CPU time and the scanned bytes of a collection.
+func chooseGCPercent(allocationRate, markSeconds, baseSize, maxGarbageSize float64) int {
+	garbageSize := min(allocationRate*max(collectionCostFactor*markSeconds, minCollectionInterval.Seconds()), maxGarbageSize)
+	percentPerByte := 100 / max(baseSize, minBaseSize)
+	if quietPercent := percentPerByte * allocationRate * quietCollectionInterval.Seconds(); quietPercent < defaultGCPercent {
+		return int(max(quietPercent, minGCPercent))
+	}
+	return int(max(percentPerByte*garbageSize, defaultGCPercent))
 }

@@ -6,9 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGCPercentFollowsTheAllocationRate(t *testing.T) {
-	const baseSize = 100 << 20
-	for garbageMiB, expected := range map[float64]int{0: 50, 5: 75, 10: 100, 100: 100, 250: 250} {
-		require.Equal(t, expected, chooseGCPercent(garbageMiB*(1<<20), baseSize), "%v MiB of garbage", garbageMiB)
+func TestGCPercentFollowsTheAllocationRateAndTheCostOfACollection(t *testing.T) {
+	const baseSize, maxGarbageSize = 128 << 20, 1 << 30
+	for _, test := range []struct {
+		mibPerS, markSeconds float64
+		expected             int
+	}{{0, 0, 50}, {3.2, 0, 75}, {3.2, 1, 75}, {5, 0, 100}, {40, 0.001, 100}, {128, 0.001, 300}, {16, 0.25, 625}, {128, 0.25, 800}} {
+		require.Equal(t, test.expected, chooseGCPercent(test.mibPerS*(1<<20), test.markSeconds, baseSize, maxGarbageSize), "%+v", test)
 	}
 }

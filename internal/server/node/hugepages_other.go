@@ -2,4 +2,8 @@
 
 package node
 
-func requestHugePages(int64) {}
+type hugePageRange struct{}
+
+func requestHugePages(int64) hugePageRange { return hugePageRange{} }
+
+func (*hugePageRange) populate(int) {}
