@@ -55,7 +55,7 @@ func (s *scheduler) evictOverdueChains(now time.Time) {
 		s.config.Counters.EvictionCount++
 		// The items that were valid at an eviction stay. They follow once they need a replay too.
 		if !c.isEvicted {
-			c.link.recordMiss(now)
+			c.link.recordMiss(now, c.getUnansweredTime(now))
 		}
 		c.isEvicted = true
 		s.queue.releaseItems(c, c.findInvalidOffset())

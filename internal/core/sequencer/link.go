@@ -25,7 +25,7 @@ type link struct {
 	sampleTime time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
-	missTime      time.Time     // of the last of them
+	missTime      time.Time     // see recordMiss
 	admissionTime time.Time     // the client gets a turn no earlier
 	delay         time.Duration // scratch space of getSlowThreshold
 	activeTime    time.Time
@@ -81,7 +81,14 @@ func (l *link) estimateRoundTrip(now time.Time) time.Duration {
 
 func (l *link) recordProgress() { l.missCount, l.wasRejected = 0, false }
 
-func (l *link) recordMiss(now time.Time) { l.missCount, l.missTime = l.missCount+1, now }
+// recordMiss counts an offer that was not answered within timeout. If that was less than
+// the link's known round trip, the device is not at fault, and its wait does not start again.
+func (l *link) recordMiss(now time.Time, timeout time.Duration) {
+	if timeout >= l.roundTrip || l.hasRepeatedTimeouts() {
+		l.missTime = now
+	}
+	l.missCount++
+}
 
 // hasRepeatedTimeouts reports whether the client has had more timeouts in a row than a poor link explains.
 func (l *link) hasRepeatedTimeouts() bool { return l.missCount > toleratedMissCount }

@@ -17,7 +17,8 @@ const (
 	// maxUnitFactor times the threshold bounds the unit of getDelayLimit, so that
 	// links beyond it wait with the square of their round trip.
 	maxUnitFactor = 4
-	// After maxWaitFactor times MaxTimeout, a chain may delay the store by MaxTimeout.
+	// Such a link waits at most maxWaitFactor round trips. After as many times MaxTimeout,
+	// any chain may delay the store by MaxTimeout.
 	maxWaitFactor = 4
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
@@ -61,7 +62,11 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 		return max(threshold, config.MaxTimeout)
 	}
 	unit := min(max(c.link.roundTrip, threshold), maxUnitFactor*threshold)
-	return max(threshold, scaleDuration(unit, math.Sqrt(float64(wait)/float64(config.SlowWait))))
+	limit := max(threshold, scaleDuration(unit, math.Sqrt(float64(wait)/float64(config.SlowWait))))
+	if c.link.roundTrip > unit {
+		return max(limit, wait/maxWaitFactor)
+	}
+	return limit
 }
 
 // recordBacklog keeps slow chains out for the next threshold. A store commits at most one

@@ -96,3 +96,16 @@ func TestRepeatedlyEvictedLinkKeepsTimeToAnswerAfterCommonDelay(t *testing.T) {
 	s.runLine(t, "replay client=slow")
 	require.Empty(t, slow.items)
 }
+
+func TestTimeoutsBelowTheKnownRoundTripDoNotRestartTheWait(t *testing.T) {
+	const roundTrip, threshold = 1500 * time.Millisecond, 100 * time.Millisecond
+	for timeout, isAdmitted := range map[time.Duration]bool{roundTrip / 6: true, 2 * roundTrip: false} {
+		config, pushTime := DefaultConfig(), time.Unix(1000, 0)
+		slow := &chain{link: &link{roundTrip: roundTrip}, items: []*item{{pushTime: pushTime}}}
+		for range toleratedMissCount + 1 {
+			slow.link.recordMiss(pushTime.Add(5*time.Second), timeout)
+		}
+		limit := slow.getDelayLimit(pushTime.Add(maxWaitFactor*roundTrip), threshold, &config)
+		require.Equal(t, isAdmitted, limit >= roundTrip, "timeout %v gives the limit %v", timeout, limit)
+	}
+}
