@@ -16,8 +16,13 @@ func (e *Engine) DescribeReplicas() replication.Status {
 		isListed[replica.Group] = true
 	}
 	for _, group := range e.Placement().ListGroupIDs() {
-		if !isListed[group] && e.Placement().IsSettledOn(group, e.config.NodeID) {
+		switch {
+		case isListed[group]:
+		case e.Placement().IsSettledOn(group, e.config.NodeID):
 			status.Groups = append(status.Groups, replication.GroupStatus{Group: group, State: replication.StateMissing, HasLostData: true})
+		case e.Placement().IsMovingTo(group, e.config.NodeID):
+			// The node may have become a voter, and then lost its disk.
+			status.Groups = append(status.Groups, replication.GroupStatus{Group: group, State: replication.StateCatchingUp})
 		}
 	}
 	return status

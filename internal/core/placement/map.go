@@ -230,6 +230,11 @@ func (m *Map) IsSettledOn(group, nodeID uint64) bool {
 	return slices.Contains(assigned.Replicas, nodeID) && slices.Contains(assigned.getDestination(), nodeID)
 }
 
+// IsMovingTo reports whether nodeID is in the target of a move of group.
+func (m *Map) IsMovingTo(group, nodeID uint64) bool {
+	return slices.Contains(m.groups[m.findGroupIndex(group)].Target, nodeID)
+}
+
 // ListGroups returns the groups that a node holds. For the initial map, this is replication.Config.InitialGroups.
 func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 	var groups []replication.Group

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -126,6 +128,24 @@ func TestLossOfAVoterOutsideTheMapCountsWithoutALeader(t *testing.T) {
 	require.True(t, w.loseDisk(w.nodes[2], kv.NewMemory()))
 	w.cutAllPower()
 	require.False(t, w.mayLoseData(w.nodes[0]))
+}
+
+func TestDestinationThatLostItsDiskDuringAMoveReportsTheReplica(t *testing.T) {
+	w := newWorld(1, nil)
+	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.partitionCount, w.scenario.deviceCount = 3, 3, 1, 0
+	w.setUp()
+	require.True(t, w.joinNode())
+	w.requestChange(placement.ActionDrain, w.nodes[0], func(result placement.Result) bool { return result.Err == nil })
+	destination := w.nodes[3]
+	for !w.newestMap.IsMovingTo(0, destination.id) {
+		require.Less(t, w.now, time.Minute)
+		w.step()
+	}
+	destination.stop()
+	db, err := storage.Open(kv.NewMemory(), w.scenario.storage)
+	require.NoError(t, err)
+	require.NoError(t, destination.run(db, startup.Member{NodeID: destination.id, Placement: w.newestMap}))
+	require.Contains(t, destination.state.DescribeReplicas().Groups, replication.GroupStatus{Group: 0, State: replication.StateCatchingUp})
 }
 
 func BenchmarkSeed(b *testing.B) {
