@@ -92,23 +92,34 @@ Three of the next 102,000 failed. In 70101048, a leader restarted within 28 ms o
 followed it 20 s later. A message that arrives after the connection has closed names the leader again, and the restart of a peer that
 was already not live changed nothing. It now makes every follower forget that leader. One of the 102,000 after that fix failed.
 
-## Open
-These exceed the 60 s for an outcome by a sum of bounded waits.
+## The last stalls
+One to three of every 102,000 seeds still stalled. None gave a wrong answer.
 
-- **A slow device beside a full store** (seed 30041326 at 99ba450). The store's share of memory was 8 KB. The device spent 14 s on
-  handshake timeouts and was refused for 33 s, for most of which another slow device's events held the memory. I tried to admit
-  refused devices in order, by keeping their sizes free. That did not change the seed's result. Of 5,000 seeds with that
-  memory size, 8 had a wait above 25 s without it and 9 with it, so it was dropped.
-- **One of two replicas is destroyed** (three times; seed 1327639 at 5a8947d). A removal had left two active nodes. Half of a group cannot be resumed by the assertion,
-  and the simulated operator restarts the node only after 36 s. A link of 1.2 s then needed more than the remaining 19 s.
-- **An initial node is destroyed before the cluster exists** (seed 1276312 at 5a8947d). The same 36 s passed until its restart,
-  and a link of 1.2 s had its first outcome 25 s later, after a move and three losses of its position.
+| Seed | Cause | Fix |
+|---|---|---|
+| 70014382 at bfe5e23 | Bug 20 again. A new controller took its own start for a report of the leaderless group, and removed one of its two voters. | A removal needs a real report, which now names the members outside the map. |
+| 80043184 at aea36a8 | A duplicate from a stopped node's earlier process counted as a restart. The node seemed live, so the status allowed the next restart before its exclusion. | Envelopes of a peer's earlier processes are dropped. Ignoring only their header would have brought back 70101048. |
+| 60044967, 70004829, 30041326 | A slow device's whole backlog was refused as `overloaded` while other slow devices' backlogs filled the store's share of 8 KB. | After three failed chains it pushes one event, and the leader keeps headroom for such pushes. |
+| 1276312, 1327639, 1329562 at 5a8947d | The operator restarts an indispensable node after 36 s, which leaves 24 s. A link of 1.5 s needed more. It entered an empty queue with a timeout of 0.25 s, three such misses restarted its wait, and that wait was 10 s. | Such a miss does not restart the wait, which is at most four round trips. |
 
-These are not traced. None gave a wrong answer.
+**Memory.** Admitting refused devices in order, by keeping their sizes free, had not helped: of 5,000 seeds with that memory size, 8 had a
+wait above 25 s without it and 9 with it. One backlog fills the share, so the devices still ran one after the other. Letting any new
+chain use the headroom would need no change to the SDKs, but is only a larger share. Of 1,500 seeds with little memory, seven devices
+and slow links, two had a wait above 45 s before the fix. After it, one of 31,500 failed, with the operator's 36 s.
 
-- **70004829** at bfe5e23: a device is refused as `overloaded`, as in 60044967.
-- **70014382** at bfe5e23: one of two voters is gone while the third replica is still excluded, and the partition does not resume within 60 s.
-- **80043184**: with one node down, a restarted replica is still comparing after 20 s.
+**Slow links.** Of 5,000 seeds with slow links, 64 had a wait above 21 s before and 15 after. Both counts include seeds that only waited for
+the operator. In 1,200 seeds with moves too and a limit of 16 s, there were 48 before, 42 with the rule for misses, 37 with a first version of the bound and 30 with
+both. That version applied to every link, and raised the fast links' p99 in `bench/contention`'s depot from 1,320 to 1,400 ms (three
+seeds). It now applies only beyond four thresholds, and every median of nine depots and three `hot_keys.json` is unchanged.
+Each change of the leader still restarts a wait, so this kind is rarer but not impossible. The simulator's timing is unchanged.
+
+**Biased campaigns.** A scratch build forced moves, the restart phase, slow links or little memory into every seed, and lowered the limit
+to 40 s. Moves and restarts coincide in 3% of the ordinary seeds, so 64,000 such seeds stand for two million. They found two more:
+
+| Cause | Fix |
+|---|---|
+| Two voters had excluded a dead node, and the status allowed a restart. Its successor was then promoted, and with three voters the restarted replica waited for the dead learner. | The learner is removed before the promotion. |
+| A move's destination became one of two voters and lost its disk. It reported no replica and looked ready, so the other voter was restarted. | It reports that replica as catching up. |
 
 ## False alarms
 These failures were the simulator's mistakes.
