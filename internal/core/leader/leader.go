@@ -60,7 +60,8 @@ type Leader struct {
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
 	retryTime       time.Time
-	load            loadMeter
+	interval        time.Duration
+	quietBatcher    batcher
 	unappliedSize   int
 	eventMemory     *memory.Use
 	lastID          uint64
@@ -71,8 +72,6 @@ type Leader struct {
 
 	dirtyStores []*store
 	timers      timerHeap
-	// batches is ordered by age. It includes some that were released early.
-	batches []*pushBatch
 
 	queuedReads      []*StoreRead
 	runningReadCount int
@@ -109,7 +108,6 @@ func (l *Leader) Flush(now time.Time) {
 		l.timers.setDeadline(due, time.Time{})
 		l.markStoreDirty(due)
 	}
-	l.releaseDueBatches(now)
 	// A failure of one store marks the others of its partition.
 	for index := 0; index < len(l.dirtyStores); index++ {
 		l.flushStore(now, l.dirtyStores[index])
@@ -126,9 +124,6 @@ func (l *Leader) Flush(now time.Time) {
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (l *Leader) Deadline() time.Time {
 	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime)
-	if len(l.batches) > 0 {
-		earliest = deadline.Earliest(earliest, l.batches[0].dueTime)
-	}
 	if len(l.timers) > 0 {
 		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
 	}

@@ -19,7 +19,7 @@ func (congestedCluster) IsCongested(uint64) bool { return true }
 func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 	for isCongested, maxSize := range map[bool]int{false: 10 << 20 / 5, true: maxCongestedSize} {
 		f := newFixture(t, 1)
-		if f.load = (loadMeter{}); isCongested {
+		if isCongested {
 			f.config.Cluster = congestedCluster{f}
 		}
 		counters := f.config.Sequencer.Counters
@@ -41,7 +41,6 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 
 func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
 	f := newFixture(t, 1)
-	f.load = loadMeter{}
 	for f.config.Sequencer.Counters.RefusalCount == 0 {
 		f.pushEvent(0, 1000)
 	}
@@ -76,7 +75,6 @@ func TestOverloadDoesNotMakeAClientMissItsTurn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
-			f.load = loadMeter{}
 			requestID := uint64(100)
 			appendEvent := func(clientID string, dataSize int, request sequencer.AppendRequest) {
 				requestID++

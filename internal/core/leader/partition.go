@@ -46,9 +46,8 @@ type partition struct {
 	// entries holds the unapplied entries, oldest first, of which proposedCount are in the Raft log.
 	entries       []*entry
 	proposedCount int
-	// batch is set while pushes wait for others.
-	batch   *pushBatch
-	changes *changeLog
+	batcher       batcher
+	changes       *changeLog
 
 	unstartedReads []*request
 	reads          []readBatch
@@ -164,7 +163,8 @@ func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.pacer.scheduleCommit(now, l.load.getLoad(now)), target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	dueTime := now.Add(max(target.partition.batcher.dueTime.Sub(now), 0))
+	open := l.getOpenEntry(now, dueTime, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
@@ -239,7 +239,6 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		l.load.recordEntry(now, now.Sub(oldest.proposalTime), iterationsPerRound*l.GetIterationInterval())
 		if l.config.ObserveCommit != nil {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

@@ -81,7 +81,6 @@ func (l *Leader) receiveMessage(now time.Time, source *session, message *peerwir
 		}
 	case *peerwire.RelayMessage_DisconnectedId:
 		if current := source.subscriptions[id]; current != nil {
-			l.releaseBatch(now, current.store.partition.batch)
 			l.disconnectOrigin(current.store, current.getOrigin(body.DisconnectedId))
 		}
 	case *peerwire.RelayMessage_Request:

@@ -27,7 +27,6 @@ type store struct {
 	deadline      time.Time
 	timerIndex    int
 	eventRate     rateMeter
-	pacer         pacer
 
 	// head is confirmed. Until hasHead, the store has no sequencer and its subscribers have no reset.
 	head               eventlog.Cursor
@@ -110,14 +109,7 @@ func (s *store) findSubscription(nodeID uint64) *subscription {
 }
 
 func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
-	source.store.pacer.recordInput(now, time.Duration(input.GetRoundTripNs()), time.Duration(input.GetFlushIntervalNs()))
-	if input.GetMessage().GetPush() == nil || !l.holdPush(now, source, input) {
-		l.releaseBatch(now, source.store.partition.batch)
-		l.executeDeviceInput(now, source, input)
-	}
-}
-
-func (l *Leader) executeDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+	l.scheduleProposal(now, source.store.partition, time.Duration(input.GetFlushIntervalNs()))
 	target, origin := source.store, source.getOrigin(input.GetConnectionId())
 	if target.partition.isClosing() {
 		return

@@ -77,7 +77,7 @@ func (f *feed) closeConnections() {
 
 func (f *feed) requestFlush() {
 	w := f.node.world
-	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay))
+	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay+f.node.pacer.GetInterval()))
 }
 
 func (f *feed) flush() {

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/relay"
@@ -66,6 +67,7 @@ type nodeProcess struct {
 	relay          *relay.Relay
 	counters       sequencer.Counters
 	flushTimer     timer
+	pacer          *pacing.Controller
 	healthState    health.State
 	hasFailedDisk  bool
 	feeds          map[*store]*feed
@@ -87,7 +89,7 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	w := n.world
 	p := &nodeProcess{
 		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, db: db,
-		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){},
+		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){}, pacer: pacing.NewController(1),
 	}
 	if err := p.openEngine(member); err != nil {
 		return err
@@ -97,6 +99,9 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	w.processes = append(w.processes, p)
 	p.requestFlush()
 	p.scheduleMaintenance()
+	if w.isLoaded() {
+		p.scheduleLoad()
+	}
 	return nil
 }
 
@@ -172,7 +177,7 @@ func (n *nodeProcess) handleDiskError(err error) {
 }
 
 func (n *nodeProcess) requestFlush() {
-	n.flushTimer.fireWithin(n.world.drawDuration(0, n.world.scenario.maxLoopDelay))
+	n.flushTimer.fireWithin(n.world.drawDuration(0, n.world.scenario.maxLoopDelay+pacing.GetIterationInterval(n.pacer.GetInterval())))
 }
 
 func (n *nodeProcess) flush() {

@@ -142,7 +142,7 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 	c := u.connection
 	for {
 		u.mutex.Lock()
-		isOpen := u.window.IsOpen(time.Duration(c.minRoundTrip.Load())) || c.gateway.config.Tuning.DisableWindow
+		isOpen := u.window.IsOpen(time.Duration(c.minRoundTrip.Load()))
 		u.mutex.Unlock()
 		var retry <-chan time.Time
 		if isOpen && c.socket.queuedSize.Load() == 0 {
@@ -165,10 +165,10 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	c, g := u.connection, u.connection.gateway
 	// On the next node, the events since this connection began would wait in the lane too.
 	isWorthwhile := afterSeq+max(maxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
-	if !c.isSteerable || !isWorthwhile || g.config.Tuning.DisableMoves {
+	if !c.isSteerable || !isWorthwhile {
 		return nil
 	}
-	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.lane.GetDelay()); url != "" {
+	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.scheduler.GetLaneDelay()); url != "" {
 		return &refusal{code: wire.CodeRedirect, reason: "another replica has more capacity for catch-up", redirectURL: url}
 	}
 	return nil

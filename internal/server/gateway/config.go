@@ -38,9 +38,6 @@ type Config struct {
 	Steering Steering
 	// ReadMarks serves the devices whose reducer has failed. By default no event is marked.
 	ReadMarks MarkReader
-	// GetNetworkDelay returns how long traffic to peers waits in network queues. It
-	// must not block. Without it, catch-up yields only to the demand for processors.
-	GetNetworkDelay func() time.Duration
 	// GetPeerCount returns the number of nodes for which file descriptors are reserved.
 	GetPeerCount func() int
 	Registerer   prometheus.Registerer
@@ -58,38 +55,12 @@ type Config struct {
 	Tuning Tuning
 }
 
-// Tuning holds switches for experiments. Each turns off a mechanism to measure
-// its gain, which journal/catch-up.md and journal/fan-out.md report. Leave them
-// off in production.
+// Tuning holds the switches for real trade-offs.
 type Tuning struct {
-	// DisableLane serves history as fast as it is requested. Catch-up ends sooner
-	// on a saturated node, at the cost of live latency.
-	DisableLane bool
-	// DisableWindow sends blocks until the socket is full, so heartbeats and offers
-	// wait behind them. It gains only on links faster than the window can grow.
-	DisableWindow bool
-	// DisableShedding accepts connection attempts at any rate, which saves their retries.
-	DisableShedding bool
-	// DisableBlockCache reads every block from storage, which saves its memory.
-	DisableBlockCache bool
-	// DisableUploadMetering forwards the pending events of returning devices at once.
-	// They commit sooner, and live pushes wait behind them when a storm starts.
-	DisableUploadMetering bool
-	// DisableMoves keeps a device on its node for the whole catch-up, which saves
-	// reconnecting but lets the busiest node decide when a storm ends.
-	DisableMoves bool
-	// DisableFlushBudget flushes every store at its own interval however many there
-	// are. That lowers their latency until the node is saturated.
-	DisableFlushBudget bool
-	// DisableStreams compresses every frame by itself, which saves the memory of
-	// encoders and decoders but sends more bytes.
-	DisableStreams bool
 	// DisableStructure sends zstd alone to every device. It saves 2 µs per event and node, and
 	// is off because busy stores then need almost twice the bandwidth. It suits only
 	// devices on a LAN: journal/structured-encoding.md.
 	DisableStructure bool
-	// FlushInterval replaces the adaptive flush policy.
-	FlushInterval time.Duration
 }
 
 func (c Config) applyDefaults() Config {

@@ -81,6 +81,7 @@ type connection struct {
 // Send implements delivery.Sink.
 func (c *connection) Send(prefix, suffix []byte) {
 	c.socket.sendFrame(binaryFrame, prefix, suffix)
+	c.gateway.scheduler.RecordPacket()
 	c.gateway.metrics.sentEnvelopes.Inc()
 	c.gateway.metrics.sentBytes.Add(float64(len(prefix) + len(suffix)))
 }
@@ -261,6 +262,6 @@ func (c *connection) recordPong(now time.Time, pingID uint64) {
 	}
 	c.roundTrip = roundTrip
 	// The minimum excludes queueing, which coalescing would only make worse.
-	c.feed.recordRoundTrip(time.Duration(c.minRoundTrip.Load()))
+	c.gateway.scheduler.RecordRoundTrip(time.Duration(c.minRoundTrip.Load()))
 	c.gateway.metrics.roundTripSeconds.Observe(roundTrip.Seconds())
 }

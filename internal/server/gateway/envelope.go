@@ -45,6 +45,7 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 	if err != nil {
 		return errDisconnected
 	}
+	c.gateway.scheduler.RecordPacket()
 	if opcode != gws.OpcodeBinary {
 		return fmt.Errorf("received a text message, expected a binary one: %w", eventlog.ErrInvalid)
 	}

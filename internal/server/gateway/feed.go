@@ -10,7 +10,6 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
-	"github.com/wistera/lineal/internal/core/cadence"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -26,10 +25,9 @@ type feed struct {
 	// referenceCount and unsubscribe are guarded by Gateway.mutex.
 	referenceCount int
 	unsubscribe    func()
-	// roundTrip is the moving average over the feed's connections, in nanoseconds.
-	roundTrip atomic.Int64
-	// interval is the latest choice of policy, in nanoseconds.
+	// interval, in nanoseconds, and isCostly follow from cost.
 	interval atomic.Int64
+	isCostly atomic.Bool
 
 	marks markCache
 
@@ -52,7 +50,7 @@ type feed struct {
 
 	mutex      sync.Mutex
 	state      *delivery.Feed
-	policy     delivery.FlushPolicy
+	cost       delivery.FlushCost
 	tailMemory memory.Reservation
 	// err is set once the feed has ended.
 	err error
@@ -185,7 +183,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
 	inbox.mutex.Unlock()
 
-	start, startSeq := time.Now(), f.state.Head().Seq
+	start := time.Now()
 	if err == nil {
 		if err = f.state.Flush(start, input); err != nil {
 			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
@@ -202,8 +200,9 @@ func (f *feed) flushOnce() (isDue bool) {
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
 	var interval time.Duration
 	if len(input.Updates) > 0 {
-		f.policy.RecordFlush(start, duration, int(f.state.Head().Seq-startSeq))
-		interval = f.chooseInterval(start, duration)
+		f.cost.RecordFlush(duration)
+		f.isCostly.Store(f.cost.IsHigh())
+		interval = f.cost.ChooseInterval(f.gateway.scheduler.GetInterval())
 	}
 
 	inbox.mutex.Lock()
@@ -218,18 +217,6 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.isFlushing = false
 	f.setTimer(f.state.Deadline())
 	return false
-}
-
-// chooseInterval returns the least time from the start of a flush to the next.
-func (f *feed) chooseInterval(start time.Time, duration time.Duration) time.Duration {
-	tuning, batchSize := &f.gateway.config.Tuning, 1.0
-	if tuning.FlushInterval > 0 {
-		return tuning.FlushInterval
-	}
-	if !tuning.DisableFlushBudget {
-		batchSize = f.gateway.budget.Charge(start, duration)
-	}
-	return f.policy.ChooseInterval(time.Duration(f.roundTrip.Load()), batchSize)
 }
 
 // fail ends the feed and its connections. It requires f.mutex.
@@ -284,10 +271,4 @@ func (f *feed) waitForHead(ctx context.Context) (eventlog.Cursor, error) {
 			return eventlog.Cursor{}, fmt.Errorf("store %q has no reachable leader: %w", f.storeID, backend.ErrUnavailable)
 		}
 	}
-}
-
-// recordRoundTrip may lose a concurrent sample, which an average tolerates.
-func (f *feed) recordRoundTrip(roundTrip time.Duration) {
-	average := f.roundTrip.Load()
-	f.roundTrip.Store(average + (int64(min(roundTrip, cadence.MaxTypicalRoundTrip))-average)/32)
 }

@@ -1,16 +1,9 @@
 package gateway
 
-import (
-	"sync"
-	"time"
-)
+import "sync"
 
-const (
-	// backlogPerWorker is the number of waiting feeds that justifies waking another thread.
-	backlogPerWorker = 32
-	// minCostlyInterval marks a feed whose flush would hold up others; see delivery.FlushPolicy.
-	minCostlyInterval = 2 * time.Millisecond
-)
+// backlogPerWorker is the number of waiting feeds that justifies waking another thread.
+const backlogPerWorker = 32
 
 // flushQueue runs the flushes that are due on a bounded number of goroutines, which exist
 // only while it has work. One iteration of the node makes hundreds of small feeds due, and a
@@ -24,7 +17,7 @@ type flushQueue struct {
 }
 
 func (q *flushQueue) addFeed(due *feed) {
-	if time.Duration(due.interval.Load()) >= minCostlyInterval {
+	if due.isCostly.Load() {
 		go due.flush()
 		return
 	}

@@ -64,7 +64,7 @@ func (f *Follower) Next(ctx context.Context, admit func(eventlog.Block) error) (
 		f.feed.mutex.Unlock()
 
 		if err == nil && action == delivery.ActionReadLog {
-			block, err = f.feed.gateway.log.ReadAfter(ctx, f.feed.storeID, f.cursor.Seq)
+			block, err = f.feed.gateway.log.ReadForDecoding(ctx, f.feed.storeID, f.cursor.Seq)
 		}
 		if err == nil && action != delivery.ActionWait {
 			err = admit(block)

@@ -38,6 +38,7 @@ import (
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/rawsocket"
+	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 const (
@@ -52,20 +53,18 @@ const (
 
 // Gateway is the http.Handler for wire.Path. It must be mounted behind an auth.OriginPolicy.
 type Gateway struct {
-	backend  backend.Backend
-	config   Config
-	metrics  *metrics
-	upgrader *gws.Upgrader
-	log      *logread.Reader
-	lane     *admission.Lane
-	gate     *admission.Gate
-	budget   *admission.FlushBudget
-	limiter  *admission.PushLimiter
-	streams  delivery.StreamPool
-	flushes  flushQueue
-	memory   memoryUses
-	shedding shedding
-	// transcoder is nil without streams.
+	backend    backend.Backend
+	config     Config
+	metrics    *metrics
+	upgrader   *gws.Upgrader
+	log        *logread.Reader
+	scheduler  *scheduler.Scheduler
+	gate       *admission.Gate
+	limiter    *admission.PushLimiter
+	streams    delivery.StreamPool
+	flushes    flushQueue
+	memory     memoryUses
+	shedding   shedding
 	transcoder *transcoder
 	pushWindow admission.PushWindow
 	// queuedSize is the sum of the sockets' queues.
@@ -90,26 +89,16 @@ func New(cluster backend.Backend, config Config) *Gateway {
 			// readEnvelope applies the limit, so that the device learns the reason.
 			ReadMaxPayloadSize: math.MaxInt32,
 		}),
-		lane:    admission.NewLane(config.GetNetworkDelay),
-		gate:    admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
-		limiter: admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
-		memory:  addMemoryUses(config.Memory),
+		scheduler: scheduler.New(),
+		gate:      admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
+		limiter:   admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
+		memory:    addMemoryUses(config.Memory),
 	}
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount = coreCount
-	g.budget = admission.NewFlushBudget(g.lane)
-	var lane logread.Lane
-	if !config.Tuning.DisableLane {
-		lane = g.lane
-	}
-	g.log = logread.New(cluster, lane, config.Memory, 0)
-	if !config.Tuning.DisableBlockCache {
-		g.lendMemoryToCache()
-	}
-	if !config.Tuning.DisableStreams {
-		g.streams = &streamPool{use: g.memory.streams}
-		g.transcoder = newTranscoder(config.Memory)
-	}
+	g.log = logread.New(cluster, g.scheduler, config.Memory, 0)
+	g.lendMemoryToCache()
+	g.streams, g.transcoder = &streamPool{use: g.memory.streams}, newTranscoder(config.Memory)
 	g.metrics = newMetrics(g)
 	return g
 }
@@ -120,8 +109,8 @@ func (g *Gateway) Log() *logread.Reader { return g.log }
 // Memory returns the node's account.
 func (g *Gateway) Memory() *memory.Account { return g.config.Memory }
 
-// GetLaneDelay estimates how long a read of history waits on this node.
-func (g *Gateway) GetLaneDelay() time.Duration { return g.lane.GetDelay() }
+// Scheduler returns the node's scheduler, which runs until Close.
+func (g *Gateway) Scheduler() *scheduler.Scheduler { return g.scheduler }
 
 // AdmitPush charges a push of eventCount events and size bytes to the rate limits
 // of its client and store. It returns 0, or the delay after which to try again.
@@ -255,6 +244,7 @@ func (g *Gateway) Drain(ctx context.Context, period time.Duration) {
 
 // Close ends all connections and followers. It returns when no connection uses the backend.
 func (g *Gateway) Close() {
+	defer g.scheduler.Close()
 	for _, closed := range g.startDrain() {
 		closed.fail(errDraining)
 		closed.socket.abort()

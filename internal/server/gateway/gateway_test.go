@@ -19,6 +19,7 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/rawsocket"
+	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 var startCursor = eventlog.StartCursor(testStoreID)
@@ -72,13 +73,12 @@ func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	for range 100 {
-		go func() { _ = f.gateway.lane.Admit(ctx, testStoreID) }() // never finishes
+		go func() { _ = f.gateway.scheduler.Admit(ctx, testStoreID) }() // never finishes
 	}
 	countWaiters := func() int {
-		_, waiterCount := f.gateway.lane.GetState()
-		return waiterCount
+		return f.gateway.scheduler.GetState().WaiterCount
 	}
-	const expectedCount = 100 - admission.MaxStoreActiveCount
+	const expectedCount = 100 - scheduler.MaxStoreActiveCount
 	f.waitUntil(func() bool { return countWaiters() == expectedCount })
 
 	device := f.connect(f.backend.cursors[maxShortBacklogCount], "")

@@ -70,12 +70,10 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err := errors.Join(eventlog.ValidateName("store_id", storeID), eventlog.ValidateName("client_id", hello.GetClientId())); err != nil {
 		return err
 	}
-	if !g.config.Tuning.DisableShedding {
-		host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
-		attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
-		if retryAfter := g.gate.Admit(time.Now(), attempt); retryAfter > 0 {
-			return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
-		}
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
+	if retryAfter := g.gate.Admit(time.Now(), attempt); retryAfter > 0 {
+		return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
 	}
 
 	c.clientID, c.order = hello.GetClientId(), hello.GetOrder()

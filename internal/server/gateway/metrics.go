@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 type metrics struct {
@@ -36,13 +38,12 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("feeds", "Stores that this node follows for its clients.", func() float64 { return float64(g.countFeeds()) })
 	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
 	addGauge("catch_up_limit_bytes_per_second", "The current rate limit of reads of history.", func() float64 {
-		bytesPerS, _ := g.lane.GetState()
-		return bytesPerS
+		return g.scheduler.GetState().Budget / pacing.EstimateCost(1).Seconds()
 	})
 	addGauge("catch_up_waiting_reads", "Reads of history that wait in the lane.", func() float64 {
-		_, waiterCount := g.lane.GetState()
-		return float64(waiterCount)
+		return float64(g.scheduler.GetState().WaiterCount)
 	})
+	g.scheduler.RegisterMetrics(g.config.Registerer)
 	return &metrics{
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Connections and pushes that the gateway refused or ended, by reason.",

@@ -16,6 +16,7 @@ import (
 // budget: journal/structured-encoding.md.
 const (
 	maxTranscodedBacklogCount = 1 << 17
+	maxTranscodedLaneDelay    = 20 * time.Millisecond
 	// maxTranscodedLinkRate is in bytes per second.
 	maxTranscodedLinkRate = 1 << 20
 	// minStreamStartSize excludes the backlogs that end before a stream has learned much.
@@ -44,7 +45,9 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64)
 	u.mutex.Lock()
 	isSlowLink := u.window.GetRate() <= maxTranscodedLinkRate
 	u.mutex.Unlock()
-	if t == nil || !c.acceptsStructure || !isSlowLink || headSeq-afterSeq > maxTranscodedBacklogCount {
+	// Behind a busy lane every link seems slow, and the node has no processor time to spare.
+	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.scheduler.GetLaneDelay() > maxTranscodedLaneDelay
+	if !c.acceptsStructure || !isSlowLink || isThrottled || headSeq-afterSeq > maxTranscodedBacklogCount {
 		u.releaseStream()
 		return nil
 	}

@@ -8,8 +8,8 @@ import (
 const (
 	// maxLivePushCount is the most events that a returning device may push without admission to the lane.
 	maxLivePushCount = 16
-	// uploadedEventCost is the size of the history that takes as long to serve as one event to commit.
-	uploadedEventCost = 16 << 10
+	// uploadedEventCost is the processor time for committing one event.
+	uploadedEventCost = 50 * time.Microsecond
 	// uploadTimeout is short because the reader is blocked, and with it the Progress
 	// messages that the connection's download depends on.
 	uploadTimeout = time.Second
@@ -20,14 +20,14 @@ const (
 func (c *connection) admitUpload(eventCount int) (isAdmitted bool) {
 	g := c.gateway
 	isReturning := !c.hasForwarded || c.backlogEndSeq > 0 && c.catchUp.Load() != nil
-	if eventCount <= maxLivePushCount || !isReturning || g.config.Tuning.DisableLane || g.config.Tuning.DisableUploadMetering {
+	if eventCount <= maxLivePushCount || !isReturning {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), uploadTimeout)
 	defer cancel()
-	if g.lane.Admit(ctx, c.feed.storeID) != nil {
+	if g.scheduler.Admit(ctx, c.feed.storeID) != nil {
 		return false
 	}
-	g.lane.Finish(c.feed.storeID, eventCount*uploadedEventCost)
+	g.scheduler.Finish(c.feed.storeID, time.Duration(eventCount)*uploadedEventCost)
 	return true
 }

@@ -133,7 +133,7 @@ func (p *pageBuilder) readPlainBlock(ctx context.Context, read blockReader) (eve
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
-	block, err := p.readPlainBlock(ctx, p.log.ReadAfter)
+	block, err := p.readPlainBlock(ctx, p.log.ReadForDecoding)
 	if err == nil && block.Start != p.cursor {
 		block, err = block.SliceAfter(p.cursor.Seq)
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -39,8 +40,8 @@ type Source interface {
 type Lane interface {
 	// Admit blocks until one read may start. Unless it fails, Finish must follow.
 	Admit(ctx context.Context, storeID string) error
-	// Finish reports that the read has returned size bytes.
-	Finish(storeID string, size int)
+	// Finish reports that the read has taken cost of processor time.
+	Finish(storeID string, cost time.Duration)
 }
 
 // Reader reads blocks through a shared cache.
@@ -77,7 +78,12 @@ func (r *Reader) ResizeCache(cacheSize int) {
 // ReadAfter returns the block that holds event afterSeq+1, which must be known to
 // be confirmed. The block is compressed if it is sealed, and may start earlier.
 func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
-	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize)
+	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, false)
+}
+
+// ReadForDecoding is like ReadAfter, and also charges the caller's work on the uncompressed events.
+func (r *Reader) ReadForDecoding(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
+	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, true)
 }
 
 // ReadUrgently is like ReadAfter, but bypasses the lane. The caller must limit its rate.
@@ -85,9 +91,9 @@ func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint
 	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
 }
 
-// ReadBefore is like ReadAfter for the block that holds event seq, without read-ahead.
+// ReadBefore is like ReadForDecoding for the block that holds event seq, without read-ahead.
 func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
-	return r.readInLane(ctx, storeID, seq, 0)
+	return r.readInLane(ctx, storeID, seq, 0, true)
 }
 
 // Resolve returns the cursor of seq. head is any confirmed position of the store.
@@ -163,15 +169,18 @@ func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (siz
 		if err := r.lane.Admit(ctx, storeID); err != nil {
 			return err
 		}
-		defer func() { r.lane.Finish(storeID, size) }()
+		defer func() { r.lane.Finish(storeID, pacing.EstimateCost(size)) }()
 	}
 	size, err = work()
 	return err
 }
 
-func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int) (block eventlog.Block, err error) {
+func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int, isDecoded bool) (block eventlog.Block, err error) {
 	err = r.RunInLane(ctx, storeID, func() (int, error) {
 		block, err = r.read(ctx, storeID, seq, maxSize)
+		if isDecoded {
+			return len(block.Data) + block.PlainSize, err
+		}
 		return len(block.Data), err
 	})
 	return block, err

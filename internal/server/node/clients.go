@@ -51,12 +51,11 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	}
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.logger
 	config.Gateway.Registerer, config.Gateway.Memory = registry, account
-	config.Gateway.GetNetworkDelay = func() time.Duration { return b.calls.transport.GetQueueDelay() }
 	config.Gateway.ReadMarks = marks.readMarks
 	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
 	// A node answers its peers' steering whether or not it steers itself.
-	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.GetLaneDelay() }); config.SteersDevices {
+	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.Scheduler().GetLaneDelay() }); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering
 	}
 	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b.environment, b.calls, b.replicas, marks)

@@ -9,11 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
@@ -121,6 +123,7 @@ func (d *disk) openDatabase() (stored startup.Stored, err error) {
 	d.pebble, err = pebblekv.Open(d.directory.getPath(databaseName), pebblekv.Options{
 		Logger: d.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
+		PauseCompaction: func(workDuration time.Duration) { d.scheduler.Charge(d.ctx, scheduler.Compaction, workDuration) },
 	})
 	if errors.Is(err, syscall.EAGAIN) {
 		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)

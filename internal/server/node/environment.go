@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 // environment is what the components of a node share: its settings, its lifetime and what the loop publishes.
@@ -25,6 +26,7 @@ type environment struct {
 	placement atomic.Pointer[placement.Map]
 	nodeCount atomic.Int64
 	health    *healthState
+	scheduler *scheduler.Scheduler
 }
 
 func (e *environment) publishPlacement(current *placement.Map) {

@@ -21,8 +21,8 @@ const (
 // to the loop's own goroutine, whose batches grow. See journal/fan-out.md.
 type iterationRunner struct {
 	isBusy atomic.Bool
-	// minInterval is the least time between the starts of two iterations, in nanoseconds.
-	minInterval atomic.Int64
+	// interval is the least time between the starts of two iterations of a busy loop, in nanoseconds.
+	interval atomic.Int64
 
 	mutex       sync.Mutex
 	resume      func() (struct{}, bool)
@@ -60,12 +60,14 @@ func (r *iterationRunner) run() {
 	r.mutex.Lock()
 	r.resume()
 	r.mutex.Unlock()
-	time.Sleep(time.Duration(r.minInterval.Load()) - time.Since(start))
+	if r.isBusy.Load() {
+		time.Sleep(time.Duration(r.interval.Load()) - time.Since(start))
+	}
 }
 
 // tryRun runs an iteration unless one is running or the loop is busy. The caller must hold no lock.
 func (r *iterationRunner) tryRun() (hasRun bool) {
-	if r.isBusy.Load() || r.minInterval.Load() > 0 || !r.mutex.TryLock() {
+	if r.isBusy.Load() || !r.mutex.TryLock() {
 		return false
 	}
 	defer r.mutex.Unlock()

@@ -5,135 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/leader"
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
-const (
-	// inputOverhead is charged for each input from a peer or a device, besides its payload.
-	inputOverhead = 256
-	// maxDirectWriteCount bounds the writes to peers that one iteration makes itself.
-	maxDirectWriteCount = 4
-)
+// maxDirectWriteCount bounds the writes to peers that one iteration makes itself.
+const maxDirectWriteCount = 4
 
 var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
-
-// input runs in an iteration of the loop, which owns the engine.
-type input func(now time.Time)
-
-// inbox is the queue of the loop. The loop takes all inputs at once, so batches
-// grow with the load. No timer delays an input unless the node is congested.
-type inbox struct {
-	wake chan struct{}
-	// iterations is set before any input can arrive from a peer, a device or a disk.
-	iterations *iterationRunner
-	// maxSize bounds the bytes from peers and devices that wait for the loop.
-	maxSize int
-
-	mutex    sync.Mutex
-	hasRoom  sync.Cond
-	inputs   []input
-	size     int
-	isClosed bool
-	// lossyStores holds the stores for which inputs has a marker of a discarded message.
-	lossyStores map[string]struct{}
-}
-
-func newInbox(maxSize int) *inbox {
-	created := &inbox{maxSize: maxSize, wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
-	created.hasRoom.L = &created.mutex
-	return created
-}
-
-// add queues an input whose number is bounded by its callers, such as one for each
-// connection or request.
-func (i *inbox) add(added input) {
-	i.mutex.Lock()
-	if i.appendAndUnlock(added, 0) {
-		signal(i.wake)
-	}
-}
-
-// addAndRun is like add, but may run an iteration. The caller must hold no lock.
-func (i *inbox) addAndRun(added input) {
-	i.mutex.Lock()
-	i.appendAndRun(added, 0)
-}
-
-// addBlocking waits while the inbox is full. It may run an iteration.
-func (i *inbox) addBlocking(added input, size int) {
-	i.mutex.Lock()
-	for i.size >= i.maxSize && !i.isClosed {
-		i.hasRoom.Wait()
-	}
-	i.appendAndRun(added, size+inputOverhead)
-}
-
-// addOrMarkLoss queues the result of newMarker in the place of added if the inbox is
-// full. One marker covers the store's further losses until the loop takes the batch.
-// It may run an iteration.
-func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
-	i.mutex.Lock()
-	if i.size < i.maxSize {
-		i.appendAndRun(added, size+inputOverhead)
-	} else if _, isMarked := i.lossyStores[storeID]; !isMarked {
-		i.lossyStores[storeID] = struct{}{}
-		i.appendAndRun(newMarker(), 0)
-	} else {
-		i.mutex.Unlock()
-	}
-}
-
-// appendAndUnlock reports whether the caller must cause an iteration.
-func (i *inbox) appendAndUnlock(added input, size int) bool {
-	defer i.mutex.Unlock()
-	if !i.isClosed {
-		i.inputs, i.size = append(i.inputs, added), i.size+size
-	}
-	return len(i.inputs) == 1
-}
-
-// appendAndRun unlocks the mutex.
-func (i *inbox) appendAndRun(added input, size int) {
-	if i.appendAndUnlock(added, size) && !i.iterations.tryRun() {
-		signal(i.wake)
-	}
-}
-
-// signal sets a flag that is represented by a channel with capacity 1.
-func signal(flag chan<- struct{}) {
-	select {
-	case flag <- struct{}{}:
-	default:
-	}
-}
-
-// take returns the queued inputs and continues with the memory of spare.
-func (i *inbox) take(spare []input) []input {
-	clear(spare)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	inputs := i.inputs
-	i.inputs, i.size = spare[:0], 0
-	clear(i.lossyStores)
-	i.hasRoom.Broadcast()
-	return inputs
-}
-
-func (i *inbox) close() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.inputs, i.isClosed = nil, true
-	i.hasRoom.Broadcast()
-}
 
 // loop owns the engine, and executes its output.
 type loop struct {
@@ -173,6 +60,9 @@ func (l *loop) startIterations() {
 		if l.ctx.Err() != nil {
 			return
 		}
+		interval := l.scheduler.GetInterval()
+		l.engine.Leader.SetInterval(interval)
+		l.inbox.iterations.interval.Store(int64(pacing.GetIterationInterval(interval)))
 		inputs = l.inbox.take(inputs)
 		for _, next := range inputs {
 			next(now)
@@ -182,7 +72,6 @@ func (l *loop) startIterations() {
 			return
 		}
 		l.dispatchOutput(l.engine.Flush(now))
-		l.inbox.iterations.minInterval.Store(int64(l.engine.Leader.GetIterationInterval()))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
 		if next := l.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
@@ -197,6 +86,7 @@ func (l *loop) startIterations() {
 			select {
 			case <-l.inbox.wake:
 			case <-timer.C:
+			case <-l.inbox.deviceTimer.C:
 			case <-l.ctx.Done():
 				return
 			}

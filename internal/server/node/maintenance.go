@@ -7,15 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 )
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
-	// Maintenance that is not overdue pauses for maintenancePauseFactor times its duration. Stores
-	// that fill their blocks together would otherwise take a whole processor from live work for seconds.
-	maintenancePauseFactor = 2
-	diskCheckInterval      = time.Second
+	diskCheckInterval   = time.Second
 	// minFreeDiskSize is the free space, in bytes, below which a node gives up its leaderships.
 	minFreeDiskSize = 256 << 20
 
@@ -64,7 +62,9 @@ func (m *Maintenance) maintainStorage() {
 		case m.disk.db.IsMaintenanceOverdue():
 			pause = 0
 		default:
-			pause = min(maintenancePauseFactor*time.Since(start), maintenanceInterval)
+			// Stores that fill their blocks together would take a whole processor from live work for seconds.
+			m.scheduler.Charge(m.ctx, scheduler.Maintenance, time.Since(start))
+			pause = 0
 		}
 	}
 }
@@ -101,6 +101,7 @@ func (m *Maintenance) runScrubber() {
 		// It pauses within a partition too, since a large store takes a processor for minutes.
 		err := m.verifyReplicas(m.ctx, func() (shouldReopen bool) {
 			if duration := time.Since(sliceStart); duration >= scrubSlice {
+				m.scheduler.Charge(m.ctx, scheduler.Scrubbing, duration)
 				m.sleep(min(duration*scrubPauseFactor, maxScrubPause))
 				sliceStart = time.Now()
 			}

@@ -88,6 +88,7 @@ func (n *Node) createComponents() (err error) {
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}
+	n.scheduler = n.clients.gateway.Scheduler()
 
 	n.Membership = newMembership(env, n.loop, n.disk)
 	n.loop.observeMembership = n.Membership.applyOutput
@@ -137,6 +138,7 @@ func (n *Node) startGoroutines() {
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
 	})
 	n.loop.transport, n.calls.transport = n.transport, n.transport
+	n.scheduler.SetPeers(n.transport)
 	n.loop.start()
 	n.Maintenance.start()
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}

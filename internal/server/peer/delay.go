@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -9,7 +10,7 @@ const (
 	// probeInterval is the time between two additional pings, over all peers.
 	probeInterval = 20 * time.Millisecond
 	// probeDuration is how long a request or a sample stays valid.
-	probeDuration = time.Second
+	probeDuration = 500 * time.Millisecond
 )
 
 type delaySample struct {
@@ -22,27 +23,35 @@ type delaySample struct {
 type delayMeter struct {
 	mutex                  sync.Mutex
 	requestTime, probeTime time.Time
-	samples                [5]delaySample // newest first
+	samples                map[uint64]delaySample // the latest, by node ID
 }
 
 // GetQueueDelay returns the time that live messages have recently spent in network
 // queues, or 0 if it is unknown. Calling it makes the Transport measure for a while.
 func (t *Transport) GetQueueDelay() time.Duration { return t.delayMeter.getDelay(time.Now()) }
 
-// getDelay takes the minimum: a full link of this node delays every sample, but a
-// busy peer only some.
+// CountWrites returns Counters.Writes.
+func (t *Transport) CountWrites() uint64 { return t.Counters.Writes.Load() }
+
+// getDelay takes the lower median over the peers: a full link of this node delays
+// every sample, but a degraded peer only its own.
 func (m *delayMeter) getDelay(now time.Time) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.requestTime = now
-	delay := m.samples[0].delay
-	for _, sample := range m.samples {
+	var delays []time.Duration
+	for nodeID, sample := range m.samples {
 		if now.Sub(sample.time) > probeDuration {
-			return 0
+			delete(m.samples, nodeID)
+		} else {
+			delays = append(delays, sample.delay)
 		}
-		delay = min(delay, sample.delay)
 	}
-	return delay
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
 }
 
 // takeProbe reports whether the caller should add a ping to its write.
@@ -56,9 +65,11 @@ func (m *delayMeter) takeProbe(now time.Time) bool {
 	return true
 }
 
-func (m *delayMeter) recordDelay(now time.Time, delay time.Duration) {
+func (m *delayMeter) recordDelay(now time.Time, nodeID uint64, delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	copy(m.samples[1:], m.samples[:])
-	m.samples[0] = delaySample{now, delay}
+	if m.samples == nil {
+		m.samples = map[uint64]delaySample{}
+	}
+	m.samples[nodeID] = delaySample{now, delay}
 }

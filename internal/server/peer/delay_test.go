@@ -15,11 +15,11 @@ func TestDelayMeter(t *testing.T) {
 	require.True(t, meter.takeProbe(now))
 	require.False(t, meter.takeProbe(now))
 
-	for _, delay := range []time.Duration{90, 1, 30, 40, 60, 70} {
-		meter.recordDelay(now, delay)
-	}
-	require.EqualValues(t, 1, meter.getDelay(now))
-	meter.recordDelay(now, 50)
-	require.EqualValues(t, 30, meter.getDelay(now))
+	meter.recordDelay(now, 1, 900)
+	meter.recordDelay(now, 2, 1)
+	require.EqualValues(t, 1, meter.getDelay(now), "one of two peers is degraded")
+	meter.recordDelay(now, 2, 30)
+	meter.recordDelay(now, 3, 40)
+	require.EqualValues(t, 40, meter.getDelay(now))
 	require.Zero(t, meter.getDelay(now.Add(2*probeDuration)))
 }

@@ -261,7 +261,7 @@ func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[
 			now := time.Now()
 			// The minimum creeps up, so that it follows a change of route.
 			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(answered.sendTime))
-			s.transport.delayMeter.recordDelay(now, now.Sub(answered.sendTime)-minRoundTrip)
+			s.transport.delayMeter.recordDelay(now, s.nodeID, now.Sub(answered.sendTime)-minRoundTrip)
 		}
 	}
 }

@@ -43,12 +43,14 @@ type Options struct {
 	MemTableSize uint64
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
+	// PauseCompaction, if set, is called between the steps of a compaction that is not urgent. Close waits for it.
+	PauseCompaction func(workDuration time.Duration)
 }
 
 // Open opens or creates the engine in directory and locks it.
 func Open(directory string, options Options) (*Pebble, error) {
 	options = Options{
-		Logger: cmp.Or(options.Logger, slog.Default()), FS: cmp.Or(options.FS, vfs.Default),
+		Logger: cmp.Or(options.Logger, slog.Default()), FS: cmp.Or(options.FS, vfs.Default), PauseCompaction: options.PauseCompaction,
 		CacheSize: cmp.Or(options.CacheSize, defaultCacheSize), MemTableSize: cmp.Or(options.MemTableSize, defaultMemTableSize),
 	}
 	p := &Pebble{failureMonitor: newFailureMonitor(options.Logger), maxLogSize: min(maxLogFactor*options.MemTableSize, maxLogSize), flushTime: time.Now()}
@@ -82,7 +84,7 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 		return err
 	}
 	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
-	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{pebbleOptions.FS, &p.isPacing}
+	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{pebbleOptions.FS, &p.isPacing, options.PauseCompaction}
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}

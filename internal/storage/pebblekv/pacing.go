@@ -12,10 +12,8 @@ const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
 	pacingCheckInterval = 250 * time.Millisecond
-	// A paced compaction pauses for compactionPauseFactor times each compactionSlice of work.
-	compactionSlice       = time.Millisecond
-	compactionPauseFactor = 3
-	maxCompactionPause    = 20 * time.Millisecond
+	// compactionSlice is the work of a paced compaction between two pauses.
+	compactionSlice = time.Millisecond
 	// Beyond these, compactions are behind and run at full speed.
 	maxPacedSublevelCount = 16
 	maxPacedDebt          = 2 << 30
@@ -26,28 +24,29 @@ const (
 type pacedFS struct {
 	vfs.FS
 	isPacing *atomic.Bool
+	pause    func(workDuration time.Duration)
 }
 
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != compactionCategory {
+	if err != nil || category != compactionCategory || fs.pause == nil {
 		return file, err
 	}
-	return &pacedFile{File: file, isPacing: fs.isPacing, sliceStart: time.Now()}, nil
+	return &pacedFile{File: file, fs: fs, sliceStart: time.Now()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	isPacing   *atomic.Bool
+	fs         pacedFS
 	sliceStart time.Time
 }
 
 // Write holds up the whole compaction, because Pebble queues no blocks for its writer.
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if duration := time.Since(f.sliceStart); duration >= compactionSlice && f.isPacing.Load() {
-		time.Sleep(min(compactionPauseFactor*duration, maxCompactionPause))
+	if duration := time.Since(f.sliceStart); duration >= compactionSlice && f.fs.isPacing.Load() {
+		f.fs.pause(duration)
 		f.sliceStart = time.Now()
 	}
 	return f.File.Write(data)

@@ -1,145 +1,14 @@
 package admission
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		lane := NewLane(nil)
-		ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
-		defer cancel()
-		readCounts := make([]int, 21)
-		var readers sync.WaitGroup
-		for index := range readCounts {
-			storeID := []string{"small", "large"}[min(index, 1)]
-			readers.Go(func() {
-				for ctx.Err() == nil && lane.Admit(ctx, storeID) == nil {
-					readCounts[index]++
-					time.Sleep(time.Microsecond)
-					lane.Finish(storeID, estimatedReadSize)
-				}
-			})
-		}
-		readers.Wait()
-		require.Positive(t, slices.Min(readCounts))
-		require.InEpsilon(t, slices.Max(readCounts[1:]), slices.Min(readCounts[1:]), 0.15)
-		require.Greater(t, readCounts[0], slices.Max(readCounts[1:]))
-		require.Empty(t, lane.stores)
-		time.Sleep(2 * laneIdleTimeout) // the bubble fails if the lane's goroutine remains
-	})
-}
-
-func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		lane := NewLane(nil)
-		ctx, cancel := context.WithCancel(t.Context())
-		for range 2 * maxActiveCount {
-			go func() { _ = lane.Admit(ctx, "unavailable") }()
-		}
-		time.Sleep(time.Second)
-		require.NoError(t, lane.Admit(ctx, "healthy"))
-		_, waiterCount := lane.GetState()
-		require.Equal(t, 2*maxActiveCount-MaxStoreActiveCount, waiterCount)
-		cancel()
-		time.Sleep(2 * laneIdleTimeout)
-	})
-}
-
-func TestControllerFindsSpareCapacity(t *testing.T) {
-	for _, capacity := range []float64{0, 2 << 30, 8 << 30, 32 << 30} {
-		controller, total := newRateController(), 0.0
-		const tickCount = 5000
-		for range tickCount {
-			var delay time.Duration
-			if controller.bytesPerS > capacity {
-				delay = 2 * targetSchedulingDelay
-			}
-			controller.update(delay, 0, 0, true)
-			total += controller.bytesPerS
-		}
-		require.InEpsilon(t, max(capacity, controller.assuredBytesPerS), total/tickCount, 0.2)
-	}
-}
-
-func TestControllerLeavesProcessorsIdleAboveAssuredRate(t *testing.T) {
-	// Each case is the busy share of live work, and the expected rate as a multiple of the assured rate.
-	for liveShare, expectedFactor := range map[float64]float64{0: 6, 0.3: 3, 0.8: 1} {
-		controller := newRateController()
-		for range 5000 {
-			controller.update(0, 0, liveShare+0.1*controller.bytesPerS/controller.assuredBytesPerS, true)
-		}
-		require.InEpsilon(t, expectedFactor*controller.assuredBytesPerS, controller.bytesPerS, 0.05, "live share %v", liveShare)
-	}
-}
-
-func TestLateTickPausesLaneWithoutStarvingIt(t *testing.T) {
-	controller := newRateController()
-	const lateDuration = 2 * tickInterval
-	for index, tick := range []struct{ duration, expectedDuration time.Duration }{
-		{tickInterval, tickInterval},
-		{lateDuration, 0},
-		{tickInterval, tickInterval},
-		// Ticks that are always late keep the rate.
-		{lateDuration, 0},
-		{lateDuration, 2 * lateDuration},
-		{time.Second, 0},
-		{time.Second, maxRefillDuration},
-	} {
-		require.InDelta(t, controller.bytesPerS*tick.expectedDuration.Seconds(), controller.takeRefill(tick.duration), 1, "tick %d", index)
-	}
-}
-
-func TestControllerKeepsNetworkQueueShort(t *testing.T) {
-	t.Run("below the assured rate", func(t *testing.T) { checkNetworkQueue(t, 3) })
-	t.Run("above it", func(t *testing.T) { checkNetworkQueue(t, 25) })
-}
-
-func checkNetworkQueue(t *testing.T, capacityFactor float64) {
-	const feedbackTickCount, tickCount = 10, 10_000
-	controller, queuedSize, sentSize := newRateController(), 0.0, 0.0
-	capacity := capacityFactor * controller.minBytesPerS
-	delays := make([]time.Duration, feedbackTickCount)
-	for index := range tickCount {
-		var schedulingDelay time.Duration
-		if index%200 == 0 {
-			schedulingDelay = time.Second // unrelated to the rate
-		}
-		controller.update(schedulingDelay, delays[index], 0, true)
-		size := controller.bytesPerS * tickInterval.Seconds()
-		sentSize, queuedSize = sentSize+size, max(0, queuedSize+size-capacity*tickInterval.Seconds())
-		delays = append(delays, time.Duration(queuedSize/capacity*float64(time.Second)))
-	}
-	require.Greater(t, sentSize/(tickCount*tickInterval).Seconds(), 0.85*capacity)
-	require.Less(t, slices.Max(delays[tickCount/10:]), 3*maxNetworkDelay)
-}
-
-func TestFlushBudgetHoldsItsShare(t *testing.T) {
-	const flushDuration, eventsPerS = time.Millisecond, 100
-	budget, now := NewFlushBudget(NewLane(nil)), time.Unix(1, 0)
-	// runFlushes returns the share of the processors that storeCount stores end up with.
-	runFlushes := func(storeCount int) (share, batchSize float64) {
-		batchSize = 1
-		for start := now; now.Sub(start) < 10*time.Second; {
-			now = now.Add(time.Duration(batchSize / eventsPerS / float64(storeCount) * float64(time.Second)))
-			batchSize = budget.Charge(now, flushDuration)
-		}
-		return float64(storeCount) * eventsPerS / batchSize * flushDuration.Seconds() / float64(budget.coreCount), batchSize
-	}
-	share, _ := runFlushes(20 * budget.coreCount)
-	require.InEpsilon(t, flushShare, share, 0.05)
-	_, batchSize := runFlushes(budget.coreCount)
-	require.InDelta(t, 1, batchSize, 0, "a node within its budget waits for no batch")
-}
 
 func TestMovesEqualizeLanes(t *testing.T) {
 	const step = 100 * time.Millisecond

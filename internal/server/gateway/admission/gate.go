@@ -1,3 +1,5 @@
+// Package admission decides which connection attempts and pushes a node takes on.
+// Its types are safe for concurrent use.
 package admission
 
 import (

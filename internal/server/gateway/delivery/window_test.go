@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wistera/lineal/internal/core/cadence"
 )
 
 func TestWindowFillsLinkWithShortQueue(t *testing.T) {
@@ -39,30 +37,16 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 	}
 }
 
-func newSettledPolicy(flushDuration time.Duration, eventsPerS int) *FlushPolicy {
-	var policy FlushPolicy
-	for index := range 200 {
-		policy.RecordFlush(time.Unix(int64(index), 0), flushDuration, eventsPerS)
+func TestCostlyFlushesAreRarer(t *testing.T) {
+	chooseInterval := func(flushDuration, nodeInterval time.Duration) time.Duration {
+		var cost FlushCost
+		for range 200 {
+			cost.RecordFlush(flushDuration)
+		}
+		return cost.ChooseInterval(nodeInterval)
 	}
-	return &policy
-}
-
-func TestFlushPolicyWaitsForBatch(t *testing.T) {
-	chooseInterval := func(flushDuration time.Duration, eventsPerS int) time.Duration {
-		return newSettledPolicy(flushDuration, eventsPerS).ChooseInterval(time.Second, 21)
-	}
-	require.Equal(t, cadence.MaxHiddenDelay, chooseInterval(2*time.Millisecond, 5000), "a busy store has its batch already")
-	require.InEpsilon(t, 50*time.Millisecond, chooseInterval(2*time.Millisecond, 400), 0.01)
-	require.Equal(t, maxBatchInterval, chooseInterval(2*time.Millisecond, 10))
-	require.Less(t, chooseInterval(50*time.Microsecond, 10), 6*time.Millisecond, "a small store saves too little")
-}
-
-func TestFlushPolicy(t *testing.T) {
-	chooseInterval := func(flushDuration, roundTrip time.Duration) time.Duration {
-		return newSettledPolicy(flushDuration, 1).ChooseInterval(roundTrip, 1)
-	}
-	require.Zero(t, chooseInterval(10*time.Microsecond, 60*time.Millisecond), "a small store is sent at once")
-	require.Greater(t, chooseInterval(time.Millisecond, 60*time.Millisecond), 2*chooseInterval(time.Millisecond, 0), "distant devices hide the delay")
-	require.Greater(t, chooseInterval(2*time.Millisecond, 0), chooseInterval(time.Millisecond, 0), "expensive flushes are rarer")
-	require.Equal(t, maxFlushInterval, chooseInterval(time.Second, 0))
+	require.Zero(t, chooseInterval(10*time.Microsecond, 0), "a small store on an idle node is sent at once")
+	require.Greater(t, chooseInterval(2*time.Millisecond, 0), chooseInterval(time.Millisecond, 0))
+	require.Equal(t, maxCostInterval, chooseInterval(time.Second, 0))
+	require.Equal(t, 50*time.Millisecond, chooseInterval(time.Millisecond, 50*time.Millisecond))
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package admission
+package scheduler
 
 import (
 	"syscall"

@@ -1,0 +1,58 @@
+// Package pacing derives two values from a node's load: the interval for which live
+// work is batched, and the budget of processor time for all other work.
+// journal/scheduler.md has the measurements behind its constants.
+//
+// The package does no I/O and reads no clock. A Controller is not safe for concurrent use.
+package pacing
+
+import "time"
+
+// Period is the least duration of a Load.
+const Period = 100 * time.Millisecond
+
+// Load holds the measurements of one period.
+type Load struct {
+	Duration time.Duration
+	// PacketCount counts the writes to devices and peers, and the reads from devices.
+	PacketCount int
+	// CPUTime is that of the whole process.
+	CPUTime time.Duration
+	// SchedulingDelay is the mean wait for a processor, whether the cause is this
+	// process, another one, a hypervisor or a CPU quota.
+	SchedulingDelay time.Duration
+	// NetworkDelay is by how much a round trip to a typical peer exceeds that link's best.
+	NetworkDelay time.Duration
+	// DeviceRoundTrip is the mean over the node's devices.
+	DeviceRoundTrip time.Duration
+	// IsBudgetExhausted means that background work has mostly waited for the budget.
+	IsBudgetExhausted bool
+}
+
+// Controller is the state of one node.
+type Controller struct {
+	interval intervalController
+	budget   budgetController
+}
+
+// NewController returns the Controller of an idle node.
+func NewController(coreCount int) *Controller {
+	c := &Controller{}
+	c.budget.coreCount = float64(coreCount)
+	c.ResetBudget()
+	return c
+}
+
+// Update takes the latest period.
+func (c *Controller) Update(load Load) {
+	c.interval.update(load)
+	c.budget.update(load)
+}
+
+// GetInterval returns the time for which proposals and flushes collect events.
+func (c *Controller) GetInterval() time.Duration { return c.interval.value }
+
+// GetBudget returns the number of cores that background work may use.
+func (c *Controller) GetBudget() float64 { return c.budget.value }
+
+// ResetBudget starts a new search, for background work that follows a pause.
+func (c *Controller) ResetBudget() { c.budget = newBudgetController(c.budget.coreCount) }

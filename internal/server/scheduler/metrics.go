@@ -1,0 +1,21 @@
+package scheduler
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// RegisterMetrics publishes the State.
+func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
+	const prefix = "lineal_scheduler_"
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, read func(State) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return read(s.GetState()) })
+	}
+	addGauge("interval_seconds", "Time for which proposals and flushes collect events.", func(state State) float64 { return state.Interval.Seconds() })
+	addGauge("processor_delay_seconds", "Mean wait for a processor.", func(state State) float64 { return state.Load.SchedulingDelay.Seconds() })
+	addGauge("network_delay_seconds", "Queueing delay in a round trip to a typical peer.", func(state State) float64 { return state.Load.NetworkDelay.Seconds() })
+	addGauge("budget_cores", "Processors that background work may use.", func(state State) float64 { return state.Budget })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "used_budget_seconds_total", Help: "Processor time charged to background work."},
+		func() float64 { return s.GetState().UsedBudget.Seconds() })
+}

@@ -1,0 +1,170 @@
+// Package scheduler measures a node's load, and applies what package pacing derives from
+// it: it publishes the interval, and admits background work within the budget.
+// A Scheduler is safe for concurrent use.
+package scheduler
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/pacing"
+)
+
+const (
+	tickInterval = 4 * time.Millisecond
+	// minBusyPacketCount, for each period, is the load from which frequent ticks are worth their wake-ups.
+	minBusyPacketCount = 200
+	// maxTypicalRoundTrip caps the samples of the mean, which a few stalled links would dominate.
+	maxTypicalRoundTrip    = 200 * time.Millisecond
+	averagedRoundTripCount = 32
+)
+
+// Peers is the transport between nodes. Its methods must not block.
+type Peers interface {
+	// GetQueueDelay returns pacing.Load.NetworkDelay.
+	GetQueueDelay() time.Duration
+	// CountWrites returns the number of writes to sockets so far.
+	CountWrites() uint64
+}
+
+// State describes a Scheduler for operators.
+type State struct {
+	// Load is that of the latest period.
+	Load     pacing.Load
+	Interval time.Duration
+	// Budget is in cores.
+	Budget float64
+	// UsedBudget is the sum of all charges.
+	UsedBudget  time.Duration
+	WaiterCount int
+}
+
+// Scheduler is the scheduler of one node.
+type Scheduler struct {
+	packetCount atomic.Uint64
+	// These are in nanoseconds.
+	deviceRoundTrip, interval atomic.Int64
+	// wakeUp ends a long tick.
+	wakeUp, closed chan struct{}
+	closeOnce      sync.Once
+
+	mutex      sync.Mutex
+	peers      Peers
+	controller *pacing.Controller
+	load       pacing.Load
+	lane       lane
+}
+
+// New returns a running Scheduler. Close must follow.
+func New() *Scheduler {
+	s := &Scheduler{
+		wakeUp: make(chan struct{}, 1), closed: make(chan struct{}),
+		controller: pacing.NewController(runtime.GOMAXPROCS(0)), lane: newLane(),
+	}
+	go s.run()
+	return s
+}
+
+// Close ends the measurements. Work that still waits is not admitted.
+func (s *Scheduler) Close() { s.closeOnce.Do(func() { close(s.closed) }) }
+
+// SetPeers adds the network to the measurements. Without it, only processors count.
+func (s *Scheduler) SetPeers(peers Peers) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peers = peers
+}
+
+// RecordPacket counts a write to a device, or a read from one.
+func (s *Scheduler) RecordPacket() { s.packetCount.Add(1) }
+
+// RecordRoundTrip takes that of a device. It may lose a concurrent sample, which a mean tolerates.
+func (s *Scheduler) RecordRoundTrip(roundTrip time.Duration) {
+	mean := s.deviceRoundTrip.Load()
+	s.deviceRoundTrip.Store(mean + (int64(min(roundTrip, maxTypicalRoundTrip))-mean)/averagedRoundTripCount)
+}
+
+// GetInterval returns the time for which proposals and flushes collect events.
+func (s *Scheduler) GetInterval() time.Duration { return time.Duration(s.interval.Load()) }
+
+// GetState returns the current values.
+func (s *Scheduler) GetState() State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return State{s.load, s.GetInterval(), s.controller.GetBudget(), s.lane.usedBudget, s.lane.waiterCount}
+}
+
+// period holds the counters at the start of a pacing.Load, and the sums over its ticks.
+type period struct {
+	startTime                 time.Time
+	startCPUTime              time.Duration
+	startPacketCount          uint64
+	schedulingDelay           time.Duration
+	tickCount, exhaustedCount int
+}
+
+// run measures how late it wakes up, which is the delay that live work
+// currently has in the run queues of the kernel and of the Go scheduler.
+func (s *Scheduler) run() {
+	current := period{startTime: time.Now(), startCPUTime: getCPUTime()}
+	timer := time.NewTimer(pacing.Period)
+	for duration := pacing.Period; ; {
+		start := time.Now()
+		timer.Reset(duration)
+		select {
+		case <-s.closed:
+			return
+		case <-s.wakeUp:
+			duration = tickInterval
+			continue
+		case <-timer.C:
+		}
+		runtime.Gosched() // An expired timer bypasses the run queue; this does not.
+		now := time.Now()
+		current.schedulingDelay += now.Sub(start) - duration
+		current.tickCount++
+		duration = s.tick(now, now.Sub(start), &current)
+	}
+}
+
+// tick returns the duration of the next one.
+func (s *Scheduler) tick(now time.Time, elapsed time.Duration, current *period) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lane.isExhausted() {
+		current.exhaustedCount++
+	}
+	s.lane.refill(s.controller.GetBudget(), elapsed)
+	if now.Sub(current.startTime) >= pacing.Period {
+		*current = s.finishPeriod(now, *current)
+	}
+	if s.isBusy(now) {
+		return tickInterval
+	}
+	return pacing.Period
+}
+
+func (s *Scheduler) isBusy(now time.Time) bool {
+	return !s.lane.isIdle(now) || s.load.PacketCount >= minBusyPacketCount
+}
+
+func (s *Scheduler) finishPeriod(now time.Time, finished period) (next period) {
+	next = period{startTime: now, startCPUTime: getCPUTime(), startPacketCount: s.packetCount.Load()}
+	var networkDelay time.Duration
+	if s.peers != nil {
+		// Measuring the delay costs pings.
+		if next.startPacketCount += s.peers.CountWrites(); s.isBusy(now) {
+			networkDelay = s.peers.GetQueueDelay()
+		}
+	}
+	s.load = pacing.Load{
+		Duration: now.Sub(finished.startTime), PacketCount: int(next.startPacketCount - finished.startPacketCount),
+		CPUTime: next.startCPUTime - finished.startCPUTime, SchedulingDelay: finished.schedulingDelay / time.Duration(finished.tickCount),
+		NetworkDelay: networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()), IsBudgetExhausted: 2*finished.exhaustedCount >= finished.tickCount,
+	}
+	s.controller.Update(s.load)
+	s.interval.Store(int64(s.controller.GetInterval()))
+	return next
+}

@@ -1,0 +1,135 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/pacing"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// congestedPeers writes writesPerPeriod packets between two calls.
+type congestedPeers struct {
+	writesPerPeriod, writeCount atomic.Uint64
+	delay                       time.Duration
+}
+
+func (p *congestedPeers) GetQueueDelay() time.Duration { return p.delay }
+func (p *congestedPeers) CountWrites() uint64          { return p.writeCount.Add(p.writesPerPeriod.Load()) }
+
+// runCongested runs test in virtual time, with the least budget.
+func runCongested(t *testing.T, test func(*testing.T, *Scheduler, *congestedPeers)) {
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := New(), &congestedPeers{delay: time.Second}
+		defer s.Close()
+		s.SetPeers(peers)
+		test(t, s, peers)
+	})
+}
+
+type worker struct {
+	storeID string
+	cost    time.Duration
+}
+
+// measureUse returns the budget that each of workers gets in duration.
+func measureUse(s *Scheduler, duration time.Duration, workers []worker) []time.Duration {
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	uses := make([]time.Duration, len(workers))
+	var group sync.WaitGroup
+	for index, current := range workers {
+		group.Go(func() {
+			for ctx.Err() == nil && s.Admit(ctx, current.storeID) == nil {
+				uses[index] += current.cost
+				time.Sleep(time.Microsecond)
+				s.Finish(current.storeID, current.cost)
+			}
+		})
+	}
+	group.Wait()
+	return uses
+}
+
+func TestLaneSharesBetweenStoresThenReaders(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		uses := measureUse(s, 10*time.Second, append([]worker{{"small", typicalCost}}, slices.Repeat([]worker{{"large", typicalCost}}, 20)...))
+		require.InEpsilon(t, slices.Max(uses[1:]), slices.Min(uses[1:]), 0.15)
+		require.Greater(t, uses[0], slices.Max(uses[1:]))
+		require.Empty(t, s.lane.stores)
+		state := s.GetState()
+		require.InEpsilon(t, 10*state.Budget, state.UsedBudget.Seconds(), 0.15)
+	})
+}
+
+func TestCostlyTasksGetNoLargerShare(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		uses := measureUse(s, 30*time.Second, slices.Repeat([]worker{{"cheap", typicalCost}, {"costly", 8 * typicalCost}}, 20))
+		require.InEpsilon(t, uses[0], uses[1], 0.4)
+	})
+}
+
+func TestLaneIsNotBlockedByUnavailableStore(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		for range 2 * maxActiveCount {
+			go func() { _ = s.Admit(t.Context(), "unavailable") }()
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, s.Admit(t.Context(), "healthy"))
+		require.Equal(t, 2*maxActiveCount-MaxStoreActiveCount, s.GetState().WaiterCount)
+	})
+}
+
+func TestOccasionalTasksDoNotWait(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		for range 1000 {
+			start := time.Now()
+			s.Charge(t.Context(), Maintenance, typicalCost)
+			require.Zero(t, time.Since(start))
+			time.Sleep(70 * time.Millisecond)
+		}
+	})
+}
+
+func TestWorkIsNoStoreID(t *testing.T) {
+	for _, work := range []Work{Maintenance, Compaction, Scrubbing} {
+		require.Error(t, eventlog.ValidateName("store_id", string(work)))
+	}
+}
+
+func TestLateTickPausesLaneWithoutStarvingIt(t *testing.T) {
+	l := newLane()
+	const lateDuration = 2 * tickInterval
+	for index, tick := range []struct{ duration, expectedCredit time.Duration }{
+		{tickInterval, tickInterval},
+		{lateDuration, 0},
+		{tickInterval, tickInterval},
+		// Ticks that are always late keep the rate.
+		{lateDuration, 0},
+		{lateDuration, 2 * lateDuration},
+		{time.Second, 0},
+		{time.Second, maxRefillDuration},
+	} {
+		l.credit = 0
+		l.refill(1, tick.duration)
+		require.Equal(t, tick.expectedCredit, l.credit, "tick %d", index)
+	}
+}
+
+func TestIntervalFollowsMeasuredLoad(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, peers *congestedPeers) {
+		peers.writesPerPeriod.Store(5000)
+		time.Sleep(5 * time.Second)
+		require.InEpsilon(t, pacing.MaxInterval, s.GetInterval(), 0.05)
+		peers.writesPerPeriod.Store(0)
+		time.Sleep(5 * time.Second)
+		require.Less(t, s.GetInterval(), time.Millisecond)
+	})
+}
