@@ -93,6 +93,16 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 	}
 }
 
+func TestLeadershipsLeaveALongQueueBeforeTheDevices(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	n := c.nodes[0]
+	for n.sendDelay = 300 * ms; !n.monitor.Verdict().AvoidsLeadership; c.run(10 * ms) {
+		require.Less(t, c.now, time.Minute)
+	}
+	require.Greater(t, c.runUntilState(n, health.Evicted, time.Second), 100*ms)
+	require.Equal(t, health.Evicted, n.getState())
+}
+
 func TestDistanceIsNoFault(t *testing.T) {
 	c := startCluster(1, 3, func(n *testNode) { n.FailureDomain, n.cluster.zoneDelay = fmt.Sprint(n.ID/3), 80*ms })
 	c.run(time.Minute)

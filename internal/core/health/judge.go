@@ -2,6 +2,7 @@ package health
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -24,6 +25,9 @@ const (
 	// At a disk delay of stallTimeout, and stallFactor times that of the peers, leaderships move without waiting for the score.
 	stallTimeout = time.Second
 	stallFactor  = 16
+	// So do they at half of slowScore, if each link has a queue of longQueueFactor times the
+	// threshold. The handover waits in that queue, and the devices that move wait for the handover.
+	longQueueFactor = 4
 
 	// A probation is twice as long as the previous one, if that ended less than maxProbation ago.
 	minProbation = 10 * time.Second
@@ -47,16 +51,16 @@ func (m *Monitor) judgeNode() {
 		}
 	}
 	j := &m.judgment
-	isDiskStalled := m.updateScores()
+	hasStall := m.updateScores()
 	state := m.chooseState()
 	if state.ShedsDevices() && !j.State.ShedsDevices() {
 		j.EvictionCount++
 	}
 	// A node that is cut off has nobody to hand over to.
-	j.State, j.AvoidsLeadership = state, state != CutOff && (state != Healthy || isDiskStalled)
+	j.State, j.AvoidsLeadership = state, state != CutOff && (state != Healthy || hasStall)
 }
 
-func (m *Monitor) updateScores() (isDiskStalled bool) {
+func (m *Monitor) updateScores() (hasStall bool) {
 	j, neighbors := &m.judgment, m.listReachableNeighbors()
 	highestScore := 0
 	for resource := range resourceCount {
@@ -68,15 +72,17 @@ func (m *Monitor) updateScores() (isDiskStalled bool) {
 			threshold = math.MaxInt64
 		}
 		best := scoreGauges(m.gauges[resource], threshold)
+		isStalled = isStalled || (best.score >= slowScore/2 &&
+			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/longQueueFactor < threshold }))
 		// An earlier resource with a similar score is the cause. A brief outlier replaces no finding.
 		isCause := best.score >= 2*highestScore && best.score > slowScore/2
 		if isStalled || (best.delay >= threshold && isCause) {
 			j.Finding = Finding{resource, best.delay, max(peerDelay, 0)}
 		}
-		highestScore, isDiskStalled = max(highestScore, best.score), isDiskStalled || isStalled
+		highestScore, hasStall = max(highestScore, best.score), hasStall || isStalled
 	}
 	j.isSlow = highestScore >= slowScore || (j.isSlow && highestScore > 0)
-	return isDiskStalled
+	return hasStall
 }
 
 // scoreGauges returns a copy of the gauge that then has the lowest score.

@@ -181,7 +181,7 @@ func TestHandoverCrossesASlowLinkOnce(t *testing.T) {
 				c.Run(200 * time.Millisecond)
 			}
 			leader.Host.SetAvoidLeadership(true)
-			c.Run(delay + 200*time.Millisecond)
+			c.Run(delay + 50*time.Millisecond)
 			require.Equal(t, 1, first.Host.LeaderCount()+second.Host.LeaderCount())
 			expected := first.Host.Leadership(0)
 			c.Run(5 * time.Second)

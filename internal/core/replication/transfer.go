@@ -106,7 +106,12 @@ func (l *leaderState) startTransfer(nodeID uint64) bool {
 	l.transferee = best.id
 	l.transferDeadline = r.host.scheduleScan(r.host.now + r.host.tuning.PeerTimeout)
 	r.raft.startTransfer(l.transferee)
-	l.expectResponses()
+	// The timer calls repeatTransfer, which must follow the appends that Raft has yet to emit.
+	if r.host.avoidsLeadership {
+		l.startHeartbeatTimer(timerResolution)
+	} else {
+		l.startHeartbeatTimer(r.host.tuning.HeartbeatInterval)
+	}
 	r.host.scheduleScan(r.host.now)
 	return true
 }
