@@ -123,7 +123,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 	case isStale && held != nil:
 		a.log.rejectAppend(from, held.token)
 	case (isStale || isDependent) && request.WaitForTurn:
-		a.turns.requestTurn(from, link, records[0].ID, turnScope)
+		a.turns.requestTurn(now, from, link, records[0].ID, turnScope)
 	case isStale || isDependent:
 		a.log.rejectAppend(from, "")
 	case isBlocked:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -26,12 +27,14 @@ const (
 // tentative events. Turns hold positions together only if their scopes are
 // independent, so conflicting turns and devices that answer offers alternate.
 type turn struct {
-	origin   Origin
-	link     *link
-	eventID  string // the first of the push
-	scopes   scopeSet
-	position *item
-	token    string // empty until it is granted
+	origin  Origin
+	link    *link
+	eventID string // the first of the push
+	// requestTime is when the client first asked for a turn for eventID.
+	requestTime time.Time
+	scopes      scopeSet
+	position    *item
+	token       string // empty until it is granted
 	// The client gets its token at startTime, once the log is confirmed up to grantSeq.
 	grantSeq            uint64
 	startTime, deadline time.Time
@@ -58,16 +61,21 @@ type turnUsage struct {
 	timeout         time.Duration // 0 for the default
 	missedToken     string
 	missedStartTime time.Time
+	// eventID and requestTime are those of its latest turn.
+	eventID     string
+	requestTime time.Time
 }
 
 func (u *turnUsage) getTimeout() time.Duration { return cmp.Or(u.timeout, defaultTurnTimeout) }
 
 func (u *turnUsage) recordUse(duration, maxTimeout time.Duration) {
-	*u = turnUsage{timeout: min(max(2*duration, defaultTurnTimeout), maxTimeout)}
+	// A client that alternates between nodes may be slow again after one fast turn.
+	u.timeout, u.missedToken = min(max(2*duration, u.timeout*3/4, defaultTurnTimeout), maxTimeout), ""
 }
 
 func (u *turnUsage) recordMiss(missed *turn) {
-	*u = turnUsage{max(min(u.getTimeout(), defaultTurnTimeout)/2, minTurnTimeout), missed.token, missed.startTime}
+	u.timeout = max(min(u.getTimeout(), defaultTurnTimeout)/2, minTurnTimeout)
+	u.missedToken, u.missedStartTime = missed.token, missed.startTime
 }
 
 // newTurnScopes copies the keys of scope, which would retain their request.
@@ -88,16 +96,21 @@ func (t *turn) getScope() eventlog.Scope {
 	return slices.Sorted(maps.Keys(t.scopes.keys))
 }
 
-// requestTurn lets a retry replace its earlier request. A turn that was granted to an
-// abandoned request would be missed, and the penalty would outlast the retry too.
-func (t *turnTable) requestTurn(from Origin, link *link, eventID string, scope eventlog.Scope) {
+// requestTurn gives a retry the turn of its earlier request, whose answer may be lost, or at least its
+// position. Otherwise a client whose request timeout is shorter than the wait would starve.
+func (t *turnTable) requestTurn(now time.Time, from Origin, link *link, eventID string, scope eventlog.Scope) {
 	for _, turns := range [][]*turn{t.queued, t.waiting} {
 		for _, earlier := range turns {
-			if earlier.link == link && earlier.eventID == eventID && earlier.token == "" {
+			if earlier.link != link || earlier.eventID != eventID {
+				continue
+			}
+			if earlier.token != "" {
+				t.log.rejectAppend(from, earlier.token)
+			} else {
 				t.log.rejectAppend(earlier.origin, "")
 				earlier.origin = from
-				return
 			}
+			return
 		}
 	}
 	if turnCount := t.countTurns(); turnCount >= maxTurnCount {
@@ -105,9 +118,14 @@ func (t *turnTable) requestTurn(from Origin, link *link, eventID string, scope e
 		t.log.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
 		return
 	}
-	requested := &turn{origin: from, link: link, eventID: strings.Clone(eventID), scopes: newTurnScopes(scope)}
+	usage := &link.turnUsage
+	if usage.eventID != eventID {
+		usage.eventID, usage.requestTime = strings.Clone(eventID), now
+	}
+	requested := &turn{origin: from, link: link, eventID: usage.eventID, requestTime: usage.requestTime, scopes: newTurnScopes(scope)}
 	requested.position = &item{turn: requested, scope: requested.getScope()}
-	t.waiting, t.isDirty = append(t.waiting, requested), true
+	index := sort.Search(len(t.waiting), func(index int) bool { return t.waiting[index].requestTime.After(requested.requestTime) })
+	t.waiting, t.isDirty = slices.Insert(t.waiting, index, requested), true
 }
 
 // redeemTurn returns the granted turn that token names, or nil.
@@ -116,7 +134,11 @@ func (t *turnTable) redeemTurn(now time.Time, token string, link *link) *turn {
 		return nil
 	}
 	if usage := &link.turnUsage; token == usage.missedToken {
-		usage.recordUse(now.Sub(usage.missedStartTime), t.config.MaxTimeout)
+		duration := now.Sub(usage.missedStartTime)
+		// The penalty is for a client that is gone, or too slow for any timeout.
+		if usage.recordUse(duration, t.config.MaxTimeout); duration < t.config.MaxTimeout {
+			link.admissionTime, t.isDirty = time.Time{}, true
+		}
 	}
 	for _, queued := range t.queued {
 		if queued.token == token && queued.link == link && !queued.startTime.IsZero() {
@@ -211,7 +233,7 @@ func (t *turnTable) expireTurns(now time.Time) {
 		}
 		t.config.Counters.EvictionCount++
 		link := granted.link
-		link.admissionTime = now.Add(4 * max(granted.deadline.Sub(granted.startTime), link.growTimeout(defaultTurnTimeout, t.config.MaxTimeout)))
+		link.admissionTime = now.Add(4 * link.growTimeout(defaultTurnTimeout, t.config.MaxTimeout))
 		link.missCount++
 		link.turnUsage.recordMiss(granted)
 		return true
