@@ -28,6 +28,9 @@ const (
 	// A push applies the chain and the queue again after any other author's event. So the
 	// next waits 1 ms for each stepsPerMillisecond of them, and carries more events.
 	stepsPerMillisecond = 64
+	// It waits 1 ms more for each repeatsPerMillisecond events of the chain that were applied again.
+	// A late store has long chains, and would otherwise use up the processor time that it lacks.
+	repeatsPerMillisecond = 8
 	maxPushInterval     = 100 * time.Millisecond
 )
 
@@ -284,7 +287,8 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		}
 		_, _ = m.replayChain(queue, math.MaxUint64, true) // It replays no sent event, so nothing changes or fails.
 	}
-	c.nextPushTime = now.Add(min(time.Duration(m.scratch.nextIndex/stepsPerMillisecond)*time.Millisecond, maxPushInterval))
+	intervalMs := m.scratch.nextIndex/stepsPerMillisecond + m.scratch.repeatCount/repeatsPerMillisecond
+	c.nextPushTime = now.Add(min(time.Duration(intervalMs)*time.Millisecond, maxPushInterval))
 	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	pushed := selected
 	// Replacements may be larger than their originals.

@@ -188,6 +188,7 @@ func (r *chainReplay) applyKeptVersion(record *eventlog.Record) {
 	if m.scratch.skipStep(record, false) {
 		return
 	}
+	m.scratch.repeatCount++
 	if err := m.scratch.beginStep().reduce(m.config.Reduce, &record.Event); err != nil {
 		// The version is outdated, or was replayed on queued events that this view lacks.
 		r.hasOutdatedVersion = true
@@ -202,6 +203,7 @@ func (r *chainReplay) replaySentGroup(members group) {
 	if m.scratch.skipGroup(members) {
 		return
 	}
+	m.scratch.repeatCount += len(members)
 	results := m.replaySteps(members)
 	hasChanged := !slices.EqualFunc(members, results, func(member *pendingEvent, result version) bool {
 		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes)

@@ -14,6 +14,8 @@ type scratchView struct {
 	steps deque[step]
 	// nextIndex is the number of steps that the current replay has passed.
 	nextIndex int
+	// repeatCount is the number of sent events that the current replay had to apply again.
+	repeatCount int
 	// hasFailure reports that the current replay passed over an event that the reducer failed on.
 	hasFailure bool
 }
@@ -27,7 +29,7 @@ type step struct {
 }
 
 // rewind starts a replay on the confirmed view.
-func (s *scratchView) rewind() { s.nextIndex = 0 }
+func (s *scratchView) rewind() { s.nextIndex, s.repeatCount = 0, 0 }
 
 // skipStep passes the next step if it has applied record already.
 func (s *scratchView) skipStep(record *eventlog.Record, needsReplay bool) bool {

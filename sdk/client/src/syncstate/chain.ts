@@ -32,6 +32,9 @@ const MINIMAL_CHAIN_FAILURE_COUNT = 3;
 // A push applies the chain and the queue again after any other author's event. So the
 // next waits 1 ms for each STEPS_PER_MS of them, and carries more events.
 const STEPS_PER_MS = 64;
+// It waits 1 ms more for each REPEATS_PER_MS events of the chain that were applied again.
+// A late store has long chains, and would otherwise use up the processor time that it lacks.
+const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
 const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
@@ -263,9 +266,10 @@ export class Chain {
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
-    const { hasFailure, stepCount } = this.#context.scratch;
+    const { hasFailure, stepCount, repeatCount } = this.#context.scratch;
     isSpeculative ||= hasFailure;
-    this.#nextPushTime = now + Math.min(Math.floor(stepCount / STEPS_PER_MS), MAX_PUSH_INTERVAL_MS);
+    const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
+    this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
     for (const group of selected) {
       // Replacements can be larger than their originals.
@@ -337,6 +341,7 @@ export class Chain {
     let isWaitCircular = false;
     let blockingFailure: (typeof failures)[number] | undefined;
     const applyRecord = (record: LogRecord, isOwn: boolean) => {
+      if (isOwn) scratch.repeatCount++;
       try {
         if (isOwn) scratch.beginStep().reduce(app.reduce, record);
         else reduceForeign(app, scratch.beginStep(), record);
@@ -356,6 +361,7 @@ export class Chain {
         const group = readGroup(sentEvents, appliedCount);
         appliedCount += group.length;
         if (scratch.skipGroup(group)) continue;
+        scratch.repeatCount += group.length;
         const results = this.#replaySteps(group);
         const hasChanged = results.some(
           ({ pending, version }) => !areBytesEqual(version.record.bytes, (pending.sent as Version).record.bytes),

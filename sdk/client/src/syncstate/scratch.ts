@@ -18,6 +18,8 @@ interface Step {
 export class ScratchView {
   /** Whether the current replay passed over an event that the reducer failed on. */
   hasFailure = false;
+  /** The number of sent events that the current replay had to apply again. */
+  repeatCount = 0;
   readonly #layer: Layer;
   readonly #steps: Step[] = [];
   /** The number of steps that the current replay has passed. */
@@ -33,7 +35,7 @@ export class ScratchView {
 
   /** Starts a replay on the confirmed view. */
   rewind(): void {
-    this.#nextIndex = 0;
+    this.#nextIndex = this.repeatCount = 0;
   }
 
   /** Passes the next step if it has applied record already. */
