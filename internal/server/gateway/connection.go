@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -43,7 +42,6 @@ var errDisconnected = errors.New("disconnected")
 type connection struct {
 	gateway     *Gateway
 	socket      socket
-	input       *bufio.Reader
 	websocket   *gws.Conn
 	reservation memory.Reservation
 	isFailed    atomic.Bool
@@ -78,9 +76,6 @@ type connection struct {
 	readDeadline time.Time
 	roundTrip    time.Duration
 	minRoundTrip atomic.Int64
-	// messageGap is the moving average of the time between envelopes, as of messageTime.
-	messageGap  time.Duration
-	messageTime time.Time
 }
 
 // Send implements delivery.Sink.
@@ -128,6 +123,14 @@ func (c *connection) fail(err error) {
 	if cancel := c.cancelHandshake.Load(); cancel != nil {
 		(*cancel)()
 	}
+}
+
+func (c *connection) runReader() {
+	var err error
+	for err == nil {
+		err = c.readEnvelope(wire.MaxClientEnvelopeSize, idleTimeout, c.handleMessage)
+	}
+	c.finish(err)
 }
 
 // finish releases the connection. Only the reader calls it.

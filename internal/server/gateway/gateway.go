@@ -57,7 +57,6 @@ type Gateway struct {
 	config     Config
 	metrics    *metrics
 	upgrader   *gws.Upgrader
-	poller     *rawsocket.Poller
 	log        *logread.Reader
 	scheduler  *scheduler.Scheduler
 	gate       *admission.Gate
@@ -85,7 +84,6 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	coreCount := runtime.GOMAXPROCS(0)
 	g := &Gateway{
 		backend: cluster, config: config, feeds: map[string]*feed{}, connections: map[*connection]struct{}{},
-		poller: rawsocket.NewPoller(idleTimeoutResolution),
 		upgrader: gws.NewUpgrader(gws.BuiltinEventHandler{}, &gws.ServerOption{
 			SubProtocols: []string{wire.Subprotocol}, ReadBufferSize: readBufferSize,
 			// readEnvelope applies the limit, so that the device learns the reason.
@@ -150,8 +148,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	accepted.socket.open(conn, accepted)
-	accepted.input = bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize)
-	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, accepted.input, request); err != nil {
+	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize), request); err != nil {
 		g.removeConnection(accepted)
 		return
 	}
@@ -253,7 +250,6 @@ func (g *Gateway) Close() {
 		closed.socket.abort()
 	}
 	g.readers.Wait()
-	g.poller.Close()
 	g.mutex.Lock()
 	feeds := slices.Collect(maps.Values(g.feeds))
 	g.mutex.Unlock()

@@ -36,7 +36,6 @@ type socket struct {
 	net.Conn
 	owner      *connection
 	queuedSize atomic.Int64
-	waiter     rawsocket.Waiter
 
 	mutex  sync.Mutex
 	direct rawsocket.Writer
@@ -205,6 +204,5 @@ func (s *socket) abortLocked() {
 	s.releaseDequeuedBuffers()
 	if s.Conn != nil {
 		rawsocket.Unwrap(s.Conn).Close() // closing a TLS connection would write, and might block
-		s.owner.gateway.poller.Wake(&s.waiter)
 	}
 }
