@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 )
 
-// maxSummaryViolationCount bounds the violations that a summary lists.
-const maxSummaryViolationCount = 10
+// The bounds of what a summary lists.
+const maxSummaryViolationCount, maxSummaryNoteCount = 10, 10
 
 // FormatSummary calls Finish and returns the main figures as text for a terminal.
 func (r *Report) FormatSummary() string {
@@ -19,7 +19,11 @@ func (r *Report) FormatSummary() string {
 	if len(r.Groups) > 0 {
 		r.writeMeasurements(&text)
 	}
-	for _, note := range r.Notes {
+	// The last note names missing shares.
+	if omittedCount := len(r.Notes) - maxSummaryNoteCount; omittedCount > 0 {
+		fmt.Fprintf(&text, "The JSON report has %d more notes.\n", omittedCount)
+	}
+	for _, note := range r.Notes[max(0, len(r.Notes)-maxSummaryNoteCount):] {
 		fmt.Fprintf(&text, "Note: %s\n", note)
 	}
 	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolationCount)] {

@@ -69,6 +69,7 @@ func (g *childGroup) startChild(index int) error {
 	}
 
 	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName)}
+	c.Env = append(c.Environ(), fmt.Sprintf("GOMAXPROCS=%d", g.assignments[index].Share.CoreCount))
 	input, inputErr := c.StdinPipe()
 	output, outputErr := c.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

@@ -43,8 +43,7 @@ type generator struct {
 	sources  []*workload.Store
 	endpoint *endpoint
 	logger   *slog.Logger
-	// processCount covers this machine.
-	processCount int
+	heapSize float64
 	// abort ends the run with an error that is not a finding about the cluster.
 	abort context.CancelCauseFunc
 
@@ -66,9 +65,9 @@ type generator struct {
 func newGenerator(r *run, work assignment) *generator {
 	g := &generator{
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
-		clock: link.NewClock(), report: r.newReport(), share: work.Share, processCount: work.ProcessCount, releaseHeap: func() {},
+		clock: link.NewClock(), report: r.newReport(), share: work.Share, heapSize: work.HeapSize, releaseHeap: func() {},
 	}
-	g.share.CoreCount, g.report.Run.StoreCount, g.report.Run.DeviceCount = runtime.GOMAXPROCS(0), g.share.StoreCount, g.share.DeviceCount
+	g.report.Run.StoreCount, g.report.Run.DeviceCount = g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
 		g.sources = append(g.sources, g.source.NewStore(index.Group, index.Store))
 	}
@@ -84,7 +83,8 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if !g.config.IsPreloadOnly {
-		g.prepareHeap()
+		// The devices are allocated afterwards, so that they lie on huge pages.
+		g.releaseHeap = PrepareHeap(g.heapSize)
 	}
 	if err := g.preloadStores(ctx); err != nil || g.config.IsPreloadOnly {
 		return err

@@ -19,7 +19,7 @@ const (
 	// What a generator allocates for a live event, for a device, for an event of a
 	// store's longest backlog, and for a delivery without shared decoding. A device holds a fifth
 	// of its size; the rest makes collections rare, since each takes 50 µs for it.
-	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 160 << 10, 2 << 10, 512
+	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 160 << 10, 5 << 10, 512
 	// replayHeapSize is added for a delivery in store scope.
 	replayHeapSize = 48
 	// skippedEventHeapSize stands for the view of its own that a device gets with a snapshot.
@@ -30,38 +30,43 @@ const (
 	maxHeapSize, maxHeapSizePerCore = 4 << 30, 1 << 30
 	// maxMemoryShare bounds the prepared heap by the memory of the machine or cgroup, and maxTotalMemoryShare those of all processes.
 	maxMemoryShare, maxTotalMemoryShare = 0.25, 0.6
-	touchChunkSize                      = 64 << 20
+	// maxHeapReduction keeps processes with equal loads from collecting at the same time.
+	maxHeapReduction = 0.3
+	touchChunkSize   = 64 << 20
 )
 
 // estimateHeapSize returns what s allocates in heapDuration.
-func (g *generator) estimateHeapSize(s *workload.Store) float64 {
+func (c *Config) estimateHeapSize(s costedStore) float64 {
 	backlogCount, eventSize, viewsSize, deviceCount := 0, eventHeapSize, 0, s.Group.DeviceCount
 	for index := 0; index < deviceCount && len(s.Group.OfflineRules) > 0; index++ {
 		missingCount := s.PreloadCount - s.GetDevice(index).StartSeq
-		if backlogCount = max(backlogCount, missingCount); g.config.HasSnapshots {
+		if backlogCount = max(backlogCount, missingCount); c.HasSnapshots {
 			viewsSize += missingCount * skippedEventHeapSize
 		}
 	}
-	if g.config.ConflictScope == app.StoreScope {
+	if c.ConflictScope == app.StoreScope {
 		eventSize += deviceCount * replayHeapSize
 	}
-	if !g.sharesDecoding(s) {
+	if !c.sharesDecoding(s.Store) {
 		eventSize += deviceCount * deliveryHeapSize
 	}
 	eventCount := s.EventRate * min(heapDuration, s.Workload.Duration).Seconds()
 	return eventCount*float64(eventSize) + float64(deviceCount*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
 }
 
-// prepareHeap must precede the allocation of the devices, which then lie on huge pages.
-func (g *generator) prepareHeap() {
-	size := 0.0
-	for _, s := range g.sources {
-		size += g.estimateHeapSize(s)
+// limitHeapSizes takes all processes of this machine.
+func (c *Config) limitHeapSizes(assignments []assignment) {
+	totalSize := 1.0
+	for _, work := range assignments {
+		totalSize += work.HeapSize
 	}
-	if g.config.MaxMemoryMiB > 0 {
-		size = min(size, maxMemoryShare*float64(g.config.MaxMemoryMiB<<20))
+	factor := min(1, maxTotalMemoryShare*float64(memorylimit.ReadCapacity())/totalSize)
+	for index := range assignments {
+		size := &assignments[index].HeapSize
+		if *size *= factor * (1 - maxHeapReduction*float64(index)/float64(len(assignments))); c.MaxMemoryMiB > 0 {
+			*size = min(*size, maxMemoryShare*float64(c.MaxMemoryMiB<<20))
+		}
 	}
-	g.releaseHeap = PrepareHeap(min(size, maxTotalMemoryShare*float64(memorylimit.ReadCapacity())/float64(g.processCount)))
 }
 
 // PrepareHeap keeps memory management out of the measured latencies. The first access

@@ -3,7 +3,9 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sort"
 	"syscall"
 
 	"github.com/wistera/lineal/internal/harness/app"
@@ -14,17 +16,19 @@ import (
 const (
 	// The CPU time of a machine, in microseconds and with its network stack, for a commit, for
 	// a frame and each event in it, and for a second of an idle device. See journal/harness.md.
-	commitCost, frameCost, deliveryCost, deviceCost = 130, 45, 0.25, 5
-	// replayCost is added to each commit in store scope.
-	replayCost = 400
-	// maxFrameRate is the frames per second above which a loaded node coalesces them.
-	maxFrameRate = 40
+	commitCost, frameCost, deliveryCost, deviceCost = 300, 55, 0.25, 48
+	// replayCost is added to each delivery in store scope, and backlogCost is for one in a catch-up.
+	replayCost, backlogCost = 1.6, 0.7
+	// maxFrameRate is the frames per second that a loaded node approaches for a busy store.
+	maxFrameRate = 20
 	// catchUpSeconds is the time over which the cost of a backlog is spread.
 	catchUpSeconds = 60
 
-	// Stores above busyStoreLoad allocate so much that they get their own process, if the collector
-	// would otherwise scan more than maxIdleDeviceCount devices of other stores in each cycle.
-	busyStoreLoad, maxIdleDeviceCount = 700_000, 2000
+	// A generator with more than maxSingleProcessDeviceCount devices has separate processes for the stores
+	// above each of these loads. They allocate much, and each collection would scan all other devices.
+	busyStoreLoad, mediumStoreLoad, maxSingleProcessDeviceCount = 900_000, 150_000, 2000
+	// singleThreadLoad fills about a third of a thread, since the rest is the network stack's.
+	singleThreadLoad = 700_000
 	// reservedDescriptorCount covers requests and files, and descriptorsPerDevice the second
 	// connections and those that are closing.
 	reservedDescriptorCount, descriptorsPerDevice = 8 * requestCount, 1.15
@@ -32,10 +36,9 @@ const (
 
 // assignment is the work of one process.
 type assignment struct {
-	Share  report.Share
-	Stores []storeIndex
-	// ProcessCount covers this machine.
-	ProcessCount int
+	Share    report.Share
+	Stores   []storeIndex
+	HeapSize float64
 }
 
 type storeIndex struct{ Group, Store int }
@@ -62,21 +65,17 @@ type costedStore struct {
 }
 
 func estimateLoad(store *workload.Store, scope app.ConflictScope) float64 {
-	eventCost := float64(commitCost)
+	eventCost := deliveryCost
 	if scope == app.StoreScope {
 		eventCost += replayCost
 	}
 	// The conversions prevent a fused multiply-add, which only some processors have.
 	frameRate := maxFrameRate * store.EventRate / (maxFrameRate + store.EventRate)
-	deviceLoad := float64(frameRate*frameCost) + float64(store.EventRate*deliveryCost) + deviceCost
-	load := float64(store.EventRate*eventCost) + float64(deviceLoad*float64(store.Group.DeviceCount))
-	if len(store.Group.OfflineRules) == 0 {
-		return load
-	}
-	for index := range store.Group.DeviceCount {
+	deviceLoad := float64(frameRate*frameCost) + float64(store.EventRate*eventCost) + deviceCost
+	load := float64(store.EventRate*commitCost) + float64(deviceLoad*float64(store.Group.DeviceCount))
+	for index := 0; index < store.Group.DeviceCount && len(store.Group.OfflineRules) > 0; index++ {
 		device := store.GetDevice(index)
-		backlogCost := float64(float64(store.PreloadCount-device.StartSeq) * deliveryCost)
-		load += (backlogCost + float64(float64(device.PendingCount)*eventCost)) / catchUpSeconds
+		load += (float64(float64(store.PreloadCount-device.StartSeq)*backlogCost) + float64(device.PendingCount*commitCost)) / catchUpSeconds
 	}
 	return load
 }
@@ -121,23 +120,37 @@ func (c *Config) listStores(w *workload.Workload) (stores []costedStore) {
 	return stores
 }
 
-// divideAmongProcesses takes one generator's stores, by descending load. It returns at least one part.
-func divideAmongProcesses(stores []costedStore, maxConnectionCount float64) (parts [][]costedStore) {
-	classes := [][]costedStore{stores}
-	busyCount := slices.IndexFunc(stores, func(store costedStore) bool { return store.load < busyStoreLoad })
-	if busyCount > 0 && sumWeights(stores[busyCount:], countConnections) > maxIdleDeviceCount {
-		classes = [][]costedStore{stores[:busyCount], stores[busyCount:]}
+// processPlan holds the stores of one process.
+type processPlan struct {
+	stores           []costedStore
+	isSingleThreaded bool
+}
+
+// divideAmongProcesses takes one generator's stores, by descending load. It returns at least one plan.
+func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount float64) (plans []processPlan) {
+	if sumWeights(stores, countConnections) <= min(maxSingleProcessDeviceCount, maxConnectionCount) {
+		return []processPlan{{stores: stores}}
 	}
-	for _, class := range classes {
-		for count := 1; ; count++ {
-			candidates := divideStores(class, count, countConnections)
-			if count >= len(class) || !slices.ContainsFunc(candidates, func(part []costedStore) bool { return sumWeights(part, countConnections) > maxConnectionCount }) {
-				parts = append(parts, candidates...)
-				break
-			}
+	isTooLarge := func(part []costedStore) bool { return sumWeights(part, countConnections) > maxConnectionCount }
+	for _, minLoad := range []float64{busyStoreLoad, mediumStoreLoad, 0} {
+		class := stores[:sort.Search(len(stores), func(index int) bool { return stores[index].load < minLoad })]
+		if stores = stores[len(class):]; len(class) == 0 {
+			continue
+		}
+		// A device of a small store is in no core's cache, and a single thread spares it the moves between cores.
+		isSingleThreaded, partCount, getWeight := minLoad == 0 && c.GeneratorIndex != nil, 1, countConnections
+		if isSingleThreaded {
+			partCount, getWeight = int(sumWeights(class, getLoad)/singleThreadLoad)+1, getLoad
+		}
+		parts := divideStores(class, partCount, getWeight)
+		for slices.ContainsFunc(parts, isTooLarge) {
+			parts = divideStores(class, len(parts)+1, getWeight)
+		}
+		for _, part := range parts {
+			plans = append(plans, processPlan{part, isSingleThreaded})
 		}
 	}
-	return parts
+	return plans
 }
 
 // listAssignments returns the work of each process on this machine. Every machine computes
@@ -155,22 +168,22 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 		if c.GeneratorIndex != nil && *c.GeneratorIndex != index {
 			continue
 		}
-		parts := divideAmongProcesses(share, maxConnectionCount)
-		for processIndex, part := range parts {
+		for processIndex, plan := range c.divideAmongProcesses(share, maxConnectionCount) {
 			added := assignment{Share: report.Share{
-				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(part),
-				EstimatedCores: sumWeights(part, getLoad) / 1e6,
-			}}
-			for _, store := range part {
+				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(plan.stores),
+				EstimatedCores: sumWeights(plan.stores, getLoad) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
+			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize)}
+			if plan.isSingleThreaded {
+				added.Share.CoreCount = 1
+			}
+			for _, store := range plan.stores {
 				added.Stores = append(added.Stores, storeIndex{store.GroupIndex, store.Index})
 				added.Share.DeviceCount += store.Group.DeviceCount
 			}
 			assignments = append(assignments, added)
 		}
 	}
-	for index := range assignments {
-		assignments[index].ProcessCount = len(assignments)
-	}
+	c.limitHeapSizes(assignments)
 	return assignments, nil
 }
 

@@ -45,8 +45,8 @@ type storeRun struct {
 	readers      []*reader
 }
 
-func (g *generator) sharesDecoding(source *workload.Store) bool {
-	return source.Group.DeviceCount >= minSharingDeviceCount && !g.config.HasPrivateDecoders
+func (c *Config) sharesDecoding(source *workload.Store) bool {
+	return source.Group.DeviceCount >= minSharingDeviceCount && !c.HasPrivateDecoders
 }
 
 // preloadStore generates the preloaded events and imports those that the store lacks.
@@ -78,7 +78,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	}
 	s.recorder.Reduce = store.ReduceFullView
 	s.timeline.splitWriterTime = s.splitWriterTime
-	if g.sharesDecoding(source) {
+	if g.config.sharesDecoding(source) {
 		s.batchDigests = new(history.BatchDigests)
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))
 	}
