@@ -65,15 +65,23 @@ func (d *Device) reduce(transaction history.Transaction, event *eventlog.Event) 
 }
 
 func (d *Device) reduceRevision(transaction history.Transaction, event *eventlog.Event) error {
-	if d.store.GetPolicy(event.Type) == workload.Unconditional {
-		return nil
+	job, revision, err := d.store.parseRevision(event)
+	if job != nil {
+		transaction.Set(job.id, revision)
 	}
-	job, revision := d.store.jobsByID[string(findUUID(event.Data, jobKey))], FindPayloadID(event.Data)
+	return err
+}
+
+// parseRevision returns the job that a conditional event changes, and a copy of its new revision.
+func (s *Store) parseRevision(event *eventlog.Event) (*job, []byte, error) {
+	if s.GetPolicy(event.Type) == workload.Unconditional {
+		return nil, nil, nil
+	}
+	job, revision := s.jobsByID[string(findUUID(event.Data, jobKey))], FindPayloadID(event.Data)
 	if job == nil || revision == nil {
-		return fmt.Errorf("event %q of client %q has no id or names no job of store %q", event.ID, event.ClientID, d.store.ID)
+		return nil, nil, fmt.Errorf("event %q of client %q has no id or names no job of store %q", event.ID, event.ClientID, s.ID)
 	}
-	transaction.Set(job.id, bytes.Clone(revision))
-	return nil
+	return job, bytes.Clone(revision), nil
 }
 
 // Rebase is the syncstate.RebaseFunc. It applies on_conflict to an event from NewEvent.

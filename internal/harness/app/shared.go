@@ -145,7 +145,11 @@ func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog
 		if syncstate.IsLocalView(transaction) {
 			return d.device.reduceRevision(&d.view, event)
 		}
-		return d.device.reduce(&d.view, event)
+		effect, err := d.device.store.findEffect(event)
+		if d.device.witness.ReduceHash(&d.view, effect.hash, event.ConflictKeys); effect.job != nil {
+			transaction.Set(effect.job.id, effect.revision)
+		}
+		return err
 	}
 	if d.hasFullView {
 		return d.device.store.ReduceFullView(transaction, event)

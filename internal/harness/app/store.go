@@ -35,6 +35,7 @@ type Store struct {
 	jobsByID         map[string]*job
 	revisions        *workload.Revisions
 	shared           sharedState
+	effects effectTable
 }
 
 type job struct {
@@ -48,6 +49,7 @@ type job struct {
 // NewStore indexes the jobs and the preloaded events of store.
 func NewStore(store *workload.Store, storeID string, scope ConflictScope) *Store {
 	s := &Store{Store: store, ID: storeID, scope: scope, revisions: store.IndexRevisions()}
+	s.effects = make(effectTable, 1+int(min(store.EventRate*effectSlotsPerRate, maxEffectSlotCount)))
 	for _, entry := range store.Group.EventMix {
 		if entry.Value.IsConditional() {
 			s.conditionalTypes = append(s.conditionalTypes, entry.Value)

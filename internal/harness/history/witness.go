@@ -78,14 +78,19 @@ func (w Witness) Reduce(transaction Transaction, event *eventlog.Event) {
 		}
 		return
 	}
-	hash, state := HashEvent(event), w.readSummary(transaction)
+	w.ReduceHash(transaction, HashEvent(event), event.ConflictKeys)
+}
+
+// ReduceHash is Reduce for an event after the preload, given its HashEvent and its conflict keys.
+func (w Witness) ReduceHash(transaction Transaction, hash Digest, keys []string) {
+	state := w.readSummary(transaction)
 	state.position++
 	state.all = state.all.Chain(hash)
-	if event.ConflictKeys == nil {
+	if keys == nil {
 		state.wholeStore = state.wholeStore.Chain(hash)
 	}
 	transaction.Set(summaryKey, state.encode())
-	for _, key := range event.ConflictKeys {
+	for _, key := range keys {
 		digest := readKeyDigest(transaction, key).Chain(hash)
 		transaction.Set(keyDigestPrefix+key, binary.LittleEndian.AppendUint64(nil, uint64(digest)))
 	}

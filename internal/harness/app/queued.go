@@ -1,0 +1,37 @@
+package app
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// effectSlotsPerRate covers a few seconds of the queue's copies from three nodes.
+const effectSlotsPerRate, maxEffectSlotCount = 16, 1 << 15
+
+// effect is what the reducer derives from an event alone.
+type effect struct {
+	event *eventlog.Event
+	hash  history.Digest
+	// job is nil for an unconditional event.
+	job      *job
+	revision []byte
+}
+
+// effectTable remembers effects by the address of the immutable event, since every device of a
+// busy store reduces the very same queued events. Neighboring addresses have neighboring
+// slots; with a hash, the cache misses would cost what the table saves.
+type effectTable []atomic.Pointer[effect]
+
+func (s *Store) findEffect(event *eventlog.Event) (found *effect, err error) {
+	slot := &s.effects[uintptr(unsafe.Pointer(event))/unsafe.Sizeof(*event)%uintptr(len(s.effects))]
+	if found = slot.Load(); found == nil || found.event != event {
+		found = &effect{event: event, hash: history.HashEvent(event)}
+		if found.job, found.revision, err = s.parseRevision(event); err == nil {
+			slot.Store(found)
+		}
+	}
+	return found, err
+}
