@@ -28,6 +28,8 @@ const (
 	maxCachedBlocksSize = 128 << 20
 	// The cached frames cover about 10 s of three nodes' streams, for the slowest links.
 	minCachedFramesSize, cachedFramesSizePerRate, maxCachedFramesSize = 4 << 20, 24 << 10, 256 << 20
+	// cachedFramesSizePerReturn allows for the upload of a returning device, and for the streams that it starts.
+	cachedFramesSizePerReturn = 256 << 10
 )
 
 // storeRun is one store of a run, with its devices and readers.
@@ -80,7 +82,11 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 	s.timeline.splitWriterTime = s.splitWriterTime
 	if g.config.sharesDecoding(source) {
 		s.batchDigests = new(history.BatchDigests)
-		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(minCachedFramesSize+source.EventRate*cachedFramesSizePerRate, maxCachedFramesSize)))
+		framesSize := minCachedFramesSize + source.EventRate*cachedFramesSizePerRate
+		for _, rule := range source.Group.OfflineRules {
+			framesSize += float64(rule.DeviceCount * cachedFramesSizePerReturn)
+		}
+		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(framesSize, maxCachedFramesSize)))
 	}
 	for index := range source.Group.DeviceCount {
 		s.devices = append(s.devices, newDevice(s, index))

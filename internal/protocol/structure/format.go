@@ -103,7 +103,7 @@ func (s *state) addField(literal []byte) int {
 func (s *state) selectAuthor(index int) {
 	s.authorOffset = max(index, 0) % registerRowCount * registerColumnCount
 	if missingCount := s.authorOffset + registerColumnCount - len(s.authorRegisters); missingCount > 0 {
-		s.authorRegisters = append(s.authorRegisters, make([]int64, missingCount)...)
+		s.authorRegisters = append(reserve(s.authorRegisters, missingCount), make([]int64, missingCount)...)
 	}
 }
 

@@ -3,6 +3,7 @@ package structure
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 )
 
 // table is an append-only list of byte strings.
@@ -27,9 +28,17 @@ func (t *table) add(entry []byte, l limit) int {
 	if !t.hasCapacity(len(entry), l) {
 		return -1
 	}
-	t.data = append(t.data, entry...)
-	t.offsets = append(t.offsets, uint32(len(t.data)))
+	t.data = append(reserve(t.data, len(entry)), entry...)
+	t.offsets = append(reserve(t.offsets, 1), uint32(len(t.data)))
 	return t.getCount() - 1
+}
+
+// reserve doubles a full slice. With append alone, a table of megabytes would be copied four times over.
+func reserve[T any](items []T, count int) []T {
+	if len(items)+count <= cap(items) {
+		return items
+	}
+	return append(make([]T, 0, 1<<bits.Len(uint(len(items)+count-1))), items...)
 }
 
 const (
