@@ -6,7 +6,7 @@
 #                short     the same for 70 s: storm at 15 s, depots preloaded with 200,000 events
 #                download  as short, with READER_COUNT plain readers in place of the returning devices
 #                readers   workloads/catch_up.json on cores 0-5, with and without its backlogs
-#   SERVER_FLAG  an argument of lineal serve, such as --gateway-disable-lane
+#   SERVER_FLAG  an argument of lineal serve, such as --memory-budget=1GiB
 # Variables, with their defaults:
 #   SCALE=0.05 SCOPE=keys          the harness's --scale and --conflict-scope
 #   NODE_CORES='0-3 4-7 8-11'      the cores of each node
