@@ -1,6 +1,7 @@
 /*
  * The rebase queue of internal/core/sequencer: three devices with one event each, any
- * scope, replacements that change the scope, drops, evictions, a log offer and a leader change.
+ * scope, replacements that change the scope, drops, evictions, a log offer, a reconnect and a
+ * leader change.
  *
  * Asserted: an event or tombstone is proposed only on exactly the events in its
  * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
@@ -15,6 +16,10 @@
 /* PROBES replaces the leader change by replays outside the queue. Both would need many GB. */
 #ifndef PROBES
 #define PROBES 0
+#endif
+/* RECONNECT replaces it, and the log offer, by a push on a new connection. */
+#ifndef RECONNECT
+#define RECONNECT 0
 #endif
 
 #ifndef CHANGE_LIMIT
@@ -42,7 +47,7 @@ byte changeCount, evictionCount, failoverCount;
 
 hidden byte i, j, other, position;
 hidden int history, actual, expected, rest, weight;
-hidden byte isBlocked, isCurrent, hasPassed, k, seq;
+hidden byte isBlocked, isCurrent, hasPassed, k, seq, adoptedScope;
 
 inline readState(e, seenLength) {
 	history = 0;
@@ -199,7 +204,7 @@ inline push(e) {
 	isSpeculative[e] = 0;
 #ifndef IGNORE_SPECULATION
 	for (i : 0 .. queueLength - 1) {
-		isSpeculative[e] = isSpeculative[e] || (!(version[queue[i]] & DROPPED) && dependsOn(original[e], scopeOf(version[queue[i]])))
+		isSpeculative[e] = isSpeculative[e] || (queue[i] != e && !(version[queue[i]] & DROPPED) && dependsOn(original[e], scopeOf(version[queue[i]])))
 	}
 #endif
 	version[e] = original[e]; sentVersion[e] = original[e]; scope[e] = original[e];
@@ -236,7 +241,7 @@ end:
 	}
 	/* The answer to a log offer, which acts like a push on a later base. To bound the search, it excludes a leader change. */
 	:: atomic {
-		(state[e] == PUSHED || state[e] == WAITING) && !hasReplay[e] && failoverCount == 0 ->
+		!RECONNECT && (state[e] == PUSHED || state[e] == WAITING) && !hasReplay[e] && failoverCount == 0 ->
 		failoverCount++; chooseVersion(e);
 		d_step {
 #ifdef IGNORE_LOG_ONLY
@@ -249,7 +254,18 @@ end:
 		}
 	}
 	:: d_step { hasReplay[e] -> receiveReplay(e) }
-	/* An eviction after a timeout, or a demotion after a change ahead. */
+	/* A push on a new connection adopts the queued event if its version is the same. */
+	:: d_step {
+		RECONNECT && state[e] == QUEUED && failoverCount == 0 ->
+		failoverCount++; hasReplay[e] = 0; adoptedScope = scope[e];
+		if
+#ifndef IGNORE_ADOPTED_VERSION
+		:: version[e] != original[e] -> dequeue(e); push(e)
+#endif
+		:: else -> push(e); state[e] = QUEUED; scope[e] = adoptedScope
+		fi
+	}
+	/* An eviction after a timeout, or a demotion after an eviction ahead. */
 	:: d_step {
 		state[e] == QUEUED && !isValid[e] && evictionCount == 0 ->
 		evictionCount++; dequeue(e)
@@ -294,7 +310,7 @@ init {
 	:: d_step { horizonSeq < logLength && (state[0] == PUSHED || state[1] == PUSHED || state[2] == PUSHED) -> horizonSeq = logLength }
 	/* A leader change keeps any prefix of the proposals and loses the soft state. */
 	:: atomic {
-		!PROBES && failoverCount == 0 && head < N -> failoverCount++;
+		!PROBES && !RECONNECT && failoverCount == 0 && head < N -> failoverCount++;
 		do
 		:: head < logLength -> isRetry[log[head]] = 1; state[log[head]] = CONFIRMED; head++
 		:: break

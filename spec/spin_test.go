@@ -15,6 +15,8 @@ import (
 func TestQueueModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
 	t.Run("with probes", func(t *testing.T) { requireModelHolds(t, "queue.pml", "PROBES=1") })
+	t.Run("with a reconnect", func(t *testing.T) { requireModelHolds(t, "queue.pml", "RECONNECT=1") })
+	t.Run("without ADOPTED_VERSION", func(t *testing.T) { requireModelFails(t, "queue.pml", "RECONNECT=1", "IGNORE_ADOPTED_VERSION") })
 	for _, rule := range []string{"REVISION", "WIDENING", "SPECULATION", "DUPLICATES", "HORIZON", "LOG_ONLY", "REMOVAL", "UNQUEUED_WRITES"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "queue.pml", "IGNORE_"+rule) })
 	}

@@ -132,7 +132,7 @@ func (d *device) catchUp(seq uint64) {
 // transmit runs receive when size bytes have crossed queue, unless the connection has ended.
 func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 	connection := d.origin
-	arrivalTime := queue.Send(d.model.now, size)
+	arrivalTime := queue.Send(d.model.now, size) + d.model.options.ServerDelay
 	if queue == &d.down {
 		arrivalTime = max(arrivalTime+d.getFaultDelay(), d.arrivalTime)
 		d.arrivalTime = arrivalTime
@@ -171,7 +171,9 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 		if delivered.term != d.snapshot.term {
 			d.sentCount, d.offer = 0, nil
 		}
-		defer d.spendCPU(int(delivered.revision - min(d.snapshot.revision, delivered.revision) + delivered.headSeq - d.snapshot.headSeq))
+		// A new leader's revision jumps from 0 to above the previous leader's.
+		changeCount := min(int(delivered.revision-min(d.snapshot.revision, delivered.revision)), len(delivered.queue))
+		defer d.spendCPU(changeCount + int(delivered.headSeq-d.snapshot.headSeq))
 		d.snapshot, d.isInStep = delivered, true
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {

@@ -15,6 +15,7 @@ type faultOptions struct {
 	NodeDelay     time.Duration `help:"Delay of the downloads of the faulty node's devices."`
 	NodeShare     float64       `default:"0.33" help:"Share of the devices that are on the faulty node."`
 	LeaderDelay   time.Duration `help:"Delay of all downloads during a fault."`
+	MoveInterval  time.Duration `help:"Interval between moves of single devices to another node, also outside faults; 0 for none."`
 	ElectionTime  time.Duration `help:"Time without a leader after the eviction; 0 keeps the leader."`
 }
 
@@ -35,6 +36,10 @@ func (d *device) getFaultDelay() time.Duration {
 }
 
 func (m *model) scheduleFaults() {
+	const deviceStride = 7919 // a prime, which mixes busy and quiet writers
+	for index, at := 0, m.options.MoveInterval; at > 0 && at < m.store.Workload.Duration; index, at = index+1, at+m.options.MoveInterval {
+		m.schedule(at, m.devices[index*deviceStride%len(m.devices)].moveToOtherNode)
+	}
 	interval := m.options.FaultInterval
 	for start := interval; interval > 0 && start < m.store.Workload.Duration; start += interval {
 		m.schedule(start, func() { m.isDegraded = true })
@@ -54,7 +59,7 @@ func (m *model) evictNode() {
 	if m.options.ElectionTime > 0 && m.hasLeader {
 		m.hasLeader = false
 		// The old leader's last commits and update precede the new leader's reset.
-		m.schedule(m.now+max(m.options.ElectionTime, m.options.FlushInterval+commitLatency), m.startLeader)
+		m.schedule(m.now+max(m.options.ElectionTime, m.options.FlushInterval+commitLatency+m.options.ServerDelay), m.startLeader)
 	}
 }
 
@@ -63,4 +68,19 @@ func (m *model) startLeader() {
 	m.sequencer.Close()
 	m.sequencer = sequencer.New(m.config, m.term, m.queue.Head)
 	m.update = m.sequencer.Snapshot()
+}
+
+// moveToOtherNode replaces the connection without an outage, as after a Move.
+func (d *device) moveToOtherNode() {
+	m, closed := d.model, d.origin
+	if !d.isInStep {
+		return
+	}
+	m.schedule(d.up.Send(m.now, directMessageSize), func() {
+		m.sequencer.Disconnect(closed)
+		m.flushSequencer()
+	})
+	d.origin.NodeID += uint64(len(m.devices))
+	d.sentCount, d.resolvedSize, d.arrivalTime, d.offer, d.isSubscribed, d.isInStep = 0, 0, 0, nil, false, false
+	d.catchUp(d.snapshot.headSeq)
 }

@@ -31,6 +31,7 @@ type options struct {
 	EventCost        time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
 	Pause            time.Duration     `help:"Time for which all devices stop, every 10 s."`
 	FlushInterval    time.Duration     `default:"20ms" help:"Interval of the fan-out."`
+	ServerDelay      time.Duration     `help:"Added delay of a commit, and between the leader and a gateway in each direction."`
 	CompressionRatio float64           `default:"5.2" help:"Plain bytes of records for each byte that a device downloads."`
 	faultOptions
 }

@@ -150,7 +150,7 @@ func (m *model) flushSequencer() {
 	}
 	effects := m.sequencer.Flush(m.getTime())
 	for _, proposed := range effects.Commits {
-		m.schedule(m.now+commitLatency, func() {
+		m.schedule(m.now+commitLatency+m.options.ServerDelay, func() {
 			if !m.hasLeader {
 				return
 			}

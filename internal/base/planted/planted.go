@@ -18,6 +18,7 @@ const (
 	TrustLazyOrder               Bug = "trust_lazy_order"
 	IgnoreSpeculativeMember      Bug = "ignore_speculative_member"
 	IgnoreUnqueuedWrite          Bug = "ignore_unqueued_write"
+	AdoptChangedVersion          Bug = "adopt_changed_version"
 	IgnoreConflictKey            Bug = "ignore_conflict_key"
 	IgnoreForgottenKeys          Bug = "ignore_forgotten_keys"
 	IgnoreUnindexedLog           Bug = "ignore_unindexed_log"

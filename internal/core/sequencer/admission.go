@@ -19,8 +19,9 @@ type scheduler struct {
 	links  *linkMonitor
 	chains *chainTable
 
-	searchTime  time.Time // of the last search for blocking chains
-	backlogTime time.Time // see recordBacklog
+	searchTime time.Time // of the last search for blocking chains
+	// The latest backlog lasted from backlogStartTime to backlogTime.
+	backlogStartTime, backlogTime time.Time
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and

@@ -33,6 +33,7 @@ type item struct {
 	baseSeq       uint64
 	isSpeculative bool
 	wasWidened    bool
+	wasAdopted    bool
 	check         logCheck
 
 	// stagedRef is 0 unless the item waits and the devices have its record.
@@ -53,7 +54,6 @@ type item struct {
 	isProposed          bool
 	isRemoved           bool
 	isBlocking          bool // as of the last markBlockingItems
-	wasInvalidated      bool // since the last demoteSlowChains
 	demotionCount       int
 	enqueueTime         time.Time
 }
@@ -69,6 +69,9 @@ type chain struct {
 	order    *wire.ConnectionOrder
 	isAppend bool
 	isEnded  bool
+	// A chain whose connection has closed ends at expiryTime; see adoption.go.
+	isClosed   bool
+	expiryTime time.Time
 
 	// items are the unproposed events, from chain index firstIndex. The first
 	// queuedCount are in the queue and the others wait beyond the window.
@@ -106,6 +109,7 @@ func (c *chain) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.items
 // chainTable holds the unproposed items, and applies the pushes and replays of their authors.
 type chainTable struct {
 	config *Config
+	output *flushOutput
 	log    *proposalLog
 	index  *logIndex
 	queue  *rebaseQueue
@@ -116,6 +120,7 @@ type chainTable struct {
 	unproposed     map[eventlog.EventKey]*item
 	unproposedSize int
 	unacknowledged []*chain
+	closed         []*chain // see closeChain
 }
 
 func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
@@ -217,6 +222,7 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 	if t.rejectOutdatedPush(c, items) {
 		return
 	}
+	items = t.adoptItems(c, items)
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
 		added.chain, added.pushTime = c, c.activeTime
@@ -235,16 +241,25 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 	t.queue.markWaiting(c)
 }
 
-// supersedeItem ends the chain that holds an earlier attempt at key, if any. Its retry delay
-// includes the event's wait so far, so each attempt has twice the time of the last.
+// supersedeItem ends the chain that holds an earlier attempt at key, if any.
 func (t *chainTable) supersedeItem(now time.Time, key eventlog.EventKey) {
 	if earlier := t.unproposed[key]; earlier != nil {
-		t.config.Counters.SupersededCount++
-		delay := min(supersededDelay+now.Sub(earlier.pushTime), idleTimeout)
-		t.restartChain(earlier.chain, &wire.Restart{
-			Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", key.ID), RetryAfterMs: uint32(delay.Milliseconds()),
-		})
+		t.supersedeChain(now, earlier.chain, earlier)
 	}
+}
+
+// supersedeChain ends c, because a later push has the event of repeated too. The retry delay includes
+// that event's wait so far, so each attempt has twice the time of the last.
+func (t *chainTable) supersedeChain(now time.Time, c *chain, repeated *item) {
+	if c.isClosed {
+		t.endChain(c)
+		return
+	}
+	t.config.Counters.SupersededCount++
+	delay := min(supersededDelay+now.Sub(repeated.pushTime), idleTimeout)
+	t.restartChain(c, &wire.Restart{
+		Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", repeated.record.ID), RetryAfterMs: uint32(delay.Milliseconds()),
+	})
 }
 
 func (t *chainTable) removeChains(isMatch func(*chain) bool) {

@@ -14,8 +14,8 @@ const (
 	PolicyBackoff Policy = "backoff" // plain rejection with a growing, random delay
 )
 
-// Config holds the tuning of the rebase queue. journal/contention.md and
-// journal/queue-policy.md have the measurements behind the defaults.
+// Config holds the tuning of the rebase queue. journal/contention.md, journal/queue-policy.md
+// and journal/queue-tail.md have the measurements behind the defaults.
 type Config struct {
 	Policy Policy
 	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
@@ -47,16 +47,17 @@ type Config struct {
 	MaxOfferCount int
 	// OfferInterval is the least time between two outstanding offers of a device.
 	OfferInterval time.Duration
-	// A link is slow if its round trip exceeds both SlowRoundTrip and SlowFactor
-	// times the store's median. The longer of the two is the threshold.
-	SlowFactor    float64
-	SlowRoundTrip time.Duration
-	// SlowWait is how long a slow link waits outside the queue at its average round trip.
+	// A link is slow if its round trip exceeds the threshold: SlowFactor times the store's
+	// median plus SlowMargin, and at least SlowRoundTrip.
+	SlowFactor                float64
+	SlowMargin, SlowRoundTrip time.Duration
+	// SlowWait is how long a slow link waits outside the queue at its average round trip, at least.
 	// A longer one favors the fast links, and a shorter one the slow links.
 	SlowWait time.Duration
 	// MaxDemotionCount bounds how often an event of a slow link loses its position to faster links.
 	MaxDemotionCount int
-	// An offer's timeout is the threshold plus TimeoutFactor times the delay predicted on admission.
+	// An offer's timeout is TimeoutMargin plus TimeoutFactor times the delay predicted on admission.
+	TimeoutMargin time.Duration
 	TimeoutFactor float64
 	// MaxTimeout bounds the timeout of every offer and turn.
 	MaxTimeout time.Duration
@@ -71,8 +72,8 @@ func DefaultConfig() Config {
 		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, UnpublishedSize: 3 << 20, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
 		OldConflictEventCount: 1000, MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
-		SlowFactor: 2, SlowRoundTrip: 100 * time.Millisecond, SlowWait: 700 * time.Millisecond, MaxDemotionCount: 8,
-		TimeoutFactor: 1.5, MaxTimeout: 8 * time.Second,
+		SlowFactor: 1.25, SlowMargin: 60 * time.Millisecond, SlowRoundTrip: 100 * time.Millisecond, SlowWait: 700 * time.Millisecond,
+		MaxDemotionCount: 8, TimeoutMargin: 200 * time.Millisecond, TimeoutFactor: 1.25, MaxTimeout: 8 * time.Second,
 		Counters: &Counters{},
 	}
 }
@@ -89,6 +90,7 @@ type Counters struct {
 	ReplacementCount uint64
 	EvictionCount    uint64
 	TurnCount        uint64
+	AdoptionCount    uint64
 	SupersededCount  uint64
 	// LazyEventCount counts the events that were queued without publication, and LatePublicationCount those of them that had one later.
 	LazyEventCount, LatePublicationCount uint64

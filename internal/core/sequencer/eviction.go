@@ -18,7 +18,7 @@ func (s *scheduler) getEvictionTime(c *chain) time.Time {
 	if c.link.hasRepeatedTimeouts() {
 		timeout = max(timeout, scaleDuration(c.link.roundTrip, s.config.TimeoutFactor))
 	}
-	timeout = min(timeout, s.config.MaxTimeout)
+	timeout = min(s.config.TimeoutMargin+timeout, s.config.MaxTimeout)
 	// A probe that is still outstanding on admission counts from the admission.
 	if c.offers[0].sendTime.Before(c.entryTime) {
 		return c.entryTime.Add(timeout)
@@ -61,7 +61,10 @@ func (s *scheduler) evictOverdueChains(now time.Time) {
 		s.queue.releaseItems(c, c.findInvalidOffset())
 		s.queue.markWaiting(c)
 	}
-	s.queue.removeReleasedItems()
+	if len(overdue) > 0 {
+		s.queue.removeReleasedItems()
+		s.demoteSlowChains(now)
+	}
 }
 
 func (q *rebaseQueue) isWindowContended() bool { return !q.hasWindowRoom() && len(q.waiting) > 0 }

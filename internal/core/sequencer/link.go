@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"maps"
+	"math"
 	"strings"
 	"time"
 )
@@ -10,7 +11,10 @@ const (
 	// defaultRoundTrip stands in until a link is measured.
 	defaultRoundTrip = 100 * time.Millisecond
 	sampleLifetime   = time.Second
-	smoothingPeriod  = 5 * time.Second
+	smoothingPeriod  = 2500 * time.Millisecond
+	// A sample counts as at least minSample, and as within maxSampleRatio of the average.
+	minSample      = 10 * time.Millisecond
+	maxSampleRatio = 3.0
 )
 
 // link is what the sequencer knows of a client's responsiveness. It is kept by
@@ -19,7 +23,7 @@ type link struct {
 	clientID   string
 	origin     Origin        // of the client's latest chain
 	nodeID     uint64        // of the client's latest connection
-	roundTrip  time.Duration // smoothed
+	roundTrip  time.Duration // the average; see addSample
 	isMeasured bool
 	sample     time.Duration // the latest round trip, measured at sampleTime
 	sampleTime time.Time
@@ -56,17 +60,13 @@ func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// addSample keeps a delay that is common to all links out of the average. It would
-// raise the slow threshold for as long as the store's backlog keeps new samples rare,
-// and the long rounds under that threshold would keep the backlog from draining.
-func (l *link) addSample(now time.Time, sample time.Duration, isDelayCommon bool) {
+// addSample updates a geometric mean, which a stall or a short common delay hardly moves.
+func (l *link) addSample(now time.Time, sample time.Duration) {
 	l.setInitialRoundTrip(sample)
-	// Weighting by time keeps a burst of answers from outweighing the past, and the
-	// cap keeps one stall from reclassifying a fast link.
+	// Weighting by time keeps a burst of answers from outweighing the past.
 	weight := min(float64(now.Sub(l.sampleTime))/float64(smoothingPeriod), 0.25)
-	if !isDelayCommon || sample < l.roundTrip {
-		l.roundTrip += scaleDuration(min(sample, 3*l.roundTrip+defaultRoundTrip)-l.roundTrip, weight)
-	}
+	ratio := float64(max(sample, minSample)) / float64(l.roundTrip)
+	l.roundTrip = scaleDuration(l.roundTrip, math.Pow(min(max(ratio, 1/maxSampleRatio), maxSampleRatio), weight))
 	l.sample, l.sampleTime = sample, now
 }
 

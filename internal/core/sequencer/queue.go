@@ -29,9 +29,8 @@ type rebaseQueue struct {
 	waiting                           []*chain // chains with items beyond the window, oldest first
 	active                            []*chain // chains that need or await a replay
 
-	isDirty            bool // an item may have become ready
-	hasInvalidatedItem bool // see item.wasInvalidated
-	needsSearch        bool // the queue has changed since the last search for blocking chains
+	isDirty     bool // an item may have become ready
+	needsSearch bool // the queue has changed since the last search for blocking chains
 }
 
 // findQueueConflicts compares scope with the unproposed items outside chain own.
@@ -156,8 +155,7 @@ func (q *rebaseQueue) removeReleasedItems() {
 	}
 	q.compactQueue()
 	for _, queued := range q.released {
-		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved, queued.wasInvalidated = 0, 0, false, false, false
-		queued.isLazy = false
+		queued.ref, queued.replacementCount, queued.isValid, queued.isRemoved, queued.isLazy = 0, 0, false, false, false
 	}
 	q.released, q.isDirty = nil, true
 }
@@ -178,7 +176,7 @@ func (q *rebaseQueue) invalidateDependents(author *chain, isChanged func(*item) 
 func (q *rebaseQueue) invalidateItem(queued *item) {
 	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
 		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.findMinSeq(queued.scope)
-		queued.wasInvalidated, q.hasInvalidatedItem, q.needsSearch = true, true, true
+		q.needsSearch = true
 		q.requestOffer(queued.chain)
 	}
 }

@@ -42,7 +42,7 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		t.applyLogReplay(c, replay.GetBaseSeq(), replacements)
 		return
 	}
-	c.link.addSample(now, now.Sub(answered.sendTime), t.links.thresholds.isDelayCommon())
+	c.link.addSample(now, now.Sub(answered.sendTime))
 	t.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
 	t.queue.isDirty = true
 	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {

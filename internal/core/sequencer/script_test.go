@@ -26,7 +26,10 @@ import (
 // another node. Commits are confirmed at once, unless the command has the argument "hold".
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		datadriven.RunTest(t, path, newTestStore().runCommand)
+		s := newTestStore()
+		s.config.TimeoutMargin = 125 * time.Millisecond // A fast link's timeout is then 250 ms.
+		s.startTerm(1)
+		datadriven.RunTest(t, path, s.runCommand)
 	})
 }
 
@@ -160,6 +163,9 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		block := eventlog.NewBlock(s.sequencer.log.proposedHead, records, len(events)).Compress()
 		s.sequencer.Append(s.now, s.getOrigin(name), AppendRequest{Import: &block})
 	case "disconnect":
+		if command.HasArg("no-grace-period") {
+			s.sequencer.chains.byOrigin[s.getOrigin(name)].expiryTime = s.now
+		}
 		s.sequencer.Disconnect(s.getOrigin(name))
 	case "sleep":
 		s.sleep(t, command)

@@ -57,7 +57,7 @@ func New(config Config, term uint64, head eventlog.Cursor) *Sequencer {
 	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, window: window{entryLimit: config.WindowEntryCount}}
 	s.links = linkMonitor{config: &s.config, queue: &s.queue, byClient: linkTable{}}
 	s.chains = chainTable{
-		config: &s.config, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links,
+		config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links,
 		byOrigin: map[Origin]*chain{}, unproposed: map[eventlog.EventKey]*item{},
 	}
 	s.scheduler = scheduler{config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links, chains: &s.chains}
@@ -94,8 +94,7 @@ func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, 
 // Disconnect releases the state of a closed connection or a withdrawn append.
 func (s *Sequencer) Disconnect(from Origin) {
 	if c := s.chains.byOrigin[from]; c != nil {
-		s.chains.endChain(c)
-		delete(s.chains.byOrigin, from)
+		s.chains.closeChain(c)
 	}
 	s.appends.withdrawAppends(func(origin Origin) bool { return origin == from })
 }
@@ -113,8 +112,8 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.appends.retryDeferredAppends(now)
 	s.runHeldInputs(now)
 	s.turns.expireTurns(now)
+	s.chains.expireClosedChains(now)
 	s.scheduler.evictOverdueChains(now)
-	s.scheduler.demoteSlowChains(now)
 	s.queue.shrinkWindow()
 	s.chains.proposeReadyItems()
 	s.scheduler.admitWaitingChains(now)

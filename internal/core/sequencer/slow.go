@@ -10,22 +10,26 @@ import (
 
 // Nothing behind an unanswered offer can commit. So a slow chain waits outside the queue
 // until its delay is within a limit that grows with its wait, and lets the others pass
-// whenever it has to start its replay again. journal/queue-policy.md has the measurements.
+// after an eviction. journal/queue-policy.md and journal/queue-tail.md have the measurements.
 const (
 	// probeInterval is the least time between two probes of a deferred chain.
 	probeInterval = 100 * time.Millisecond
-	// maxUnitFactor times the threshold bounds the unit of getDelayLimit, so that
-	// links beyond it wait with the square of their round trip.
-	maxUnitFactor = 4
+	// The unit of getDelayLimit is between these multiples of the threshold. So a fast link that is
+	// briefly late hardly waits, and links beyond the maximum wait with the square of their round trip.
+	minUnitFactor, maxUnitFactor = 1.5, 4
 	// Such a link waits at most maxWaitFactor round trips. After as many times MaxTimeout,
 	// any chain may delay the store by MaxTimeout.
 	maxWaitFactor = 4
+	// minWaitFactor times the threshold extends SlowWait, so that longer rounds have no more slow links in them.
+	minWaitFactor = 4.5
+	// A delay is an outlier if it exceeds both these multiples, of the threshold and of the link's average.
+	outlierThresholdFactor, outlierAverageFactor = 3, 1.6
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
 	// A store has a backlog while its window is full and backlogFactor times WindowSize is unproposed.
 	backlogFactor = 1.5
-	// maxBacklogWait bounds the wait of an event for the end of a backlog, which may be permanent.
-	maxBacklogWait = 4 * time.Second
+	// A backlog may be permanent, so slow links wait for only backlogWait of each backlogPeriod.
+	backlogWait, backlogPeriod = 4 * time.Second, 5 * time.Second
 )
 
 // estimateDelay returns the present time for c to answer an offer. An unanswered offer
@@ -61,20 +65,34 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	if wait >= maxWaitFactor*config.MaxTimeout {
 		return max(threshold, config.MaxTimeout)
 	}
-	unit := min(max(c.link.roundTrip, threshold), maxUnitFactor*threshold)
-	limit := max(threshold, scaleDuration(unit, math.Sqrt(float64(wait)/float64(config.SlowWait))))
+	unit := min(max(c.link.roundTrip, scaleDuration(threshold, minUnitFactor)), maxUnitFactor*threshold)
+	unitWait := max(config.SlowWait, scaleDuration(threshold, minWaitFactor))
+	limit := scaleDuration(unit, math.Sqrt(float64(wait)/float64(unitWait)))
 	if c.link.roundTrip > unit {
-		return max(limit, wait/maxWaitFactor)
+		limit = max(limit, wait/maxWaitFactor)
 	}
-	return limit
+	// An outlier soon ends, or becomes the average.
+	if !c.link.hasRepeatedTimeouts() {
+		limit = min(limit, max(outlierThresholdFactor*threshold, scaleDuration(c.link.roundTrip, outlierAverageFactor)))
+	}
+	return max(limit, threshold)
 }
 
-// recordBacklog keeps slow chains out for the next threshold. A store commits at most one
-// window per round, so with their round trips it would hardly exceed the rate of new events.
+// recordBacklog precedes isDrainingBacklog.
 func (s *scheduler) recordBacklog(now time.Time) {
-	if s.queue.size >= s.config.WindowSize && float64(s.chains.unproposedSize) >= backlogFactor*float64(s.config.WindowSize) {
-		s.backlogTime = now
+	if s.queue.size < s.config.WindowSize || float64(s.chains.unproposedSize) < backlogFactor*float64(s.config.WindowSize) {
+		return
 	}
+	if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
+		s.backlogStartTime = now
+	}
+	s.backlogTime = now
+}
+
+// isDrainingBacklog reports whether slow chains must stay out. A store commits at most one
+// window per round, so with their round trips it would hardly exceed the rate of new events.
+func (s *scheduler) isDrainingBacklog(now time.Time, threshold time.Duration) bool {
+	return now.Sub(s.backlogTime) < threshold && now.Sub(s.backlogStartTime)%backlogPeriod < backlogWait
 }
 
 // isWithinDelayLimit reports whether the store may wait for c now.
@@ -83,8 +101,8 @@ func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
 	limit := c.getDelayLimit(now, threshold, s.config)
-	if now.Sub(s.backlogTime) < threshold && now.Sub(c.items[c.queuedCount].pushTime) < maxBacklogWait {
-		limit = threshold
+	if s.isDrainingBacklog(now, threshold) {
+		limit = min(limit, scaleDuration(threshold, minUnitFactor))
 	}
 	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit
 }
@@ -103,12 +121,12 @@ func (s *scheduler) isUncontended(c *chain, wasQueueEmpty bool) bool {
 	return wasQueueEmpty || !c.isContended
 }
 
-// getTimeoutFactor returns the timeout for the offers of c as a multiple of the
-// threshold, so that one that was set during a common delay ends with it.
+// getTimeoutFactor returns the timeout for the offers of c, less TimeoutMargin, as a multiple
+// of the threshold, so that one that was set during a common delay ends with it.
 func (s *scheduler) getTimeoutFactor(now time.Time, c *chain) float64 {
 	threshold := s.links.getSlowThreshold(now)
 	delay := min(c.predictDelay(now, threshold, s.config.MaxTimeout), c.getDelayLimit(now, threshold, s.config))
-	return 1 + s.config.TimeoutFactor*float64(delay)/float64(threshold)
+	return s.config.TimeoutFactor * float64(delay) / float64(threshold)
 }
 
 // deferChain keeps c outside the queue and its measurement fresh. Probes leave half of
@@ -126,18 +144,15 @@ func (s *scheduler) deferChain(now time.Time, c *chain) {
 	s.output.setDeadline(probeTime)
 }
 
-// demoteSlowChains returns the invalidated items of slow chains to waiting. Those behind
-// them usually need a new replay for the same change, so they pass at no further cost.
+// demoteSlowChains follows an eviction, and returns the items of slow chains that it invalidated to
+// waiting. Those behind them have waited for one timeout and need a new replay anyway, so they pass.
 // The items keep their pushTime, and most enter again at once, at the end of the queue.
 func (s *scheduler) demoteSlowChains(now time.Time) {
-	if !s.queue.hasInvalidatedItem {
-		return
-	}
 	threshold := s.links.getSlowThreshold(now)
 	for _, queued := range s.queue.items {
-		// Few items are behind a recent one. Without the bound, constant changes would starve c.
-		if !queued.wasInvalidated || queued.isValid || queued.isRemoved || queued.isProposed ||
-			now.Sub(queued.enqueueTime) < threshold || queued.demotionCount >= s.config.MaxDemotionCount {
+		wasInvalidated := queued.turn == nil && !queued.isValid && queued.minRevision == s.queue.revision
+		// Without the bound, constant evictions would starve the chain.
+		if !wasInvalidated || queued.isRemoved || queued.demotionCount >= s.config.MaxDemotionCount {
 			continue
 		}
 		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold {
@@ -147,8 +162,4 @@ func (s *scheduler) demoteSlowChains(now time.Time) {
 		}
 	}
 	s.queue.removeReleasedItems()
-	for _, queued := range s.queue.items {
-		queued.wasInvalidated = false
-	}
-	s.queue.hasInvalidatedItem = false
 }

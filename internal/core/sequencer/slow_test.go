@@ -49,6 +49,8 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 		s.sequencer.config.WindowSize, s.sequencer.config.ChainWindowSize = 2*s.sequencer.queue.size, 1
 		s.runLine(t, "push client=slow rtt=160 events=(slow)")
 		slow, start := s.sequencer.chains.byOrigin[s.getOrigin("slow")], s.now
+		// The bound counts from the start of the backlog, in which all events may be old.
+		slow.items[0].pushTime = start.Add(-10 * time.Second)
 		for step := 1; slow.queuedCount == 0 && s.now.Sub(start) < time.Minute; step++ {
 			s.runLine(t, "sleep ms=20")
 			name := []string{"b", "a"}[step%2]
@@ -63,7 +65,7 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 				s.runLine(t, "replay client=slow")
 			}
 		}
-		expected := start.Add(min(backlogDuration, maxBacklogWait))
+		expected := start.Add(min(backlogDuration, backlogWait))
 		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "backlog of %v", backlogDuration)
 	}
 }
@@ -108,4 +110,30 @@ func TestTimeoutsBelowTheKnownRoundTripDoNotRestartTheWait(t *testing.T) {
 		limit := slow.getDelayLimit(pushTime.Add(maxWaitFactor*roundTrip), threshold, &config)
 		require.Equal(t, isAdmitted, limit >= roundTrip, "timeout %v gives the limit %v", timeout, limit)
 	}
+}
+
+func TestOutlierIsNotAdmittedUntilItBecomesTheAverage(t *testing.T) {
+	const outlier, threshold = time.Second, 150 * time.Millisecond
+	config, start := DefaultConfig(), time.Unix(1000, 0)
+	slow := &chain{
+		link:  &link{roundTrip: 250 * time.Millisecond, isMeasured: true, sampleTime: start},
+		items: []*item{{pushTime: start.Add(-10 * time.Second)}},
+	}
+	now := start
+	for slow.getDelayLimit(now, threshold, &config) < outlier {
+		now = now.Add(probeInterval)
+		slow.link.addSample(now, outlier)
+	}
+	require.WithinRange(t, now, start.Add(2*time.Second), start.Add(4*time.Second))
+}
+
+func TestAveragesFollowSteadyCommonDelay(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "push client=first events=(first)")
+	for step := range 100 {
+		s.runLine(t, fmt.Sprintf("push client=a rtt=20 index=%d events=(e%[1]d)", step))
+		s.runLine(t, "sleep ms=150")
+		s.runLine(t, "replay client=a")
+	}
+	require.InDelta(t, 150*time.Millisecond, s.sequencer.links.byClient["a"].roundTrip, float64(5*time.Millisecond))
 }

@@ -7,7 +7,8 @@ import (
 
 const (
 	thresholdLifetime = 50 * time.Millisecond
-	commonDelayFactor = 1.25
+	// commonDelayFactor leaves room for the spread of a delay that overload causes.
+	commonDelayFactor = 2
 )
 
 // thresholds holds the round trips above which a link counts as slow.
@@ -21,10 +22,6 @@ type thresholds struct {
 	// so that the other links can answer after a common delay.
 	peak                    time.Duration
 	updateTime, peakEndTime time.Time
-}
-
-func (t *thresholds) isDelayCommon() bool {
-	return t.current > scaleDuration(t.usual, commonDelayFactor)
 }
 
 // linkMonitor holds the links of a store and the thresholds that follow from them.
@@ -51,8 +48,8 @@ func (m *linkMonitor) updateThresholds(now time.Time) {
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
-	t.usual = max(m.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], m.config.SlowFactor))
-	t.current, t.updateTime = max(t.usual, scaleDuration(delays[(linkCount-1)/4], m.config.SlowFactor)), now
+	t.usual = max(m.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], m.config.SlowFactor)+m.config.SlowMargin)
+	t.current, t.updateTime = max(t.usual, commonDelayFactor*delays[(linkCount-1)/4]), now
 	if t.current >= t.peak || !now.Before(t.peakEndTime) {
 		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
 	}

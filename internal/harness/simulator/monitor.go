@@ -100,7 +100,7 @@ func (w *world) coverCounters() {
 		counters, host := process.counters, process.state.Host.Counters()
 		for path, count := range map[string]uint64{
 			"sequencer: offer": counters.OfferCount, "sequencer: replacement": counters.ReplacementCount,
-			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount,
+			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount, "sequencer: adoption": counters.AdoptionCount,
 			"sequencer: lazy event": counters.LazyEventCount, "sequencer: late publication": counters.LatePublicationCount,
 			"replication: snapshot installed": host.SnapshotCount, "replication: membership change": host.MembershipChangeCount,
 			"replication: leadership handed over": host.TransferCount,

@@ -30,6 +30,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.TrustLazyOrder:               {checker.P6},
 		planted.IgnoreSpeculativeMember:      {checker.P6},
 		planted.IgnoreUnqueuedWrite:          {checker.P6},
+		planted.AdoptChangedVersion:          {checker.P6},
 		planted.IgnoreConflictKey:            {checker.P6},
 		planted.IgnoreForgottenKeys:          {checker.P6},
 		planted.IgnoreUnindexedLog:           {checker.P6},
