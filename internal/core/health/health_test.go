@@ -103,6 +103,21 @@ func TestLeadershipsLeaveALongQueueBeforeTheDevices(t *testing.T) {
 	require.Equal(t, health.Evicted, n.getState())
 }
 
+func TestOnlyANodeWithVerySlowLinksRefusesRequests(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	n := c.nodes[0]
+	for _, step := range []struct {
+		delay    time.Duration
+		expected bool
+	}{{400 * ms, false}, {1100 * ms, true}, {0, false}} {
+		n.sendDelay = step.delay
+		c.run(8 * time.Second)
+		verdict := n.monitor.Verdict()
+		require.True(t, verdict.State.ShedsDevices())
+		require.Equal(t, step.expected, verdict.RefusesRequests(), "delay %v", step.delay)
+	}
+}
+
 func TestDistanceIsNoFault(t *testing.T) {
 	c := startCluster(1, 3, func(n *testNode) { n.FailureDomain, n.cluster.zoneDelay = fmt.Sprint(n.ID/3), 80*ms })
 	c.run(time.Minute)

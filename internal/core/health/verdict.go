@@ -75,6 +75,12 @@ type Finding struct {
 	Delay, PeerDelay time.Duration
 }
 
+// RefusesRequests reports whether the node is evicted, and its links are so slow that most requests
+// to a leader would time out. A quick refusal lets the client use another node.
+func (v *Verdict) RefusesRequests() bool {
+	return v.State == Evicted && v.Finding.Resource == Network && v.Finding.Delay >= stallTimeout
+}
+
 // Describe returns a predicate for the subject "the node", or "" if it has no problem.
 func (v *Verdict) Describe() string {
 	finding := fmt.Sprintf("a %v delay of %v, against %v on its peers",

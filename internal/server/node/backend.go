@@ -79,6 +79,11 @@ func (b *Backend) DeleteStore(ctx context.Context, storeID string) error {
 }
 
 func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (wait func() (*peerwire.Response, error)) {
+	if verdict := b.health.verdict.Load(); verdict.RefusesRequests() {
+		return func() (*peerwire.Response, error) {
+			return nil, callError(fmt.Sprintf("node %d %s; use another node", b.config.NodeID, verdict.Describe()))
+		}
+	}
 	type answer struct {
 		response *peerwire.Response
 		err      error
