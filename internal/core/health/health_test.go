@@ -93,10 +93,10 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 	}
 }
 
-func TestLeadershipsLeaveALongQueueBeforeTheDevices(t *testing.T) {
+func TestLeadershipsLeaveAQueueBeforeTheDevices(t *testing.T) {
 	c := startCluster(1, 3, nil)
 	n := c.nodes[0]
-	for n.sendDelay = 300 * ms; !n.monitor.Verdict().AvoidsLeadership; c.run(10 * ms) {
+	for n.sendDelay = 150 * ms; !n.monitor.Verdict().AvoidsLeadership; c.run(10 * ms) {
 		require.Less(t, c.now, time.Minute)
 	}
 	require.Greater(t, c.runUntilState(n, health.Evicted, time.Second), 100*ms)

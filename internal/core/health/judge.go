@@ -25,9 +25,6 @@ const (
 	// At a disk delay of stallTimeout, and stallFactor times that of the peers, leaderships move without waiting for the score.
 	stallTimeout = time.Second
 	stallFactor  = 16
-	// So do they at half of slowScore, if each link has a queue of longQueueFactor times the
-	// threshold. The handover waits in that queue, and the devices that move wait for the handover.
-	longQueueFactor = 4
 
 	// A probation is twice as long as the previous one, if that ended less than maxProbation ago.
 	minProbation = 10 * time.Second
@@ -72,8 +69,9 @@ func (m *Monitor) updateScores() (hasStall bool) {
 			threshold = math.MaxInt64
 		}
 		best := scoreGauges(m.gauges[resource], threshold)
+		// A handover waits in the growing queue, and the devices that move wait for the handover, so it starts first.
 		isStalled = isStalled || (best.score >= slowScore/2 &&
-			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/longQueueFactor < threshold }))
+			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/queueFactor < threshold }))
 		// An earlier resource with a similar score is the cause. A brief outlier replaces no finding.
 		isCause := best.score >= 2*highestScore && best.score > slowScore/2
 		if isStalled || (best.delay >= threshold && isCause) {
