@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +62,7 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) error {
 	var previousEnd *eventlog.Cursor
 	for {
-		if err := i.reserveNextBlock(ctx); err != nil {
+		if err := i.reserveNextBlock(ctx, body); err != nil {
 			return err
 		}
 		block, err := apiwire.ReadBlock(body, i.maxBlockSize)
@@ -91,16 +92,21 @@ func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) erro
 }
 
 // reserveNextBlock empties the windows if the store's share of memory cannot hold them.
-func (i *blockImport) reserveNextBlock(ctx context.Context) error {
+func (i *blockImport) reserveNextBlock(ctx context.Context, body *bufio.Reader) error {
 	if i.reservation == nil {
 		return nil
 	}
+	prefix, err := body.Peek(binary.MaxVarintLen64)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return describeBodyError(err)
+	}
+	blockSize, _ := binary.Uvarint(prefix) // ReadBlock refuses a malformed or excessive size.
 	// A block is read into one buffer and decoded into another.
-	readSize, windowSize := 2*i.maxBlockSize, 0
+	readSize, windowSize := 2*int(min(blockSize, uint64(i.maxBlockSize))), 0
 	for _, block := range slices.Concat(i.validating, i.submitting) {
 		windowSize += len(block.Data)
 	}
-	if err := i.reservation.GrowTo(readSize + windowSize); err == nil || windowSize == 0 {
+	if err := reserveBuffer(i.reservation, readSize+windowSize); err == nil || windowSize == 0 {
 		return err
 	}
 	return i.drainWindows(ctx, 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -140,4 +141,16 @@ func TestReadersCountAsConnections(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.push("c", 0, "a").status)
 	closeAll()
 	f.waitForMetric(connectionsMetric, func(count int) bool { return count == 0 })
+}
+
+func TestSmallImportsReserveOnlyTheirSize(t *testing.T) {
+	const importCount = 100
+	f := startSmallFixture(t)
+	body := apiwire.AppendBlock(nil, eventlog.NewBlock(eventlog.Cursor{}, make([]byte, 1000), 1))
+	f.openStalledRequests(importCount, func(index int) string {
+		return fmt.Sprintf("POST /v1/stores/store-%d/import HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", index, len(body), body[:500])
+	})
+	f.waitForMetric(`lineal_memory_reserved_bytes{use="http_requests"}`, func(size int) bool { return size == importCount*gateway.RequestSize })
+	f.requireOtherStoreWorks("other")
+	require.Zero(t, f.sumMetrics(`lineal_memory_refusals_total{use="request_bodies"}`))
 }
