@@ -67,6 +67,7 @@ if [[ $target == idle ]]; then
 	for minute in 1 2 3 4 5; do
 		sleep 60
 		open_count=$(curl -fsS "${node_urls[0]}/v1/admin/node" | jq .connection_count)
+		((open_count > 0)) || { echo "the node has no connections" >&2 && exit 1; }
 		echo "after $minute min: $open_count connections, $((($(read_memory_kib "${node_pids[0]}" VmRSS) - empty_kib) * 1024 / open_count)) B of resident memory for each"
 	done
 	print_peak_memory

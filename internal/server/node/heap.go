@@ -59,8 +59,10 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 			collectedSize = heap.allocatedSize
 		}
 		previous = heap
-		// A change stops the world, so small ones are skipped.
 		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, maxGarbageSize)
+		// A node that has just started keeps them, because only new pages become huge at once.
+		pages.setSuspended(target < defaultGCPercent && heap.liveSize > minBaseSize)
+		// A change stops the world, so small ones are skipped.
 		switch {
 		case target != percent && (target == defaultGCPercent || target == minGCPercent || 4*max(target, percent) > 5*min(target, percent)):
 			percent = target

@@ -44,6 +44,22 @@ func requestHugePages(size int64) (pages hugePageRange) {
 type hugePageRange struct {
 	stepAddresses []uintptr
 	populatedSize int
+	isSuspended   bool
+}
+
+// setSuspended withdraws or renews the request. While it stands, the kernel fills the gaps
+// that the runtime returns, which adds half to the memory of idle connections.
+func (r *hugePageRange) setSuspended(isSuspended bool) {
+	if r.isSuspended == isSuspended {
+		return
+	}
+	advice := uintptr(unix.MADV_HUGEPAGE)
+	if r.isSuspended = isSuspended; isSuspended {
+		advice = unix.MADV_NOHUGEPAGE
+	}
+	for _, address := range r.stepAddresses {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, reservationStepSize, advice)
+	}
 }
 
 // populate takes the page faults of the first size bytes, ahead of a growing heap. In

@@ -7,3 +7,5 @@ type hugePageRange struct{}
 func requestHugePages(int64) hugePageRange { return hugePageRange{} }
 
 func (*hugePageRange) populate(int) {}
+
+func (*hugePageRange) setSuspended(bool) {}
