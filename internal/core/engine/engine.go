@@ -51,8 +51,8 @@ type Config struct {
 	ObserveReset func()
 	// MinOutlierDelay is optional; see health.Config.
 	MinOutlierDelay time.Duration
-	// CountDevices is optional. It returns the number of connected devices.
-	CountDevices func() int
+	// CountDevices is optional; see health.Node.
+	CountDevices func() (count int, isFull bool)
 	// TakeSegmentCounts is optional; see health.Node.
 	TakeSegmentCounts func(nodeID uint64) (sentCount, retransmittedCount uint32)
 }

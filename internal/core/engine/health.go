@@ -85,9 +85,9 @@ func (c collaborator) TakeSegmentCounts(nodeID uint64) (sentCount, retransmitted
 	return c.config.TakeSegmentCounts(nodeID)
 }
 
-func (c collaborator) CountDevices() int {
+func (c collaborator) CountDevices() (count int, isFull bool) {
 	if c.config.CountDevices == nil {
-		return 0
+		return 0, false
 	}
 	return c.config.CountDevices()
 }

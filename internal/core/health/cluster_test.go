@@ -40,6 +40,7 @@ type testNode struct {
 	// The node is paused for quotaPause of every 100 ms, and until pauseEndTime.
 	quotaPause, pauseEndTime time.Duration
 	deviceCount              int
+	isFull                   bool
 }
 
 func startCluster(seed uint64, nodeCount int, configure func(*testNode)) *testCluster {
@@ -145,7 +146,7 @@ func (n *testNode) TakeSegmentCounts(uint64) (sentCount, retransmittedCount uint
 	return n.segmentsPerTick, retransmittedCount
 }
 
-func (n *testNode) CountDevices() int { return n.deviceCount }
+func (n *testNode) CountDevices() (int, bool) { return n.deviceCount, n.isFull }
 
 func (n *testNode) getState() health.State { return n.monitor.Verdict().State }
 

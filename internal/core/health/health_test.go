@@ -159,6 +159,33 @@ func TestDevicesStayOnASlowNodeWhileAnotherIsDown(t *testing.T) {
 	require.True(t, slow.monitor.Verdict().AvoidsLeadership)
 }
 
+func TestManyDevicesMoveOnlyForALongDelayAndWhileThereIsRoom(t *testing.T) {
+	c := startCluster(1, 6, func(n *testNode) { n.deviceCount = 15_000 })
+	slow := c.nodes[0]
+	slow.diskDelay = 105 * ms
+	c.run(20 * time.Second)
+	require.Equal(t, health.Slow, slow.getState())
+	require.Empty(t, c.listEvictedNodes())
+	slow.diskDelay = 400 * ms
+	c.run(2 * time.Second)
+	require.Equal(t, health.Evicted, slow.getState())
+	for _, n := range c.nodes[3:] {
+		n.isFull = true
+	}
+	c.run(300 * ms)
+	require.Equal(t, health.Slow, slow.getState())
+}
+
+func TestBusyPeersRaiseTheThresholdForEveryResource(t *testing.T) {
+	c := startCluster(1, 6, nil)
+	for _, n := range c.nodes {
+		n.sendDelay, n.diskDelay = 20*ms, 20*ms
+	}
+	c.nodes[0].diskDelay = 105 * ms
+	c.run(20 * time.Second)
+	require.Equal(t, health.Healthy, c.nodes[0].getState())
+}
+
 func TestProbationEndsWhenAnotherNodeIsSlow(t *testing.T) {
 	c := startCluster(1, 3, nil)
 	c.nodes[0].diskDelay = 100 * ms

@@ -13,6 +13,10 @@ const (
 	outlierFactor = 4
 	// Peers with overloadFactor times Config.MinOutlierDelay have no capacity for more work, however slow this node is.
 	overloadFactor = 2
+	// An outlier is also totalFactor times the sum of the peers' delays, which the work would meet there.
+	totalFactor = 2
+	// Moving devices loads the other nodes. So it needs a mean delay of Config.MinOutlierDelay for each deviceCountStep of them.
+	deviceCountStep = 4000
 	// A score rises by scoreIncrement in a tick with an outlier, and falls by 1 in any other.
 	// So it reaches slowScore after 2 s, or later if more than a third of the ticks have one.
 	scoreIncrement = 2
@@ -36,6 +40,8 @@ type judgment struct {
 	Verdict
 	// isSlow holds from when a score reaches slowScore until all are 0.
 	isSlow bool
+	// meanDelay is the highest recent mean of a resource with outliers.
+	meanDelay time.Duration
 	// wasEvicted holds from an eviction until the end of its probation.
 	wasEvicted                  bool
 	probation, probationEndTime time.Duration
@@ -59,10 +65,17 @@ func (m *Monitor) judgeNode() {
 
 func (m *Monitor) updateScores() (hasStall bool) {
 	j, neighbors := &m.judgment, m.listReachableNeighbors()
-	highestScore := 0
+	var peerDelays [resourceCount]time.Duration
+	var totalPeerDelay time.Duration
 	for resource := range resourceCount {
-		peerDelay := findPeerDelay(neighbors, resource)
-		threshold := max(m.config.MinOutlierDelay, outlierFactor*peerDelay)
+		peerDelays[resource] = findPeerDelay(neighbors, resource)
+		totalPeerDelay += max(peerDelays[resource], 0)
+	}
+	highestScore := 0
+	j.meanDelay = 0
+	for resource := range resourceCount {
+		peerDelay := peerDelays[resource]
+		threshold := max(m.config.MinOutlierDelay, outlierFactor*peerDelay, totalFactor*totalPeerDelay)
 		// A stall needs no comparison if no peer offers one.
 		isStalled := resource == Disk && m.disk.delay >= max(stallTimeout, threshold, stallFactor*peerDelay)
 		if (peerDelay == unknownDelay || peerDelay > overloadFactor*m.config.MinOutlierDelay) && !isStalled {
@@ -76,6 +89,9 @@ func (m *Monitor) updateScores() (hasStall bool) {
 		isCause := best.score >= 2*highestScore && best.score > slowScore/2
 		if isStalled || (best.delay >= threshold && isCause) {
 			j.Finding = Finding{resource, best.delay, max(peerDelay, 0)}
+		}
+		if best.score > 0 {
+			j.meanDelay = max(j.meanDelay, best.average)
 		}
 		highestScore, hasStall = max(highestScore, best.score), hasStall || isStalled
 	}
@@ -103,10 +119,11 @@ func scoreGauges(gauges []*gauge, threshold time.Duration) (best gauge) {
 
 func (m *Monitor) chooseState() State {
 	j := &m.judgment
+	isMoveWorthwhile := j.meanDelay*deviceCountStep >= m.config.MinOutlierDelay*time.Duration(m.deviceCount)
 	switch {
 	case m.isCutOff():
 		return CutOff
-	case j.isSlow && m.hasEvictionBudget(Evicted):
+	case j.isSlow && isMoveWorthwhile && m.hasEvictionBudget(Evicted) && m.hasRoomOnNeighbors():
 		if !j.wasEvicted {
 			if m.now-j.probationEndTime >= maxProbation {
 				j.probation = 0
@@ -117,7 +134,7 @@ func (m *Monitor) chooseState() State {
 		return Evicted
 	case j.isSlow:
 		return Slow
-	case j.wasEvicted && m.now < j.probationEndTime && m.hasEvictionBudget(Probation):
+	case j.wasEvicted && m.now < j.probationEndTime && m.hasEvictionBudget(Probation) && m.hasRoomOnNeighbors():
 		return Probation
 	}
 	j.wasEvicted = false

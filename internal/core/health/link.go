@@ -206,7 +206,7 @@ func (m *Monitor) sendProbe(now time.Time, l *link, via uint64, isRequest bool) 
 	elapsed := now.Sub(m.startTime)
 	probe := &peerwire.Probe{
 		Incarnation: m.config.Incarnation, SendTimeNs: int64(elapsed), IsReceiving: m.isReceiving(l), IsRequest: isRequest,
-		State: string(m.judgment.State), DelaysNs: make([]int64, resourceCount), DeviceCount: uint64(m.deviceCount),
+		State: string(m.judgment.State), DelaysNs: make([]int64, resourceCount), DeviceCount: uint64(m.deviceCount), IsFull: m.isFull,
 	}
 	for resource := range resourceCount {
 		probe.DelaysNs[resource] = int64(m.findLowestDelay(resource, (*gauge).getReportedDelay))

@@ -31,7 +31,8 @@ type Node interface {
 	TakeDiskDelay() (delay time.Duration, isKnown bool)
 	// TakeSegmentCounts returns the TCP segments to a node since the previous call, and the retransmissions among them.
 	TakeSegmentCounts(nodeID uint64) (sentCount, retransmittedCount uint32)
-	CountDevices() int
+	// CountDevices returns the connected devices, and whether the node is near its limit on them.
+	CountDevices() (count int, isFull bool)
 }
 
 // Config configures a Monitor.
@@ -68,6 +69,7 @@ type Monitor struct {
 	gauges          [resourceCount][]*gauge
 	processor, disk gauge
 	deviceCount     int
+	isFull          bool
 	judgment        judgment
 }
 
@@ -97,7 +99,7 @@ func (m *Monitor) Tick(now time.Time) bool {
 		m.scheduleWake(now, m.tickTime-m.now)
 		return false
 	}
-	m.deviceCount = m.config.Node.CountDevices()
+	m.deviceCount, m.isFull = m.config.Node.CountDevices()
 	m.measureDelays()
 	m.judgeNode()
 	for _, probed := range m.orderedLinks {

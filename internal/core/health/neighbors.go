@@ -79,6 +79,17 @@ func (m *Monitor) hasEvictionBudget(state State) bool {
 	return precedingCount < (nodeCount+1)/3
 }
 
+// hasRoomOnNeighbors reports whether most of the neighbors can accept more.
+func (m *Monitor) hasRoomOnNeighbors() bool {
+	neighborCount, fullCount := 0, 0
+	for _, neighbor := range m.listReachableNeighbors() {
+		if neighborCount++; neighbor.report.GetIsFull() {
+			fullCount++
+		}
+	}
+	return 2*fullCount < neighborCount
+}
+
 // countSurplusDevices returns this node's devices above the mean, while a neighbor that was out of service has too few.
 func (m *Monitor) countSurplusDevices() int {
 	serving := slices.DeleteFunc(m.listReachableNeighbors(), func(neighbor *link) bool { return neighbor.getState() != Healthy })

@@ -12,7 +12,7 @@ type State string
 const (
 	Healthy State = "healthy"
 	// Slow is much slower than its peers and gives up its leaderships. It keeps its
-	// devices, because too many other nodes are out of service.
+	// devices, because the others lack capacity, or the delay is too short for the cost of moving so many.
 	Slow State = "slow"
 	// Evicted is much slower than its peers, and gives up its leaderships and devices.
 	Evicted State = "evicted"
@@ -93,7 +93,7 @@ func (v *Verdict) Describe() string {
 	case v.State == Probation:
 		return "had " + finding + ", and takes no leaderships or devices until its probation ends"
 	case v.State == Slow:
-		return "has " + finding + ", and moves its leaderships away, but keeps its devices because too many nodes are out of service"
+		return "has " + finding + ", and moves its leaderships away, but keeps its devices because the other nodes lack the capacity for them"
 	case v.AvoidsLeadership:
 		return "has " + finding + ", and moves its leaderships away"
 	}

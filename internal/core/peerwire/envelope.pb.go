@@ -233,7 +233,9 @@ type Probe struct {
 	DelaysNs    []int64 `protobuf:"zigzag64,6,rep,packed,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty"`
 	DeviceCount uint64  `protobuf:"varint,7,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
 	// Differs on every start of the sender.
-	Incarnation   uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The sender is near its limit on connections.
+	IsFull        bool `protobuf:"varint,9,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *Probe) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Probe) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 type DataLoss struct {
@@ -678,7 +687,7 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x17\n" +
 	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x124\n" +
-	"\benvelope\x18\x04 \x01(\v2\x18.lineal.peer.v1.EnvelopeR\benvelope\"\x85\x02\n" +
+	"\benvelope\x18\x04 \x01(\v2\x18.lineal.peer.v1.EnvelopeR\benvelope\"\x9e\x02\n" +
 	"\x05Probe\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
 	"sendTimeNs\x12 \n" +
@@ -690,7 +699,8 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1b\n" +
 	"\tdelays_ns\x18\x06 \x03(\x12R\bdelaysNs\x12!\n" +
 	"\fdevice_count\x18\a \x01(\x04R\vdeviceCount\x12 \n" +
-	"\vincarnation\x18\b \x01(\x06R\vincarnation\"C\n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x17\n" +
+	"\ais_full\x18\t \x01(\bR\x06isFull\"C\n" +
 	"\bDataLoss\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +

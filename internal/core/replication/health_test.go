@@ -48,6 +48,6 @@ func (e *healthExtension) SendProbe(to, via uint64, probe *peerwire.Probe) {
 
 func (e *healthExtension) TakeDiskDelay() (time.Duration, bool) { return e.node.Host.TakeDiskDelay() }
 
-func (e *healthExtension) CountDevices() int { return 0 }
+func (e *healthExtension) CountDevices() (int, bool) { return 0, false }
 
 func (*healthExtension) TakeSegmentCounts(uint64) (sentCount, retransmittedCount uint32) { return 0, 0 }

@@ -53,6 +53,12 @@ type moveState struct {
 	nextTime time.Time
 }
 
+// MeasureOccupancy returns ConnectionCount, and whether less than a tenth of the limit is free.
+func (g *Gateway) MeasureOccupancy() (count int, isFull bool) {
+	count = g.ConnectionCount()
+	return count, 10*count > 9*g.config.MaxConnectionCount
+}
+
 // SetShedding makes the gateway send connecting devices to other nodes, or ends that.
 func (g *Gateway) SetShedding(isActive bool) {
 	if s := &g.shedding; s.isActive.Swap(isActive) && !isActive {

@@ -119,7 +119,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
-		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.ConnectionCount,
+		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// maxEvictionPeerCount bounds the peers whose rates of absorbing devices add up.
-	maxEvictionPeerCount = 20
-	// returnShare is the share of its devices that a node moves per second, after a peer has recovered.
-	returnShare = 0.01
+	// These bound the peers whose rates of absorbing devices add up. An evicted node still
+	// serves its devices, and may recover once it has fewer.
+	maxCutOffPeerCount, maxEvictionPeerCount = 20, 2
+	// returnShare is the share of its surplus devices that a node moves per second, after a peer has recovered.
+	returnShare = 0.1
 	// maxMoveInterval bounds the time whose moves are made at once.
 	maxMoveInterval = 200 * time.Millisecond
 )
@@ -51,13 +52,14 @@ func (f *verdictFollower) followVerdicts(ctx context.Context) {
 
 // computeMoveRate returns devices per second.
 func (f *verdictFollower) computeMoveRate(verdict *health.Verdict) float64 {
-	switch {
-	case verdict.State.ShedsDevices():
+	switch verdict.State {
+	case health.CutOff:
+		return float64(min(f.nodeCount.Load()-1, maxCutOffPeerCount)) / drainTimePerDevice.Seconds()
+	case health.Evicted:
 		return float64(min(f.nodeCount.Load()-1, maxEvictionPeerCount)) / drainTimePerDevice.Seconds()
-	case verdict.SurplusDeviceCount > 0:
-		return returnShare * float64(f.gateway.ConnectionCount())
+	default:
+		return returnShare * float64(verdict.SurplusDeviceCount)
 	}
-	return 0
 }
 
 func (f *verdictFollower) logHealthChange(previous, verdict *health.Verdict) {
