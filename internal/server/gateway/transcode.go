@@ -15,10 +15,11 @@ import (
 // stored block costs almost nothing. So it is for slow links after an outage, within a
 // budget: journal/structured-encoding.md.
 const (
-	maxTranscodedBacklogCount = 1 << 17
+	// maxTranscodedBacklogCount covers what a busy store adds while a slow link downloads a snapshot.
+	maxTranscodedBacklogCount = 1 << 18
 	maxTranscodedLaneDelay    = 20 * time.Millisecond
-	// maxTranscodedLinkRate is in bytes per second.
-	maxTranscodedLinkRate = 1 << 20
+	// The rates are in bytes per second. A link above maxSlowLinkRate gets only the budget that slow links leave.
+	maxSlowLinkRate, maxTranscodedLinkRate = 1 << 20, 4 << 20
 	// minStreamStartSize excludes the backlogs that end before a stream has learned much.
 	minStreamStartSize = 64 << 10
 	// The budget of a node, in uncompressed bytes per second and bytes: a tenth of a core.
@@ -43,15 +44,17 @@ func newTranscoder(account *memory.Account) *transcoder {
 func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64) []byte {
 	c, t := u.connection, u.connection.gateway.transcoder
 	u.mutex.Lock()
-	isSlowLink := u.window.GetRate() <= maxTranscodedLinkRate
+	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
 	// Behind a busy lane every link seems slow, and the node has no processor time to spare.
 	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.scheduler.GetLaneDelay() > maxTranscodedLaneDelay
-	if !c.acceptsStructure || !isSlowLink || isThrottled || headSeq-afterSeq > maxTranscodedBacklogCount {
+	isSlowLink, budgetShare := linkRate <= maxSlowLinkRate, t.budget.Tokens()/transcodeBurstSize
+	isEligible := isSlowLink || (linkRate <= maxTranscodedLinkRate && budgetShare > 0.5)
+	if !c.acceptsStructure || !isEligible || isThrottled || headSeq-afterSeq > maxTranscodedBacklogCount {
 		u.releaseStream()
 		return nil
 	}
-	if block.PlainSize > wire.MaxStreamInputSize || !u.prepareStream(block.PlainSize) {
+	if (!isSlowLink && budgetShare < 0.75) || block.PlainSize > wire.MaxStreamInputSize || !u.prepareStream(block.PlainSize) {
 		return nil
 	}
 	block, err := c.gateway.log.Decompress(c.feed.storeID, block)
