@@ -113,6 +113,31 @@ func TestFindPayloadIDSkipsNestedKeys(t *testing.T) {
 	require.Nil(t, FindPayloadID([]byte(`{"a":1,"id":7}`)))
 }
 
+func TestEffectFollowsAnotherVersionAtSameAddress(t *testing.T) {
+	store, event := loadStore(t, "smoke.json", StoreScope), &eventlog.Event{Data: []byte("1")}
+	first, err := store.findEffect(event)
+	require.NoError(t, err)
+	repeated, _ := store.findEffect(event)
+	require.Same(t, first, repeated)
+	event.Data = []byte("2")
+	replaced, _ := store.findEffect(event)
+	require.Equal(t, history.HashEvent(event), replaced.hash)
+}
+
+func TestSharedViewKeepsOnlyVersionsThatDevicesCanRead(t *testing.T) {
+	const lagCount = 10
+	store := loadStore(t, "smoke.json", StoreScope)
+	for seq := uint64(2); seq < 200; seq += 2 {
+		minSeq := max(seq, lagCount+3) - lagCount - 1
+		store.ReleaseVersions(minSeq)
+		sharedTransaction{&store.shared, seq}.Set("key", []byte{byte(seq)})
+		value, _ := sharedTransaction{&store.shared, minSeq}.Get("key")
+		require.Equal(t, []byte{byte(minSeq / 2 * 2)}, value)
+	}
+	versions, _ := store.shared.versions.Load("key")
+	require.Less(t, len(*versions.(*versionList).Load()), lagCount)
+}
+
 func BenchmarkReduce(b *testing.B) {
 	store := loadStore(b, "depot.json", StoreScope)
 	device, view := newTestDevice(store, store.PreloadCount)

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"sync/atomic"
 	"unsafe"
 
@@ -14,7 +15,9 @@ const effectSlotsPerRate, maxEffectSlotCount = 16, 1 << 15
 // effect is what the reducer derives from an event alone.
 type effect struct {
 	event *eventlog.Event
-	hash  history.Digest
+	// data tells another version at the same address.
+	data []byte
+	hash history.Digest
 	// job is nil for an unconditional event.
 	job      *job
 	revision []byte
@@ -27,8 +30,8 @@ type effectTable []atomic.Pointer[effect]
 
 func (s *Store) findEffect(event *eventlog.Event) (found *effect, err error) {
 	slot := &s.effects[uintptr(unsafe.Pointer(event))/unsafe.Sizeof(*event)%uintptr(len(s.effects))]
-	if found = slot.Load(); found == nil || found.event != event {
-		found = &effect{event: event, hash: history.HashEvent(event)}
+	if found = slot.Load(); found == nil || found.event != event || !bytes.Equal(found.data, event.Data) {
+		found = &effect{event: event, data: event.Data, hash: history.HashEvent(event)}
 		if found.job, found.revision, err = s.parseRevision(event); err == nil {
 			slot.Store(found)
 		}

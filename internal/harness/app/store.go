@@ -35,7 +35,7 @@ type Store struct {
 	jobsByID         map[string]*job
 	revisions        *workload.Revisions
 	shared           sharedState
-	effects effectTable
+	effects          effectTable
 }
 
 type job struct {
