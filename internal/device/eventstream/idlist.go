@@ -1,6 +1,7 @@
 package eventstream
 
 import (
+	"encoding/json"
 	"iter"
 	"slices"
 	"strconv"
@@ -71,6 +72,22 @@ func (l IDList) findRange(id string) (index int, counter int64) {
 	return slices.IndexFunc(l, func(candidate idRange) bool {
 		return candidate.First <= counter && counter < candidate.First+candidate.Count && candidate.Prefix == prefix
 	}), counter
+}
+
+// appendJSON requires that l is not empty.
+func (l IDList) appendJSON(text []byte) []byte {
+	var quotedPrefix []byte
+	separator := byte('[')
+	for index, part := range l {
+		if index == 0 || part.Prefix != l[index-1].Prefix {
+			quotedPrefix, _ = json.Marshal(&l[index].Prefix) // A string always encodes.
+		}
+		text = append(append(append(text, separator), `{"p":`...), quotedPrefix...)
+		text = strconv.AppendInt(append(text, `,"f":`...), part.First, 10)
+		text = strconv.AppendInt(append(text, `,"n":`...), part.Count, 10)
+		text, separator = append(text, '}'), ','
+	}
+	return append(text, ']')
 }
 
 func (l IDList) countIDs() int {

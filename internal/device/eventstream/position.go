@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -48,18 +50,37 @@ func computeDigest(record *eventlog.Record) uint64 {
 	return eventlog.Cursor{}.Advance(record.Bytes, 0).Hash
 }
 
+var tokenBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // String returns the token of p. Without open events it is that of p.Confirmed.
 func (p *Position) String() string {
-	if len(p.open) == 0 {
-		return p.Confirmed.String()
+	// A stream needs a token for every message, so this avoids json.Marshal and its copies.
+	buffer := tokenBuffers.Get().(*[]byte)
+	defer tokenBuffers.Put(buffer)
+	pending := (*buffer)[:0]
+	if len(p.open) > 0 {
+		pending = p.appendPendingToken(pending)
 	}
-	token := pendingToken{Version: tokenFormatVersion, Shown: p.shown, Open: p.open}
-	token.Digests = binary.BigEndian.AppendUint64(nil, p.digestSum)
+	text, _ := p.Confirmed.AppendText(pending) // It never fails.
+	if len(pending) > 0 {
+		text = base64.RawURLEncoding.AppendEncode(append(text, '.'), pending)
+	}
+	*buffer = text
+	return string(text[len(pending):])
+}
+
+// appendPendingToken appends the JSON form of a pendingToken.
+func (p *Position) appendPendingToken(text []byte) []byte {
+	text = strconv.AppendInt(append(text, `{"v":`...), tokenFormatVersion, 10)
+	if len(p.shown) > 0 {
+		text = p.shown.appendJSON(append(text, `,"s":`...))
+	}
+	text = p.open.appendJSON(append(text, `,"o":`...))
+	digests := binary.BigEndian.AppendUint64(make([]byte, 0, 8*(1+tokenDigestCount)), p.digestSum)
 	for _, digest := range p.digests[:min(len(p.digests), tokenDigestCount)] {
-		token.Digests = binary.BigEndian.AppendUint64(token.Digests, digest)
+		digests = binary.BigEndian.AppendUint64(digests, digest)
 	}
-	encoded, _ := json.Marshal(token) // Strings and integers always encode.
-	return p.Confirmed.String() + "." + base64.RawURLEncoding.EncodeToString(encoded)
+	return append(base64.StdEncoding.AppendEncode(append(text, `,"d":"`...), digests), `"}`...)
 }
 
 // ParsePosition parses the result of Position.String.

@@ -16,9 +16,10 @@ import (
 const (
 	// The CPU time of a machine, in microseconds and with its network stack, for a commit, for
 	// a frame and each event in it, and for a second of an idle device. See journal/harness.md.
-	commitCost, frameCost, deliveryCost, deviceCost = 300, 55, 0.25, 48
+	commitCost, frameCost, deliveryCost, deviceCost = 300, 55, 0.25, 35
 	// replayCost is added to each delivery in store scope, and backlogCost is for one in a catch-up.
-	replayCost, backlogCost = 1.6, 0.7
+	// Half of replayCost is headroom, since a late replay lengthens the queue that all devices replay.
+	replayCost, backlogCost = 3.6, 0.7
 	// maxFrameRate is the frames per second that a loaded node approaches for a busy store.
 	maxFrameRate = 20
 	// catchUpSeconds is the time over which the cost of a backlog is spread.

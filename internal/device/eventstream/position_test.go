@@ -1,0 +1,56 @@
+package eventstream
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newShownPosition(ids ...string) *Position {
+	position := &Position{}
+	for index, id := range ids {
+		position.shown.Append(id)
+		position.open.Append(id)
+		position.digests, position.digestSum = append(position.digests, uint64(index)), position.digestSum+uint64(index)
+	}
+	return position
+}
+
+func TestTokenEqualsThatOfJSONEncoder(t *testing.T) {
+	rolledBack := newShownPosition("a.1")
+	rolledBack.shown, rolledBack.digests = nil, nil
+	for _, position := range []*Position{rolledBack, newShownPosition("a.1", "a.2", "a.7", "b", `"\`+".1", "<ü\n\u2028>.3", "&", "c.1", "c.2", "c.3")} {
+		parsed, err := ParsePosition(position.String())
+		require.NoError(t, err)
+		require.Equal(t, []IDList{position.shown, position.open}, []IDList{parsed.shown, parsed.open})
+
+		_, pendingText, _ := strings.Cut(position.String(), ".")
+		encoded, err := base64.RawURLEncoding.DecodeString(pendingText)
+		require.NoError(t, err)
+		var token pendingToken
+		require.NoError(t, json.Unmarshal(encoded, &token))
+		expected, err := json.Marshal(token)
+		require.NoError(t, err)
+		require.Equal(t, string(expected), string(encoded))
+	}
+}
+
+func BenchmarkToken(b *testing.B) {
+	for _, rangeCount := range []int{0, 1, 10} {
+		var ids []string
+		for index := range rangeCount {
+			ids = append(ids, "Qx7_aB-3kLm0."+strconv.Itoa(1000+2*index))
+		}
+		position := newShownPosition(ids...)
+		b.Run(strconv.Itoa(rangeCount), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				_ = position.String()
+			}
+		})
+	}
+}
