@@ -142,10 +142,11 @@ func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
 // rollBack undoes the writes from number start on.
 func (l *layer) rollBack(start int) {
 	for _, record := range slices.Backward(l.undo.items[start-l.firstWrite:]) {
-		if record.isFound && record.previous.write >= l.firstWrite {
-			l.values[record.key] = record.previous
-		} else {
+		// Only the earliest write of a key needs to be undone.
+		if !record.isFound || record.previous.write < l.firstWrite {
 			delete(l.values, record.key)
+		} else if record.previous.write < start {
+			l.values[record.key] = record.previous
 		}
 	}
 	l.undo.truncate(start - l.firstWrite)
