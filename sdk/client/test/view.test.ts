@@ -1,6 +1,7 @@
 import { inspect } from "node:util";
 import { runInNewContext } from "node:vm";
 import { expect, onTestFinished, test } from "vitest";
+import { parseJson } from "../src/eventlog/json.js";
 import { type Json, keep, memoryStorage, openStore, type StoreOptions, type Transaction } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { normalizeValue } from "../src/syncstate/values.js";
@@ -87,6 +88,16 @@ test("a value that is not JSON data is refused, also inside a frozen object", ()
     expect(() => normalizeValue(value)).toThrow(TypeError);
     expect(() => normalizeValue(Object.freeze({ value }))).toThrow(TypeError);
   }
+});
+
+test("a payload is stored without a copy, unless JSON encoding changes it", () => {
+  const payload = parseJson('{"lines":[{"count":0}],"note":null}');
+  expect(normalizeValue(payload)).toBe(payload);
+  expect(normalizeValue(parseJson('{"lines":[{"count":-0}]}'))).toStrictEqual({ lines: [{ count: 0 }] });
+  expect(normalizeValue(parseJson('{"lines":[{"count":1e999}]}'))).toStrictEqual({ lines: [{ count: null }] });
+  const deepest = parseJson(`${'[{"a":'.repeat(500)}0${"}]".repeat(500)}`);
+  expect(normalizeValue(deepest)).toBe(deepest);
+  expect(() => normalizeValue([deepest])).toThrow("deeper than 1000 levels");
 });
 
 test("an update shares the unchanged parts of a value, whose depth still counts", () => {

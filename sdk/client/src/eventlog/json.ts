@@ -1,22 +1,36 @@
 import type { Json } from "../types.js";
+import { NormalizedMark } from "./normalized-mark.js";
 
-/** Parses text into a frozen value. */
+/** Parses text into a frozen value. Its mark lets a reducer store it without a copy. */
 export function parseJson(text: string): Json {
-  return freezeParsed(JSON.parse(text));
+  const value: Json = JSON.parse(text);
+  if (typeof value !== "object" || value === null) return value;
+  const depth = freezeMembers(value) + 1;
+  return Object.freeze(Number.isFinite(depth) ? (new NormalizedMark(value, depth) as unknown as Json) : value);
 }
 
-function freezeParsed(value: Json): Json {
-  if (typeof value !== "object" || value === null) return value;
-  if (Array.isArray(value)) {
-    for (const element of value) freezeParsed(element);
-  } else {
-    // Object.values would allocate an array for each object.
-    for (const key in value) {
-      const member = (value as Record<string, Json>)[key] as Json;
-      if (typeof member === "object" && Object.hasOwn(value, key)) freezeParsed(member);
-    }
+/** Returns the depth of value, or Infinity if it holds a number that JSON encoding would change. */
+function freezeParsed(value: Json): number {
+  if (typeof value === "number") return Number.isFinite(value) && !Object.is(value, -0) ? 0 : Infinity;
+  if (typeof value !== "object" || value === null) return 0;
+  const depth = freezeMembers(value) + 1;
+  Object.freeze(value);
+  return depth;
+}
+
+function freezeMembers(container: object): number {
+  let depth = 0;
+  if (Array.isArray(container)) {
+    for (const element of container) depth = Math.max(depth, freezeParsed(element));
+    return depth;
   }
-  return Object.freeze(value);
+  // Object.values would allocate an array for each object.
+  for (const key in container) {
+    const member = (container as Record<string, Json>)[key] as Json;
+    if (typeof member === "number" || (typeof member === "object" && Object.hasOwn(container, key)))
+      depth = Math.max(depth, freezeParsed(member));
+  }
+  return depth;
 }
 
 /** Compares arrays and plain objects by their content, and everything else by identity. */

@@ -1,39 +1,14 @@
 // A view holds each value as the storage would return it, so a restart changes nothing.
+import { NormalizedMark } from "../eventlog/normalized-mark.js";
 import type { Json } from "../types.js";
 import { checkKey } from "./keys.js";
 
 /** JSON.stringify overflows the stack at a few thousand levels, which would fail every checkpoint. */
 const MAX_VALUE_DEPTH = 1000;
 
-/** Makes a subclass add its fields to target. */
-class FieldTarget {
-  constructor(target: object) {
-    // biome-ignore lint/correctness/noConstructorReturn: The result becomes `this` of the subclass.
-    return target;
-  }
-}
-
-/**
- * Marks the results of normalizeValue with a private field, which the app can neither see nor copy.
- * Object.isFrozen would also accept an object that the app has frozen without its members.
- */
-class NormalizedMark extends FieldTarget {
-  readonly #depth: number;
-
-  constructor(target: object, depth: number) {
-    super(target);
-    this.#depth = depth;
-  }
-
-  /** Returns the levels of arrays and objects in value, or 0 if it has no mark. */
-  static getDepth(value: unknown): number {
-    return typeof value === "object" && value !== null && #depth in value ? value.#depth : 0;
-  }
-}
-
 /**
  * Returns a frozen copy of value that JSON encoding does not change, or throws if value is not JSON data.
- * It shares the parts that are earlier results, so an update costs only its new objects.
+ * It shares the parts that are earlier results or payloads, so an update costs only its new objects.
  */
 export function normalizeValue(value: unknown, parentCount = 0): Json {
   if (typeof value !== "object" || value === null) return normalizePrimitive(value);
