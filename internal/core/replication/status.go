@@ -116,7 +116,7 @@ func (h *Host) ListGroups() []uint64 { return slices.Clone(h.replicas.keys) }
 
 // ListLeaderReports describes the groups of which this node is the ready leader.
 func (h *Host) ListLeaderReports() []LeaderReport {
-	var reports []LeaderReport
+	reports := make([]LeaderReport, 0, h.LeaderCount())
 	for _, r := range h.replicas.values {
 		if r.leader != nil && r.leader.isReady {
 			reports = append(reports, LeaderReport{r.describe(), r.leader.load})
