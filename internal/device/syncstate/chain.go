@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// Pushing pauses at a number of unresolved bytes that starts at minInFlightSize
-	// on each connection and grows with the resolved bytes. An answer to an offer
-	// waits behind an upload, and 256 KiB take 4 s at 0.5 Mbit/s.
-	minInFlightSize = 64 << 10
-	maxInFlightSize = 256 << 10
 	// A chain restarts after pushTimeout without an outcome or an offer, plus the
 	// time that its bytes take at minUploadRate, in bytes per second.
 	pushTimeout   = 15 * time.Second
@@ -31,7 +26,7 @@ const (
 	// It waits 1 ms more for each repeatsPerMillisecond events of the chain that were applied again.
 	// A late store has long chains, and would otherwise use up the processor time that it lacks.
 	repeatsPerMillisecond = 8
-	maxPushInterval     = 100 * time.Millisecond
+	maxPushInterval       = 100 * time.Millisecond
 )
 
 const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"
@@ -49,7 +44,7 @@ type chain struct {
 	acknowledgedIndex               uint64
 	isLagging                       bool        // as sent last
 	offer                           *wire.Offer // the latest, until it is answered
-	resolvedSize                    int         // on this connection
+	window                          uploadWindow
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 	nextPushTime time.Time
@@ -82,7 +77,7 @@ func (c *chain) isInFlight(pending *pendingEvent) bool {
 func (c *chain) releaseWindow(pending *pendingEvent) {
 	c.inFlightCount--
 	c.size -= len(pending.sent.record.Bytes)
-	c.resolvedSize += len(pending.sent.record.Bytes)
+	c.window.recordResolution(len(pending.sent.record.Bytes))
 }
 
 func (c *chain) recordResolution(resolved *pendingEvent) {
@@ -95,8 +90,6 @@ func (c *chain) recordResolution(resolved *pendingEvent) {
 	}
 	c.progressTime, c.failureCount = time.Time{}, 0
 }
-
-func (c *chain) getInFlightLimit() int { return min(minInFlightSize+c.resolvedSize, maxInFlightSize) }
 
 func (m *Machine) endChain() {
 	for _, pending := range m.pending.events[:m.findUnsentIndex()] {
@@ -173,6 +166,7 @@ func (m *Machine) advanceChain(now time.Time) {
 		m.pushError = errPushTimeout
 		m.failChain(now, 0)
 	}
+	c.window.advancePeriod(now)
 	hasScratch := m.answerOffer(now)
 	m.pushUnsentEvents(now, hasScratch)
 	m.announceLag()
@@ -253,7 +247,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 			continue
 		}
 		members, eventCount := readGroup(unsent), c.inFlightCount+len(selected)
-		isFull := size >= c.getInFlightLimit() || eventCount+len(members) > wire.MaxChainEventCount
+		isFull := size >= c.window.getSize() || eventCount+len(members) > wire.MaxChainEventCount
 		// A leader without atomic groups refuses the whole chain, so the earlier events go first.
 		mustStartChain := (len(members) > 1 && c.failureCount > 0) || c.failureCount >= minimalChainFailureCount
 		if isFull || (mustStartChain && eventCount > 0) || slices.ContainsFunc(members, mustWait) {
@@ -292,7 +286,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
 	pushed := selected
 	// Replacements may be larger than their originals.
-	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getInFlightLimit()) {
+	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
 		if m.holdGroup(now, members, results) {

@@ -16,11 +16,8 @@ import type { PendingEvent, PendingList, Version } from "./pending.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign } from "./replay.js";
 import type { ScratchView } from "./scratch.js";
+import { UploadWindow } from "./upload-window.js";
 
-// Pushing pauses at a number of unresolved bytes that starts at the minimum on each connection
-// and grows with the resolved bytes, because an answer to an offer waits behind an upload.
-const MIN_IN_FLIGHT_SIZE = 64 << 10;
-const MAX_IN_FLIGHT_SIZE = 256 << 10;
 /** A chain restarts after this time without an outcome or an offer, plus the time for its upload. */
 const PUSH_TIMEOUT_MS = 15_000;
 const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
@@ -74,7 +71,7 @@ export class Chain {
   #acknowledgedIndex = 0;
   /** As sent last. */
   #isLagging = false;
-  #inFlightLimit = MIN_IN_FLIGHT_SIZE;
+  readonly #window = new UploadWindow();
   /** The latest offer, until it is answered. */
   #offer: Offer | undefined;
   /** When the chain was last known to be alive; undefined means now. */
@@ -97,7 +94,7 @@ export class Chain {
     if (!sent || chainIndex < this.#acknowledgedIndex) return;
     this.#inFlightCount--;
     this.#size -= sent.record.bytes.length;
-    this.#inFlightLimit = Math.min(this.#inFlightLimit + sent.record.bytes.length, MAX_IN_FLIGHT_SIZE);
+    this.#window.recordResolution(sent.record.bytes.length);
   }
 
   /**
@@ -176,6 +173,7 @@ export class Chain {
       this.#context.reportError(new LinealError("network", `push of ${this.#inFlightCount} events timed out`));
       this.#fail(now, 0);
     }
+    this.#window.advancePeriod(now);
     const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
     const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
     if (!isPaced) this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
@@ -246,7 +244,7 @@ export class Chain {
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
       const group = readGroup(list.events, index);
-      const isFull = size >= this.#inFlightLimit || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
+      const isFull = size >= this.#window.size || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
       // A leader without atomic groups refuses the whole chain, so the earlier events go first.
       const mustStartChain =
         (group.length > 1 && this.#failureCount > 0) || this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
@@ -273,7 +271,7 @@ export class Chain {
     const versions: VersionMessage[] = [];
     for (const group of selected) {
       // Replacements can be larger than their originals.
-      if (versions.length > 0 && this.#size >= this.#inFlightLimit) break;
+      if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);
       if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
       if (this.#eventCount === 0) {
