@@ -80,9 +80,12 @@ func newSnapshotFixture(t *testing.T) *snapshotFixture {
 	f := &snapshotFixture{t: t, server: client.Server{URLs: urls}, path: newPath(t)}
 	f.writer = openStore(t, urls, client.Options{Reduce: reduceSlots, Rebase: rebase, MinSnapshotBacklog: -1})
 	var withheldConnections sync.Map
+	// Without hasWithheld, a late request of a closed device would end withholdsLog for the next device.
+	var hasWithheld atomic.Bool
 	socketURL := startProxy(t, urls[0], proxyRules{forwardDown: func(connectionNumber int64, message *wire.ServerMessage) bool {
-		if f.withholdsLog.Load() {
+		if f.withholdsLog.Load() && message.GetWelcome() != nil {
 			withheldConnections.Store(connectionNumber, true)
+			hasWithheld.Store(true)
 		}
 		_, isWithheld := withheldConnections.Load(connectionNumber)
 		return !isWithheld || (message.GetBlock() == nil && message.GetFrame() == nil)
@@ -96,7 +99,7 @@ func newSnapshotFixture(t *testing.T) *snapshotFixture {
 		f.requests = append(f.requests, request.URL.Path)
 		intercept := f.intercept
 		f.mutex.Unlock()
-		if isPartRequest(request) {
+		if isPartRequest(request) && hasWithheld.Swap(false) {
 			f.withholdsLog.Store(false)
 		}
 		if intercept == nil || !intercept(writer, request) {

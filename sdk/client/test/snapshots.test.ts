@@ -1,11 +1,14 @@
 import { createHash } from "node:crypto";
 import { gzipSync } from "node:zlib";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
-import { ClientEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
+import { getStartCursor } from "../src/eventlog/cursor.js";
+import { ClientEnvelope, type ServerMessage } from "../src/generated/lineal/v1/sync_pb.js";
 import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { compressPart } from "../src/snapshot/compression.js";
 import { type Manifest, sumPartSizes } from "../src/snapshot/remote.js";
+import { Machine } from "../src/syncstate/machine.js";
+import { StoredView } from "../src/syncstate/stored-view.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import {
   createTemporaryPath,
@@ -102,6 +105,17 @@ function createGatedSocket(gate: Promise<void>) {
     return socket;
   };
 }
+
+test.each([false, true])("a catch-up asks for blocks and times out, unless it is paused: %s", (isPaused) => {
+  const state = { cursor: getStartCursor("store"), view: new StoredView(), pending: [] };
+  const machine = new Machine({ storeId: "store", clientId: "client" }, state);
+  const receive = ($case: string, value: object) => machine.receive(0, { body: { $case, value } } as ServerMessage);
+  receive("welcome", { headSeq: 9n });
+  if (isPaused) machine.pauseCatchUp();
+  receive("block", { endSeq: 0n, encoding: 0, plainSize: 0, structuredSize: 0, data: new Uint8Array() });
+  expect(machine.flush(0).messages.map(({ $case }) => $case)).toEqual(isPaused ? [] : ["progress"]);
+  expect(machine.flush(3_600_000).error === undefined).toBe(isPaused);
+});
 
 describe("a device", () => {
   test("joins from a snapshot, and reduces only the events after it", async () => {
@@ -278,16 +292,15 @@ describe("a device", () => {
     expect([countParts(), (await receipt.wait()).kind]).toEqual([2, "confirmed"]);
   });
 
-  test("pushes during a download, pauses the log, and repeats hanging requests on a new connection", async () => {
-    const { storeUrl, proxy, link, open, publish, allowBlocks, expectReplayedView } = await createFixture();
+  test("pushes during a download, and repeats hanging requests on a new connection", async () => {
+    const { storeUrl, proxy, link, open, publish, expectReplayedView } = await createFixture();
     await publish();
     link.intercept = (resource) => (resource === "snapshot-parts" ? waitForever() : undefined);
     const store = await open();
     await expect.poll(() => store.getStatus().isLoadingSnapshot).toBe(true);
-    allowBlocks();
     const receipt = await store.commit({ type: "note", data: { index: 0 }, conflictKeys: [] });
     await expect.poll(async () => (await (await fetch(`${storeUrl}/head`)).json()).head_seq).toBe(EVENT_COUNT + 1);
-    expect(store.getStatus().seq).toBeLessThan(EVENT_COUNT / 2);
+    expect(store.getStatus().isLoadingSnapshot).toBe(true);
     [link.resources, link.intercept] = [[], undefined];
     proxy.heal();
     await expectReplayedView(store);
