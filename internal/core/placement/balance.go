@@ -34,7 +34,7 @@ type balancer struct {
 func (p *planner) balanceReplicas() {
 	// Moving a replica copies its data, so it needs a larger gain than moving a leader.
 	p.balance(balancer{
-		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, countTolerance: 0.05,
+		role: replicaRole, loadTolerance: 1.3, minLoadGap: 8 * hotGroupLoad, countTolerance: 0.05,
 		canMove: func(group *plannedGroup, _ *plannedNode) bool {
 			// The leader may still reach a lost node, but settleMoves would cancel the move.
 			return group.canStartMove() && !group.health.isDegraded &&
