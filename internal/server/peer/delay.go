@@ -14,8 +14,11 @@ const (
 )
 
 type delaySample struct {
-	time  time.Time
-	delay time.Duration
+	time time.Time
+	// delay is that of the latest answer, beyond minRoundTrip.
+	delay, minRoundTrip time.Duration
+	// isWaiting means that a ping has had no answer since time.
+	isWaiting bool
 }
 
 // delayMeter measures how much longer than its minimum a live connection's round
@@ -41,9 +44,13 @@ func (m *delayMeter) getDelay(now time.Time) time.Duration {
 	m.requestTime = now
 	var delays []time.Duration
 	for nodeID, sample := range m.samples {
-		if now.Sub(sample.time) > probeDuration {
+		switch age := now.Sub(sample.time); {
+		case sample.isWaiting && age <= defaultPingTimeouts[ClassLive]:
+			// The longest queues would otherwise have the fewest samples.
+			delays = append(delays, max(sample.delay, age-sample.minRoundTrip))
+		case age > probeDuration:
 			delete(m.samples, nodeID)
-		} else {
+		default:
 			delays = append(delays, sample.delay)
 		}
 	}
@@ -65,11 +72,20 @@ func (m *delayMeter) takeProbe(now time.Time) bool {
 	return true
 }
 
-func (m *delayMeter) recordDelay(now time.Time, nodeID uint64, delay time.Duration) {
+func (m *delayMeter) recordPing(now time.Time, nodeID uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if sample, isKnown := m.samples[nodeID]; isKnown {
+		sample.time, sample.isWaiting = now, true
+		m.samples[nodeID] = sample
+	}
+}
+
+func (m *delayMeter) recordAnswer(now time.Time, nodeID uint64, roundTrip, minRoundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.samples == nil {
 		m.samples = map[uint64]delaySample{}
 	}
-	m.samples[nodeID] = delaySample{now, delay}
+	m.samples[nodeID] = delaySample{time: now, delay: roundTrip - minRoundTrip, minRoundTrip: minRoundTrip}
 }

@@ -15,11 +15,13 @@ func TestDelayMeter(t *testing.T) {
 	require.True(t, meter.takeProbe(now))
 	require.False(t, meter.takeProbe(now))
 
-	meter.recordDelay(now, 1, 900)
-	meter.recordDelay(now, 2, 1)
+	meter.recordAnswer(now, 1, 905, 5)
+	meter.recordAnswer(now, 2, 6, 5)
 	require.EqualValues(t, 1, meter.getDelay(now), "one of two peers is degraded")
-	meter.recordDelay(now, 2, 30)
-	meter.recordDelay(now, 3, 40)
+	meter.recordAnswer(now, 2, 35, 5)
+	meter.recordAnswer(now, 3, 45, 5)
 	require.EqualValues(t, 40, meter.getDelay(now))
-	require.Zero(t, meter.getDelay(now.Add(2*probeDuration)))
+	meter.recordPing(now, 2)
+	require.Equal(t, time.Second-5, meter.getDelay(now.Add(time.Second)), "a ping counts while it waits, and answers expire")
+	require.Zero(t, meter.getDelay(now.Add(time.Minute)))
 }

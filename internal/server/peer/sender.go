@@ -223,6 +223,9 @@ func (s *sender) writeFrames(connection net.Conn) error {
 		now := time.Now()
 		if outstandingPing.Load() == nil && (needsFinalPing || now.Sub(pingTime) >= pingInterval || s.class == ClassLive && s.transport.delayMeter.takeProbe(now)) {
 			outstandingPing.Store(&ping{sendTime: now, isFinal: needsFinalPing})
+			if s.class == ClassLive {
+				s.transport.delayMeter.recordPing(now, s.nodeID)
+			}
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
@@ -261,7 +264,7 @@ func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[
 			now := time.Now()
 			// The minimum creeps up, so that it follows a change of route.
 			minRoundTrip = min(minRoundTrip+10*time.Microsecond, now.Sub(answered.sendTime))
-			s.transport.delayMeter.recordDelay(now, s.nodeID, now.Sub(answered.sendTime)-minRoundTrip)
+			s.transport.delayMeter.recordAnswer(now, s.nodeID, now.Sub(answered.sendTime), minRoundTrip)
 		}
 	}
 }
