@@ -15,6 +15,8 @@ const (
 
 	// queueDelayFactor is about the number of queues that an event passes.
 	queueDelayFactor = 5
+	// The loop batches by itself, so its delay stays short until it is nearly saturated.
+	loopDelayFactor = 30
 	// toleratedDelay is the jitter of an idle node's timers and wake-ups.
 	toleratedDelay = time.Millisecond
 	// Queues raise the interval to at most maxIntervalPerPacket for each packet in a second.
@@ -41,7 +43,7 @@ func (c *intervalController) update(load Load) {
 	preventive := min(time.Duration(relativeRate*relativeRate*float64(referenceInterval)), load.DeviceRoundTrip/roundTripDivisor)
 
 	queueDelay := max(load.NetworkDelay, load.SchedulingDelay) - toleratedDelay
-	corrective := min(queueDelayFactor*queueDelay, time.Duration(packetRate)*maxIntervalPerPacket)
+	corrective := min(max(queueDelayFactor*queueDelay, loopDelayFactor*load.LoopDelay), time.Duration(packetRate)*maxIntervalPerPacket)
 
 	target := min(max(preventive, corrective), maxTargetFactor*max(c.value, referenceInterval), MaxInterval)
 	c.value += (target - c.value) / smoothingDivisor

@@ -22,6 +22,8 @@ type Load struct {
 	SchedulingDelay time.Duration
 	// NetworkDelay is by how much a round trip to a typical peer exceeds that link's best.
 	NetworkDelay time.Duration
+	// LoopDelay is the mean time for which an input waits until the running iteration of the node's loop ends.
+	LoopDelay time.Duration
 	// DeviceRoundTrip is the mean over the node's devices.
 	DeviceRoundTrip time.Duration
 	// IsBudgetExhausted means that background work has mostly waited for the budget.

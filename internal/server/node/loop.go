@@ -77,7 +77,10 @@ func (l *loop) startIterations() {
 			timerDeadline = next
 			timer.Reset(time.Until(next))
 		}
-	}, func(duration time.Duration) { l.metrics.iterationDuration.Observe(duration.Seconds()) })
+	}, func(duration time.Duration) {
+		l.metrics.iterationDuration.Observe(duration.Seconds())
+		l.scheduler.RecordIteration(duration)
+	})
 	l.inbox.iterations = iterations
 	l.goroutines.Go(func() {
 		defer iterations.close()

@@ -19,6 +19,8 @@ const (
 	// maxTypicalRoundTrip caps the samples of the mean, which a few stalled links would dominate.
 	maxTypicalRoundTrip    = 200 * time.Millisecond
 	averagedRoundTripCount = 32
+	// maxTypicalIteration keeps one stall from being taken for load.
+	maxTypicalIteration = 10 * time.Millisecond
 )
 
 // Peers is the transport between nodes. Its methods must not block.
@@ -46,6 +48,8 @@ type Scheduler struct {
 	packetCount atomic.Uint64
 	// These are in nanoseconds.
 	deviceRoundTrip, interval atomic.Int64
+	// loopDelayIntegral is in square microseconds, for the current period.
+	loopDelayIntegral atomic.Int64
 	// wakeUp ends a long tick.
 	wakeUp, closed chan struct{}
 	closeOnce      sync.Once
@@ -84,6 +88,11 @@ func (s *Scheduler) RecordPacket() { s.packetCount.Add(1) }
 func (s *Scheduler) RecordRoundTrip(roundTrip time.Duration) {
 	mean := s.deviceRoundTrip.Load()
 	s.deviceRoundTrip.Store(mean + (int64(min(roundTrip, maxTypicalRoundTrip))-mean)/averagedRoundTripCount)
+}
+
+// RecordIteration takes the duration of an iteration of the node's loop.
+func (s *Scheduler) RecordIteration(duration time.Duration) {
+	s.loopDelayIntegral.Add(duration.Microseconds() * min(duration, maxTypicalIteration).Microseconds() / 2)
 }
 
 // GetInterval returns the time for which proposals and flushes collect events.
@@ -162,6 +171,7 @@ func (s *Scheduler) finishPeriod(now time.Time, finished period) (next period) {
 	s.load = pacing.Load{
 		Duration: now.Sub(finished.startTime), PacketCount: int(next.startPacketCount - finished.startPacketCount),
 		CPUTime: next.startCPUTime - finished.startCPUTime, SchedulingDelay: finished.schedulingDelay / time.Duration(finished.tickCount),
+		LoopDelay:    time.Duration(s.loopDelayIntegral.Swap(0)/now.Sub(finished.startTime).Microseconds()) * time.Microsecond,
 		NetworkDelay: networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()), IsBudgetExhausted: 2*finished.exhaustedCount >= finished.tickCount,
 	}
 	s.controller.Update(s.load)
