@@ -24,6 +24,8 @@ type fixture struct {
 	now        time.Time
 	pushCounts map[uint64]uint64
 	reads      []*StoreRead
+	// With an idPrefix that ends in a dot, only the first event needs a lookup.
+	idPrefix string
 	// commitSizes holds the number of events in each proposed commit.
 	commitSizes []int
 }
@@ -71,7 +73,7 @@ func (f *fixture) receive(message *peerwire.RelayMessage) {
 func (f *fixture) pushEvent(id uint64, dataSize int) {
 	index := f.pushCounts[id]
 	f.pushCounts[id]++
-	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: fmt.Sprint(index), Type: "noted", Data: make([]byte, dataSize)})
+	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: fmt.Sprint(f.idPrefix, index), Type: "noted", Data: make([]byte, dataSize)})
 	push := &wire.Push{Chain: 1, Versions: []*wire.Version{{Index: index, Record: record}}}
 	f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
 		ConnectionId: id, ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}},

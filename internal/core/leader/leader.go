@@ -72,6 +72,7 @@ type Leader struct {
 
 	dirtyStores []*store
 	timers      timerHeap
+	deferred    deferredFlushes
 
 	queuedReads      []*StoreRead
 	runningReadCount int
@@ -108,6 +109,7 @@ func (l *Leader) Flush(now time.Time) {
 		l.timers.setDeadline(due, time.Time{})
 		l.markStoreDirty(due)
 	}
+	l.releaseDeferredFlushes(now)
 	// A failure of one store marks the others of its partition.
 	for index := 0; index < len(l.dirtyStores); index++ {
 		l.flushStore(now, l.dirtyStores[index])
@@ -123,7 +125,7 @@ func (l *Leader) Flush(now time.Time) {
 
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (l *Leader) Deadline() time.Time {
-	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime)
+	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime, l.deferred.dueTime)
 	if len(l.timers) > 0 {
 		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
 	}

@@ -163,7 +163,8 @@ func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	dueTime := now.Add(max(target.partition.batcher.dueTime.Sub(now), 0))
+	// The partition's next batch may have begun since a deferred flush became due.
+	dueTime := now.Add(max(deadline.Earliest(target.flushTime, target.partition.batcher.dueTime).Sub(now), 0))
 	open := l.getOpenEntry(now, dueTime, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }

@@ -27,6 +27,8 @@ type store struct {
 	deadline      time.Time
 	timerIndex    int
 	eventRate     rateMeter
+	// flushTime is set while the flush of the sequencer's input is deferred.
+	flushTime time.Time
 
 	// head is confirmed. Until hasHead, the store has no sequencer and its subscribers have no reset.
 	head               eventlog.Cursor
@@ -135,7 +137,11 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 
 func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	origin := source.getOrigin(input.GetConnectionId())
-	l.startSequencer(source.store).Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
+	if source.store.sequencer == nil {
+		l.startSequencer(source.store)
+	}
+	source.store.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
+	l.scheduleFlush(now, source.store)
 }
 
 func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
@@ -170,6 +176,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 	if target.sequencer != nil {
 		l.dispatchEffects(now, target, target.sequencer.Flush(now))
 	}
+	target.flushTime = time.Time{}
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
 		l.discardSequencer(target)

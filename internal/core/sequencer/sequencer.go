@@ -44,6 +44,8 @@ type Sequencer struct {
 
 	sweepTime  time.Time
 	needsReset bool
+	// wasUncontended means that the last Flush left no unproposed event.
+	wasUncontended bool
 }
 
 // New returns the Sequencer of a store whose applied log ends at head.
@@ -123,6 +125,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.chains.sendAcknowledgements()
 	s.log.closeBatch()
 	s.index.startLookup()
+	s.wasUncontended = len(s.queue.items) == 0 && len(s.chains.unproposed) == 0
 
 	effects := s.output.effects
 	s.output.effects = Effects{}
@@ -132,6 +135,11 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 		effects.Update = &wire.Update{Changes: changes, HeadSeq: s.log.head.Seq, HeadHash: s.log.head.Hash, Revision: s.queue.revision}
 	}
 	return effects
+}
+
+// CanDeferFlush reports that the store has no contention, lookup or answer that waits for the next Flush.
+func (s *Sequencer) CanDeferFlush() bool {
+	return s.wasUncontended && len(s.index.lookups.held) == 0 && len(s.output.effects.Messages) == 0
 }
 
 // Deadline returns when Flush must be called without further input, or the zero time.
