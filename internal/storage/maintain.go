@@ -13,7 +13,7 @@ const (
 	// A release is overdue after a further Options.ActivePeriod divided by overdueDivisor.
 	overdueDivisor = 4
 	// A store that is still being written gets maxRenewalCount further active periods. After
-	// indexRenewalCount, a checkpoint that rewrites its tail writes its index too and restarts the count.
+	// indexRenewalCount, a rewrite of its tail writes its index too and restarts the count.
 	maxRenewalCount   = 19
 	indexRenewalCount = 4
 )
@@ -29,7 +29,8 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
-	if hasMore, err = db.runScheduledCheckpoints(now); err != nil {
+	// Checkpoints free memory, so they precede the work that can wait.
+	if hasMore, err = db.runScheduledCheckpoints(now); err != nil || hasMore && !db.active.isOverdue(&db.options) {
 		return hasMore, err
 	}
 	if queued := db.active.popQueued(); queued != nil {
@@ -78,17 +79,23 @@ func (db *DB) maintainStore(store *activeStore) error {
 	if _, err := db.indexDueSpan(store); err != nil {
 		return err
 	}
+	return db.flushDueIndexes(store)
+}
+
+// flushDueIndexes writes both parts of the deduplication index of a store that stays active.
+func (db *DB) flushDueIndexes(store *activeStore) error {
+	db.stateMutex.Lock()
 	store.mutex.Lock()
 	isDue := store.isIndexDue(&db.options)
+	if store.renewalCount >= indexRenewalCount && store.renewalCount < maxRenewalCount {
+		isDue, store.renewalCount = true, 0
+		store.discardIdleSources()
+	}
 	store.mutex.Unlock()
+	db.stateMutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	return db.flushIndexes(store)
-}
-
-// flushIndexes writes both parts of the deduplication index of a store that stays active.
-func (db *DB) flushIndexes(store *activeStore) error {
 	if err := db.flushIDs(store); err != nil {
 		return err
 	}

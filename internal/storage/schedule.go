@@ -90,7 +90,6 @@ type tailRewrite struct {
 	runs        []mergedRun
 	// compressedLogSize is Head.LogSize after the last run.
 	compressedLogSize uint64
-	shouldFlushIndex  bool
 }
 
 type mergedRun struct {
@@ -108,8 +107,10 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 	if len(commits) == 0 || commits[0].isSealed || head.tailSize >= blockSize+restSize {
 		return rewrite, nil
 	}
-	if head.tailSize < blockSize {
-		if min(head.LogSize-tail.compressedLogSize, head.tailSize) < blockSize/plainTailDivisor && restSize < blockSize/bufferedTailDivisor {
+	plainSize := min(head.LogSize-tail.compressedLogSize, head.tailSize)
+	// Sealing a block that is mostly compressed frees no memory, so it waits for its turn in rewriteTail.
+	if head.tailSize < blockSize || plainSize < head.tailSize/2 {
+		if plainSize < blockSize/plainTailDivisor && restSize < blockSize/bufferedTailDivisor {
 			return rewrite, nil
 		}
 		afterSeq = max(afterSeq, tail.compressedSeq)
@@ -124,11 +125,13 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 	for len(commits) > 0 && !commits[0].isSealed {
 		for len(commits) > 0 && !open.isComplete && open.addSegment(&commits[0].segment, db.options.BlockSize) {
 			commits, restSize = commits[1:], restSize-uint64(commits[0].PlainSize)
+			// A run that starts within its block cannot find the boundary by its size.
+			open.isComplete = open.isComplete || len(commits) > 0 && !commits[0].continuesBlock
 		}
 		if !open.isComplete && uint64(open.size) < blockSize/bufferedTailDivisor {
 			break
 		}
-		merged, err := db.mergeSegments(open.segments, open.isComplete)
+		merged, _, err := db.mergeSegments(open.segments, open.isComplete && afterSeq == head.sealedSeq)
 		if err != nil {
 			return rewrite, err
 		}
@@ -154,10 +157,6 @@ func (r *tailRewrite) writeRuns(batch *batch) (isCurrent bool) {
 		store.replaceSegments(batch, current.segments[:storedCount], &current.merged)
 		store.rewrittenCount += len(current.segments) - storedCount
 		store.tail.compressedSeq, store.tail.compressedLogSize = current.merged.End.Seq, r.compressedLogSize
-	}
-	if r.shouldFlushIndex = store.renewalCount >= indexRenewalCount; r.shouldFlushIndex {
-		store.renewalCount = 0
-		store.discardIdleSources()
 	}
 	return true
 }
@@ -191,8 +190,8 @@ func (db *DB) indexRewrite(rewrite *tailRewrite) error {
 			return err
 		}
 	}
-	if !rewrite.shouldFlushIndex {
+	if len(rewrite.runs) == 0 {
 		return nil
 	}
-	return db.flushIndexes(rewrite.store)
+	return db.flushDueIndexes(rewrite.store)
 }

@@ -81,9 +81,9 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 			return endSeq, false, nil
 		}
 	}
-	merged, err := db.mergeSegments(segments, run.isComplete)
+	merged, content, err := db.mergeSegments(segments, run.isComplete)
 	if err == nil && run.isComplete {
-		err = db.collectKeys(store, segments)
+		err = db.collectKeys(store, []segment{{Block: content}})
 	}
 	if err != nil {
 		return 0, false, err
@@ -119,29 +119,29 @@ func selectCompaction(segments []segment, expiredSeq uint64) []segment {
 	return segments[startIndex:]
 }
 
-// mergeSegments requires maintenanceMutex.
-func (db *DB) mergeSegments(segments []segment, isSealed bool) (segment, error) {
+// mergeSegments also returns the events in their cheapest form, which is valid until the next call. It requires maintenanceMutex.
+func (db *DB) mergeSegments(segments []segment, isSealed bool) (merged segment, content eventlog.Block, err error) {
 	if segments[0].isSealed {
 		db.mergedSize += segments[0].PlainSize
-		return segments[0], nil
+		return segments[0], segments[0].Block, nil
 	}
 	records := db.mergeBuffer[:0]
 	for index := range segments {
-		plain, err := segments[index].Decompress()
+		plain, err := segments[index].DecompressInto(records[len(records):])
 		if err != nil {
-			return segment{}, err
+			return merged, content, err
 		}
 		records = append(records, plain.Data...)
 	}
 	if db.mergedSize += len(records); len(records) <= 2*db.options.BlockSize {
 		db.mergeBuffer = records
 	}
-	merged := eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}
+	content = eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}
 	if isSealed || len(records) >= minCompressedSize {
-		return segment{merged.Compress(), isSealed}, nil
+		return segment{content.Compress(), isSealed}, content, nil
 	}
-	merged.Data = bytes.Clone(records)
-	return segment{Block: merged}, nil
+	merged.Block, merged.Data = content, bytes.Clone(records)
+	return merged, content, nil
 }
 
 // replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.

@@ -13,6 +13,8 @@ const (
 	TargetBlockSize = 256 << 10
 	// MaxPlainSize bounds the decompressed size of a block or a frame.
 	MaxPlainSize = 16 << 20
+
+	typicalCompressionRatio = 3
 )
 
 // ErrCorrupt marks data that does not match its size or hash.
@@ -32,15 +34,24 @@ var (
 )
 
 // Compress returns plain as one zstd frame.
-func Compress(plain []byte) []byte { return getEncoder().EncodeAll(plain, nil) }
+func Compress(plain []byte) []byte {
+	return getEncoder().EncodeAll(plain, make([]byte, 0, len(plain)/typicalCompressionRatio))
+}
 
 // Decompress decodes one zstd frame that holds plainSize bytes.
 func Decompress(data []byte, plainSize int) ([]byte, error) {
+	return decompressInto(nil, data, plainSize)
+}
+
+func decompressInto(buffer, data []byte, plainSize int) ([]byte, error) {
 	if plainSize > MaxPlainSize {
 		return nil, fmt.Errorf("plain size is %d bytes, maximum %d: %w", plainSize, MaxPlainSize, ErrTooLarge)
 	}
 	// The spare capacity lets the decoder use its wide copy loop.
-	plain, err := getDecoder().DecodeAll(data, make([]byte, 0, plainSize+16))
+	if cap(buffer) < plainSize+16 {
+		buffer = make([]byte, 0, plainSize+16)
+	}
+	plain, err := getDecoder().DecodeAll(data, buffer[:0])
 	if err != nil {
 		return nil, fmt.Errorf("decompress %d bytes (%w): %w", len(data), err, ErrCorrupt)
 	}
@@ -76,9 +87,12 @@ func (b Block) Compress() Block {
 }
 
 // Decompress returns b in uncompressed form, verified against its end hash.
-func (b Block) Decompress() (Block, error) {
+func (b Block) Decompress() (Block, error) { return b.DecompressInto(nil) }
+
+// DecompressInto is Decompress that uses the memory of buffer if it is large enough.
+func (b Block) DecompressInto(buffer []byte) (Block, error) {
 	if b.IsCompressed {
-		records, err := Decompress(b.Data, b.PlainSize)
+		records, err := decompressInto(buffer, b.Data, b.PlainSize)
 		if err != nil {
 			return Block{}, fmt.Errorf("block after seq %d: %w", b.Start.Seq, err)
 		}
