@@ -42,8 +42,8 @@ type feed struct {
 		// isFlushing means that a flush will look at the inbox without further action.
 		isFlushing bool
 		schedule   delivery.FlushSchedule
-		timer      *time.Timer
-		timerDue   time.Time
+		// Moving a pending timer forward makes the runtime scan all timers, so heartbeats have their own.
+		inputTimer, heartbeatTimer feedTimer
 
 		largePushes largePushList
 	}
@@ -152,19 +152,31 @@ func (f *feed) claimDueInput() bool {
 	inbox := &f.inbox
 	dueTime := inbox.schedule.GetDueTime(inbox.hasCommit)
 	if inbox.isFlushing = time.Until(dueTime) <= 0; !inbox.isFlushing {
-		f.setTimer(dueTime)
+		inbox.inputTimer.set(dueTime, f)
 	}
 	return inbox.isFlushing
 }
 
-// setTimer requires f.inbox.mutex.
-func (f *feed) setTimer(due time.Time) {
-	if f.inbox.timer == nil {
-		f.inbox.timer = time.AfterFunc(time.Until(due), f.flush)
-	} else if due != f.inbox.timerDue {
-		f.inbox.timer.Reset(time.Until(due))
+// feedTimer starts a flush. feed.inbox.mutex guards it.
+type feedTimer struct {
+	timer   *time.Timer
+	dueTime time.Time
+}
+
+func (t *feedTimer) set(dueTime time.Time, owner *feed) {
+	if t.timer == nil {
+		t.timer = time.AfterFunc(time.Until(dueTime), owner.flush)
+	} else if dueTime != t.dueTime {
+		t.timer.Reset(time.Until(dueTime))
 	}
-	f.inbox.timerDue = due
+	t.dueTime = dueTime
+}
+
+func (t *feedTimer) stop() {
+	if !t.dueTime.IsZero() {
+		t.timer.Stop()
+		t.dueTime = time.Time{}
+	}
 }
 
 func (f *feed) flush() {
@@ -215,7 +227,8 @@ func (f *feed) flushOnce() (isDue bool) {
 		return f.claimDueInput()
 	}
 	inbox.isFlushing = false
-	f.setTimer(f.state.Deadline())
+	inbox.inputTimer.stop()
+	inbox.heartbeatTimer.set(f.state.Deadline(), f)
 	return false
 }
 
@@ -229,9 +242,8 @@ func (f *feed) fail(err error) {
 	f.gateway.detachFeed(f)
 	f.gateway.mutex.Unlock()
 	f.inbox.mutex.Lock()
-	if f.inbox.timer != nil {
-		f.inbox.timer.Stop()
-	}
+	f.inbox.inputTimer.stop()
+	f.inbox.heartbeatTimer.stop()
 	f.inbox.mutex.Unlock()
 	for _, sink := range f.state.Close() {
 		sink.(*connection).fail(err)

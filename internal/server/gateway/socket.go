@@ -37,24 +37,26 @@ type socket struct {
 	owner      *connection
 	queuedSize atomic.Int64
 
-	mutex  sync.Mutex
-	direct rawsocket.Writer
-	queue  [][]byte
-	// buffers holds the memory of each part of queue, which is charged to storeID.
-	buffers   []*memory.Buffer
-	storeID   string
+	// The fields that each write uses are adjacent.
+	mutex     sync.Mutex
 	isWriting bool // the goroutine is running
 	// isFinished discards further writes. isClosing also closes Conn once the queue is empty.
 	isFinished, isClosing bool
 	// header is kept here to avoid an allocation.
 	header [10]byte
+	direct rawsocket.Writer
+	queue  [][]byte
+	// buffers holds the memory of each part of queue, which is charged to storeID.
+	buffers []*memory.Buffer
+	storeID string
 }
 
 func (s *socket) open(conn net.Conn, owner *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Conn, s.owner = conn, owner
-	s.direct.Open(conn)
+	// Only abortLocked closes conn, and no write follows it.
+	s.direct.OpenExclusive(conn)
 	// Heartbeats make TCP's keep-alives redundant.
 	disableKeepAlive(conn)
 	if s.isFinished {

@@ -15,7 +15,10 @@ import (
 // Writer writes what the kernel accepts at once. Its zero value writes nothing. It
 // is not safe for concurrent use, and must not be copied after Open.
 type Writer struct {
-	raw syscall.RawConn
+	// descriptor is valid if isExclusive.
+	descriptor  uintptr
+	isExclusive bool
+	raw         syscall.RawConn
 	// secure is set instead of raw if its transport is a tlsTransport.
 	secure *tls.Conn
 	// The arguments and the result of sendParts, kept here to avoid allocations.
@@ -34,6 +37,14 @@ func (w *Writer) Open(conn net.Conn) {
 	}
 }
 
+// OpenExclusive is Open for a caller that never overlaps or follows the closing of conn with
+// TryWrite. That saves three cache misses in each call, for the descriptor's reference count.
+func (w *Writer) OpenExclusive(conn net.Conn) {
+	if w.Open(conn); w.raw != nil {
+		w.isExclusive = w.raw.Control(func(descriptor uintptr) { w.descriptor = descriptor }) == nil
+	}
+}
+
 func findRawConn(conn net.Conn) syscall.RawConn {
 	// Sockets on Windows use overlapped I/O, so a direct call would block.
 	if socket, hasDescriptor := conn.(syscall.Conn); hasDescriptor && runtime.GOOS != "windows" {
@@ -47,6 +58,9 @@ func findRawConn(conn net.Conn) syscall.RawConn {
 // TryWrite returns how many bytes of the concatenated parts were written. The caller
 // writes the rest through the net.Conn, which also reports any error.
 func (w *Writer) TryWrite(first, second, third []byte) int {
+	if w.isExclusive {
+		return sendVector(w.descriptor, &[...][]byte{first, second, third})
+	}
 	if w.secure != nil {
 		return w.secure.NetConn().(*tlsTransport).tryWrite(w.secure, first, second, third)
 	}

@@ -298,12 +298,15 @@ func (f *Feed) fanOut(notices []byte, liveHead eventlog.Cursor, isDeliverable bo
 	for index := range f.encoders {
 		f.encoders[index].envelope = append(f.encoders[index].envelope, notices...)
 	}
+	// Without system calls between them, the cache misses for these sessions overlap.
 	for _, recipient := range f.sessions {
 		if recipient.isLive && (!isDeliverable || hasFrames && recipient.sink.IsCongested()) {
 			recipient.isLive = false
 			recipient.encoder.liveCount--
 			recipient.sink.OnLag(liveHead)
 		}
+	}
+	for _, recipient := range f.sessions {
 		shared := notices
 		if recipient.isLive {
 			shared = recipient.encoder.envelope
