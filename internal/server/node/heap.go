@@ -16,6 +16,10 @@ const (
 	collectionCostFactor  = 200
 	minCollectionInterval = 3 * time.Second
 	garbageDivisor        = 2
+	// New memory is costly in a virtual machine, so a short burst does not get all of that. The limit
+	// starts at an initialGarbageDivisor-th, and takes garbageGrowthDuration to grow.
+	initialGarbageDivisor = 8
+	garbageGrowthDuration = time.Minute
 	// A busy node starts a collection when it has earlyCollectionShare of that garbage.
 	earlyCollectionShare = 0.75
 	defaultGCPercent     = 100
@@ -46,7 +50,7 @@ func TuneHeap(ctx context.Context, memoryBudget int64) {
 func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePageRange) {
 	ticker := time.NewTicker(heapTuningInterval)
 	defer ticker.Stop()
-	var allocationRate, markSeconds float64
+	var allocationRate, markSeconds, garbageLimit float64
 	previous := readHeapState()
 	collectedSize := previous.allocatedSize
 	for percent := defaultGCPercent; ctx.Err() == nil; {
@@ -59,7 +63,11 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 			collectedSize = heap.allocatedSize
 		}
 		previous = heap
-		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, maxGarbageSize)
+		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, garbageLimit)
+		garbageLimit = min(garbageLimit+maxGarbageSize*elapsed/garbageGrowthDuration.Seconds(), maxGarbageSize)
+		if initialLimit := maxGarbageSize / initialGarbageDivisor; target < defaultGCPercent || garbageLimit < initialLimit {
+			garbageLimit = initialLimit
+		}
 		// A node that has just started keeps them, because only new pages become huge at once.
 		pages.setSuspended(target < defaultGCPercent && heap.liveSize > minBaseSize)
 		// A change stops the world, so small ones are skipped.
