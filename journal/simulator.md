@@ -114,12 +114,14 @@ seeds). It now applies only beyond four thresholds, and every median of nine dep
 Each change of the leader still restarts a wait, so this kind is rarer but not impossible. The simulator's timing is unchanged.
 
 **Biased campaigns.** A scratch build forced moves, the restart phase, slow links or little memory into every seed, and lowered the limit
-to 40 s. Moves and restarts coincide in 3% of the ordinary seeds, so 64,000 such seeds stand for two million. They found two more:
+to 40 or 45 s. Moves and restarts coincide in only 3% of the ordinary seeds. 124,000 seeds with both found four more:
 
 | Cause | Fix |
 |---|---|
 | Two voters had excluded a dead node, and the status allowed a restart. Its successor was then promoted, and with three voters the restarted replica waited for the dead learner. | The learner is removed before the promotion. |
 | A move's destination became one of two voters and lost its disk. It reported no replica and looked ready, so the other voter was restarted. | It reports that replica as catching up. |
+| A reset of the metadata group applied a join from its log, and then replaced the map by one without it. Nodes that had seen the join kept it, so two maps had the same version, and one node rejected every later change. | The reset continues with the newest map in the log, and a change across a reset replaces all nodes. |
+| A drain waited for its only destination, whose probation had doubled to 80 s. A rebuild would have waited too. | A node on probation takes the replicas that no other can. |
 
 ## False alarms
 These failures were the simulator's mistakes.

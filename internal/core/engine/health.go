@@ -13,7 +13,12 @@ const cutOffLinkTimeout = 500 * time.Millisecond
 // SetAvoidLeadership makes the node hand over its leaderships, whatever its health.
 func (e *Engine) SetAvoidLeadership(shouldAvoid bool) {
 	e.avoidsLeadership = shouldAvoid
-	e.Host.SetAvoidLeadership(shouldAvoid || e.health.Verdict().AvoidsLeadership)
+	e.updateAvailability(e.health.Verdict())
+}
+
+func (e *Engine) updateAvailability(verdict health.Verdict) {
+	e.Host.SetAvoidLeadership(e.avoidsLeadership || verdict.AvoidsLeadership)
+	e.Manager.SetProbation(!e.avoidsLeadership && verdict.State == health.Probation)
 }
 
 func (e *Engine) flushHealth(now time.Time) {
@@ -22,7 +27,7 @@ func (e *Engine) flushHealth(now time.Time) {
 	}
 	verdict := e.health.Verdict()
 	e.output.Health = &verdict
-	e.Host.SetAvoidLeadership(e.avoidsLeadership || verdict.AvoidsLeadership)
+	e.updateAvailability(verdict)
 	for _, nodeID := range verdict.UnreachablePeers {
 		e.Host.ConfirmSilence(now, nodeID)
 	}

@@ -39,6 +39,7 @@ type nodeHealth struct {
 	liveTime time.Duration
 	// availableTime is the start of the node's current run of reports that say it is available.
 	availableTime time.Duration
+	isOnProbation bool
 	mapVersion    uint64
 	settings      *Node
 }
@@ -107,6 +108,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		health.availableTime = now
 	}
 	health.reportTime, health.hasReported, health.mapVersion, health.settings = now, true, incoming.MapVersion, incoming.Node
+	health.isOnProbation = incoming.IsOnProbation
 	for _, led := range incoming.LedGroups {
 		groupIndex := c.current.findGroupIndex(led.Group)
 		if groupIndex < 0 {

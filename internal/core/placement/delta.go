@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 // formatVersion is the version of encoded maps and of messages.
@@ -43,6 +45,10 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 		return m, nil
 	}
 	next := m.clone(d.Version)
+	if replication.HasResetBetween(m.Version, d.Version) {
+		// d has every node. The reset may have lost a join that m includes.
+		next.nodes = nil
+	}
 	for _, node := range d.Nodes {
 		next.setNode(node)
 	}

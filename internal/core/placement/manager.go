@@ -80,6 +80,7 @@ type Manager struct {
 	confirmationDeadline time.Duration
 	isConfirmed          bool
 
+	isOnProbation  bool
 	reportTime     time.Duration
 	lastReportTime time.Duration
 	// reportedLoads holds the Host's counters at the last report.
@@ -115,6 +116,9 @@ func (m *Manager) findSuccessors(group uint64) []uint64 {
 // Map returns the newest map that this node knows.
 func (m *Manager) Map() *Map { return m.current }
 
+// SetProbation lets a node that avoids leadership take the replicas that no other node can.
+func (m *Manager) SetProbation(isOnProbation bool) { m.isOnProbation = isOnProbation }
+
 // Submit sends request to the controller. Exactly one Result with requestID follows.
 func (m *Manager) Submit(requestID uint64, request Request) {
 	if len(m.requests) >= maxPendingRequestCount {
@@ -126,9 +130,12 @@ func (m *Manager) Submit(requestID uint64, request Request) {
 	m.sendRequests()
 }
 
-// ResetGroup passes reset to the Host. The metadata group continues with newest, the newest map of any node.
+// ResetGroup passes reset to the Host. The metadata group continues with newest, the newest map of
+// any node, unless the local replica has a later one: the reset applies and so publishes its whole log.
 func (m *Manager) ResetGroup(reset replication.Reset, newest *Map) error {
 	if reset.Group == replication.MetadataGroup {
+		candidates := append(m.decodeMaps(m.host.ListUnappliedValues()), m.current, newest)
+		newest = slices.MaxFunc(candidates, func(a, b *Map) int { return cmp.Compare(a.Version, b.Version) })
 		reset.Values = []storage.Value{{Key: mapKey, Data: mustMarshal(newest.renumber(newest.Version + replication.ResetGap))}}
 	}
 	return m.host.ResetGroup(reset)
@@ -138,7 +145,9 @@ func (m *Manager) ResetGroup(reset replication.Reset, newest *Map) error {
 func (m *Manager) HandleOutput(now time.Time, output *replication.Output) Effects {
 	m.now = m.clock.Advance(now)
 	for _, change := range output.MetadataChanges {
-		m.applyValues(change.Values)
+		for _, next := range m.decodeMaps(change.Values) {
+			m.adoptMap(next)
+		}
 	}
 	for _, leadership := range output.Leaderships {
 		if leadership.Group == replication.MetadataGroup {
@@ -162,7 +171,7 @@ func (m *Manager) HandleOutput(now time.Time, output *replication.Output) Effect
 	return effects
 }
 
-func (m *Manager) applyValues(values []storage.Value) {
+func (m *Manager) decodeMaps(values []storage.Value) (decoded []*Map) {
 	for _, value := range values {
 		if value.Key != mapKey {
 			continue
@@ -171,9 +180,10 @@ func (m *Manager) applyValues(values []storage.Value) {
 		if err := json.Unmarshal(value.Data, next); err != nil {
 			m.config.Logger.Error("cannot decode the map in the metadata group", "error", err)
 		} else {
-			m.adoptMap(next)
+			decoded = append(decoded, next)
 		}
 	}
+	return decoded
 }
 
 func (m *Manager) adoptMap(next *Map) {

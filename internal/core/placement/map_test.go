@@ -98,3 +98,12 @@ func FuzzUnmarshalMap(f *testing.F) {
 		}
 	})
 }
+
+func TestDeltaAfterAResetDropsALostJoin(t *testing.T) {
+	initial := buildMap(t, 3, 3, 1)
+	joined, reset := initial.clone(initial.Version+1), initial.renumber(initial.Version+replication.ResetGap)
+	joined.updateNode(buildNode(4, 3))
+	updated, err := joined.applyDelta(reset.buildDelta(joined.Version))
+	require.NoError(t, err)
+	require.Equal(t, reset, updated)
+}

@@ -16,8 +16,10 @@ type report struct {
 	// Node is set if the node's own settings differ from the map.
 	Node *Node `json:"node,omitempty"`
 	// IsAvailable means that the node can take replicas and leaderships.
-	IsAvailable bool          `json:"is_available,omitempty"`
-	LedGroups   []groupReport `json:"led_groups,omitempty"`
+	IsAvailable bool `json:"is_available,omitempty"`
+	// IsOnProbation means that it is unavailable only because it was recently slow.
+	IsOnProbation bool          `json:"is_on_probation,omitempty"`
+	LedGroups     []groupReport `json:"led_groups,omitempty"`
 }
 
 type groupReport struct {

@@ -32,10 +32,11 @@ type planner struct {
 type plannedNode struct {
 	Node
 	// isAvailable: it is active, and has been reporting that it can take work for a while.
-	isAvailable bool
-	isLost      bool
-	isLive      bool
-	roles       [roleCount]share
+	isAvailable   bool
+	isOnProbation bool
+	isLost        bool
+	isLive        bool
+	roles         [roleCount]share
 
 	incomingCount, outgoingCount int
 	transfers                    []transfer
@@ -73,7 +74,7 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 		health := c.getNodeHealth(now, node.ID)
 		isLive := c.isLive(now, health)
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, isLive: isLive, isLost: c.isLost(now, node),
+			Node: node, isLive: isLive, isLost: c.isLost(now, node), isOnProbation: isLive && node.State == NodeActive && health.isOnProbation,
 			isAvailable: isLive && node.State == NodeActive && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
 		})
 	}
@@ -173,7 +174,11 @@ func (p *planner) replaceLostReplicas(group *plannedGroup) {
 
 // replaceReplica moves the replica on source, or adds one if source is nil, provided that a node can take it.
 func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
-	destination, isPossible := p.findDestination(group, source)
+	destination, isPossible := p.findDestination(group, source, func(node *plannedNode) bool { return node.isAvailable })
+	if !isPossible {
+		// A probation can last for minutes, which a rebuild or a drain should not wait for.
+		destination, isPossible = p.findDestination(group, source, func(node *plannedNode) bool { return node.isOnProbation })
+	}
 	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
 	canShrink := !group.isMoving || len(group.replicas) > 2
 	// A removed node never returns, so it leaves even without a successor.
@@ -182,9 +187,9 @@ func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
 	}
 }
 
-// findDestination returns the emptiest node that may take over from source, which may be nil.
+// findDestination returns the emptiest candidate that may take over from source, which may be nil.
 // If all such nodes are busy, it returns nil and true.
-func (p *planner) findDestination(group *plannedGroup, source *plannedNode) (best *plannedNode, isPossible bool) {
+func (p *planner) findDestination(group *plannedGroup, source *plannedNode, isCandidate func(*plannedNode) bool) (best *plannedNode, isPossible bool) {
 	// Where the replica already shares a domain and cannot stay, its successor may too.
 	mayShare := source != nil && source.isLeaving() && group.sharesDomain(source, source)
 	compareNodes := func(a, b *plannedNode) int {
@@ -195,7 +200,7 @@ func (p *planner) findDestination(group *plannedGroup, source *plannedNode) (bes
 		return cmp.Or(order, cmp.Compare(replication.HashGroupAndNode(uint64(group.index), a.ID), replication.HashGroupAndNode(uint64(group.index), b.ID)))
 	}
 	for _, node := range p.nodes {
-		if !node.isAvailable || slices.Contains(group.replicas, node) || (!mayShare && group.sharesDomain(node, source)) {
+		if !isCandidate(node) || slices.Contains(group.replicas, node) || (!mayShare && group.sharesDomain(node, source)) {
 			continue
 		}
 		isPossible = true

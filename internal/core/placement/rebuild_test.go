@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 func (c *testCluster) getControllerMap() *placement.Map {
@@ -79,4 +80,36 @@ func TestTwoLostNodesAreReplacedAfterACancelledMove(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNodeOnProbationTakesAReplicaOnlyIfNoOtherCan(t *testing.T) {
+	for _, spareCount := range []int{1, 2} {
+		c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+		c.joinNodes(spareCount)
+		c.GetNode(4).Host.SetAvoidLeadership(true)
+		getManager(c.GetNode(4)).SetProbation(true)
+		c.Run(5 * time.Second)
+		require.NoError(t, c.submit(placement.ActionDrain, 1).Err)
+		c.RunUntil(time.Minute, func() error { return c.checkVoters(1) })
+		require.Equal(t, spareCount == 1, c.GetNode(4).Host.HasReplica(0))
+	}
+}
+
+func TestResetOfTheMetadataGroupKeepsAJoinInItsLog(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.Run(2 * time.Second)
+	survivor := c.FindLeader(replication.MetadataGroup)
+	manager := getManager(survivor)
+	c.Isolate(survivor.ID, true, true)
+	manager.Submit(1000, placement.Request{Action: placement.ActionJoin, Node: c.describeNode(c.AddNode().ID)})
+	survivor.Wake()
+	c.Run(5 * time.Second)
+	status := survivor.Host.Status().Groups[1]
+	last := storage.EntryID{Index: status.LastIndex, Term: status.LastTerm}
+	reset := replication.Reset{Group: replication.MetadataGroup, Voters: []uint64{survivor.ID}, Last: last, Highest: last}
+	require.NoError(t, manager.ResetGroup(reset, manager.Map()))
+	survivor.Wake()
+	c.Run(2 * time.Second)
+	joined, _ := manager.Map().FindNode(4)
+	require.Greater(t, joined.Version, uint64(replication.ResetGap), "every delta across the reset must include the node")
 }

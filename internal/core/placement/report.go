@@ -11,7 +11,7 @@ import (
 // sendReport sends a report if it is due or a move has finished.
 func (m *Manager) sendReport(isDue bool) {
 	leaders := m.host.ListLeaderReports()
-	outgoing := &report{MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), Node: m.findOwnChange()}
+	outgoing := &report{MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), IsOnProbation: m.isOnProbation, Node: m.findOwnChange()}
 	loads := make(map[uint64]replication.Load, len(leaders))
 	for _, leader := range leaders {
 		groupIndex := m.current.findGroupIndex(leader.Group)

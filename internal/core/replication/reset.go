@@ -12,7 +12,7 @@ import (
 // holds is then older than the new history, so a replica on it finds itself removed if it returns.
 const ResetGap = 1 << 32
 
-// HasResetBetween reports whether a group was reset between two of its terms. Elections cannot bridge half a ResetGap.
+// HasResetBetween reports whether a group was reset between two of its terms or map versions. Elections cannot bridge half a ResetGap.
 func HasResetBetween(earlierTerm, laterTerm uint64) bool { return laterTerm > earlierTerm+ResetGap/2 }
 
 // ErrStaleReset means that a replica has changed since its Reset was planned.
@@ -52,6 +52,16 @@ func (h *Host) ResetGroup(reset Reset) error {
 	r.recovery.learnCommit(last)
 	r.markDirty()
 	return nil
+}
+
+// ListUnappliedValues returns the values that a reset of the metadata group would apply from the local log.
+func (h *Host) ListUnappliedValues() []storage.Value {
+	r := h.replicas.get(MetadataGroup)
+	if r == nil {
+		return nil
+	}
+	values, _ := decodeValues(r.log.listEntriesAfter(r.applied.Index)) // Applying the entries reports the same error.
+	return values
 }
 
 // advanceReset replaces r once it has applied its whole log.
