@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,15 +22,27 @@ import (
 
 // ChildCommandName is the subcommand of this program that must call RunChild.
 //
-// The parent writes a childInput to the child's input. The child writes one byte when it
-// is ready, reads the start time, runs and checks its share, writes its report and exits.
+// The parent writes a childInput to the child's input, and the start time once the child is
+// ready. The child runs and checks its share, writes childMessages meanwhile, and exits.
 const ChildCommandName = "generator"
+
+const (
+	childProgressInterval = 2 * time.Second
+	// backgroundNiceness gives a thread a third of the usual share of a busy core.
+	backgroundNiceness = "5"
+)
 
 // childGroup runs each assignment in a child process.
 type childGroup struct {
-	parent      *run
-	assignments []assignment
-	children    []*child
+	parent   *run
+	children []*child
+	// latest holds the last progress of each assignment.
+	latest []atomic.Pointer[timedProgress]
+}
+
+type timedProgress struct {
+	*progress
+	time time.Time
 }
 
 type childInput struct {
@@ -35,25 +50,65 @@ type childInput struct {
 	Assignment assignment
 }
 
+// childMessage has at most one field. Without any, it means that the child is ready.
+type childMessage struct {
+	Progress *progress
+	Report   *report.Report
+}
+
 type child struct {
 	*exec.Cmd
-	input  *json.Encoder
-	output io.Reader
-	report report.Report
+	input *json.Encoder
+	// results passes the messages without progress, and is closed at the end of the output.
+	results chan *report.Report
+	report  *report.Report
+}
+
+func newChildGroup(parent *run) *childGroup {
+	return &childGroup{parent: parent, latest: make([]atomic.Pointer[timedProgress], len(parent.assignments))}
 }
 
 func (g *childGroup) prepare(ctx context.Context) error {
-	for index := range g.assignments {
+	for index, work := range g.parent.assignments {
 		if err := g.startChild(index); err != nil {
-			return fmt.Errorf("start %v: %w", g.assignments[index].Share, err)
+			return fmt.Errorf("start %v: %w", work.Share, err)
 		}
 	}
-	return g.waitForChildren(ctx, func(c *child) error {
-		if _, err := c.output.Read(make([]byte, 1)); err != nil {
-			return errors.Join(err, c.Wait())
+	return g.waitForChildren(ctx, (*child).waitForResult)
+}
+
+func (c *child) waitForResult() error {
+	var isReceived bool
+	if c.report, isReceived = <-c.results; !isReceived {
+		return errors.Join(io.ErrUnexpectedEOF, c.Wait())
+	}
+	return nil
+}
+
+func (c *child) readMessages(output io.Reader, latest *atomic.Pointer[timedProgress]) {
+	defer close(c.results)
+	for decoder := json.NewDecoder(output); ; {
+		var message childMessage
+		switch {
+		case decoder.Decode(&message) != nil:
+			return
+		case message.Progress != nil:
+			latest.Store(&timedProgress{message.Progress, time.Now()})
+		default:
+			c.results <- message.Report
 		}
-		return nil
-	})
+	}
+}
+
+func (g *childGroup) readProgress() *progress {
+	total := &progress{Phase: checking, Recent: map[string]*report.Window{}}
+	for index := range g.latest {
+		latest := cmp.Or(g.latest[index].Load(), &timedProgress{&progress{}, time.Now()})
+		if total.merge(latest.progress); latest.Phase == running && time.Since(latest.time) > progressInterval {
+			total.SilentCount++
+		}
+	}
+	return total
 }
 
 func (g *childGroup) startChild(index int) error {
@@ -68,19 +123,24 @@ func (g *childGroup) startChild(index int) error {
 		}
 	}
 
-	c := &child{Cmd: cluster.NewChildCommand(executable, ChildCommandName)}
-	c.Env = append(c.Environ(), fmt.Sprintf("GOMAXPROCS=%d", g.assignments[index].Share.CoreCount))
+	work, command := g.parent.assignments[index], []string{executable, ChildCommandName}
+	if work.IsBackground {
+		command = append([]string{"nice", "-n", backgroundNiceness}, command...)
+	}
+	c := &child{Cmd: cluster.NewChildCommand(command...), results: make(chan *report.Report, 2)}
+	c.Env = append(c.Environ(), fmt.Sprintf("GOMAXPROCS=%d", work.Share.CoreCount))
 	input, inputErr := c.StdinPipe()
 	output, outputErr := c.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return err
 	}
-	c.input, c.output, c.Stderr = json.NewEncoder(input), output, os.Stderr
+	c.input, c.Stderr = json.NewEncoder(input), os.Stderr
 	if err := c.Start(); err != nil {
 		return err
 	}
 	g.children = append(g.children, c)
-	return c.input.Encode(childInput{config, g.assignments[index]})
+	go c.readMessages(output, &g.latest[index])
+	return c.input.Encode(childInput{config, work})
 }
 
 // waitForChildren kills all children if wait fails for one or ctx ends.
@@ -91,7 +151,7 @@ func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) erro
 		group.Go(func() error {
 			err := wait(c)
 			if err != nil {
-				g.parent.abort(fmt.Errorf("%v: %w", g.assignments[index].Share, err))
+				g.parent.abort(fmt.Errorf("%v: %w", g.parent.assignments[index].Share, err))
 			}
 			return err
 		})
@@ -101,13 +161,16 @@ func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) erro
 
 func (g *childGroup) run(ctx context.Context, startTime time.Time) error {
 	return g.waitForChildren(ctx, func(c *child) error {
-		return errors.Join(c.input.Encode(startTime), json.NewDecoder(c.output).Decode(&c.report), c.Wait())
+		if err := errors.Join(c.input.Encode(startTime), c.waitForResult()); err != nil {
+			return err
+		}
+		return c.Wait()
 	})
 }
 
 func (g *childGroup) finish(server *report.Report) (*report.Report, error) {
 	for _, c := range g.children {
-		server.Merge(&c.report)
+		server.Merge(c.report)
 	}
 	return server, nil
 }
@@ -152,17 +215,26 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 	if err != nil || result == nil {
 		return err
 	}
-	return json.NewEncoder(output).Encode(result)
+	return json.NewEncoder(output).Encode(childMessage{Report: result})
 }
 
 // runForParent returns no report after a preload alone.
 func (g *generator) runForParent(ctx context.Context, input *json.Decoder, output io.Writer) (*report.Report, error) {
 	defer g.close()
+	var mutex sync.Mutex
+	writeMessage := func(message childMessage) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return json.NewEncoder(output).Encode(message)
+	}
+	defer repeatPeriodically(ctx, childProgressInterval, func() {
+		_ = writeMessage(childMessage{Progress: g.readProgress()}) // The report would fail too.
+	})()
 	if err := g.prepare(ctx); err != nil {
 		return nil, err
 	}
 	var startTime time.Time
-	if _, err := output.Write([]byte{'\n'}); err != nil || g.config.IsPreloadOnly {
+	if err := writeMessage(childMessage{}); err != nil || g.config.IsPreloadOnly {
 		return nil, err
 	}
 	if err := input.Decode(&startTime); err != nil {
@@ -170,6 +242,9 @@ func (g *generator) runForParent(ctx context.Context, input *json.Decoder, outpu
 	}
 	if err := g.run(ctx, startTime); err != nil {
 		return nil, context.Cause(ctx)
+	}
+	if err := writeMessage(childMessage{Progress: g.readProgress()}); err != nil {
+		return nil, err
 	}
 	return g.check()
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,22 +36,23 @@ const (
 
 // generator runs one assignment in this process.
 type generator struct {
-	config   *Config
-	share    report.Share
-	source   *workload.Generator
-	sources  []*workload.Store
-	endpoint *endpoint
-	logger   *slog.Logger
-	heapSize float64
+	config       *Config
+	share        report.Share
+	source       *workload.Generator
+	sources      []*workload.Store
+	endpoint     *endpoint
+	logger       *slog.Logger
+	heapSize     float64
+	processCount int
 	// abort ends the run with an error that is not a finding about the cluster.
 	abort context.CancelCauseFunc
 
-	clock          *link.Clock
-	recorder       history.Recorder
-	statistics     []*groupStatistics
-	stores         []*storeRun
-	releaseHeap    func()
-	preloadedCount atomic.Int64
+	clock       *link.Clock
+	recorder    history.Recorder
+	statistics  []*groupStatistics
+	stores      []*storeRun
+	releaseHeap func()
+	phaseTracker
 	// stopWorker is nil without a snapshot worker.
 	stopWorker func()
 	// schedulers end with the load, and tasks after the drain.
@@ -65,7 +65,7 @@ type generator struct {
 func newGenerator(r *run, work assignment) *generator {
 	g := &generator{
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
-		clock: link.NewClock(), report: r.newReport(), share: work.Share, heapSize: work.HeapSize, releaseHeap: func() {},
+		clock: link.NewClock(), report: r.newReport(), share: work.Share, heapSize: work.HeapSize, processCount: work.ProcessCount, releaseHeap: func() {},
 	}
 	g.report.Run.StoreCount, g.report.Run.DeviceCount = g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
@@ -96,15 +96,13 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		}
 	}
 
-	startTime := time.Now()
-	var connectedCount atomic.Int64
-	defer g.logPhase(ctx, "connecting", &connectedCount, g.share.DeviceCount, g.config.StartTime)()
+	g.beginPhase(connecting)
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConnectingCount)
+	group.SetLimit(g.divideConcurrency(maxConnectingCount))
 	for _, s := range g.stores {
 		for _, d := range s.devices {
 			group.Go(func() error {
-				defer connectedCount.Add(1)
+				defer g.doneCounts[connecting].Add(1)
 				return d.open(groupCtx, s.hasReader(d.Index))
 			})
 		}
@@ -117,22 +115,16 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	g.logger.Info("connected", "device_count", g.report.Run.DeviceCount, "duration", time.Since(startTime).Round(time.Millisecond))
+	g.beginPhase(running)
 	return nil
 }
 
 func (g *generator) preloadStores(ctx context.Context) error {
-	startTime, eventCount, stores, storeCounts := time.Now(), 0, make([]*storeRun, len(g.sources)), map[string]int{}
-	for _, source := range g.sources {
-		eventCount += source.PreloadCount
-		storeCounts[source.Group.Name]++
-	}
-	g.logger.Info("preloading", "store_counts", storeCounts, "event_count", eventCount, "estimated_cores", fmt.Sprintf("%.2f", g.share.EstimatedCores))
-	defer g.logPhase(ctx, "preloading", &g.preloadedCount, eventCount, g.getPreloadDeadline())()
+	startTime, stores := time.Now(), make([]*storeRun, len(g.sources))
 	group, ctx := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxPreloadEventCount)
 	for index, source := range g.sources {
-		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/requestCount), maxPreloadEventCount))
+		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/g.divideConcurrency(requestCount)), maxPreloadEventCount))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
@@ -147,8 +139,12 @@ func (g *generator) preloadStores(ctx context.Context) error {
 		return err
 	}
 	g.stores, g.report.Run.PreloadS = stores, time.Since(startTime).Seconds()
-	g.logger.Info("preloaded", "store_count", len(stores), "event_count", eventCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
+}
+
+// divideConcurrency limits all processes of this machine to twice the concurrency of a single one.
+func (g *generator) divideConcurrency(concurrency int) int {
+	return min(concurrency, 2*concurrency/g.processCount+1)
 }
 
 // selectNode spreads the requests of all processes over the nodes.
@@ -166,8 +162,6 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	for _, s := range g.stores {
 		s.start(loadCtx)
 	}
-	g.clock.SleepUntil(ctx, 0)
-	stopLog := g.logLoad(ctx)
 	g.measureInterval(ctx)
 	g.schedulers.Wait()
 
@@ -176,13 +170,12 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 		waitUntil(ctx, deadline, s.isDrained)
 	}
 	g.report.Run.DrainS = (g.clock.Now() - w.Duration).Seconds()
-	stopLog()
+	g.beginPhase(readingLogs)
 	stopLoad()
 	g.tasks.Wait()
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	g.logger.Info("stopped the devices", "drain_s", fmt.Sprintf("%.2f", g.report.Run.DrainS))
 	for _, s := range g.stores {
 		s.recordEnd()
 	}
@@ -196,13 +189,11 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	replicas := &replicaReader{
 		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},
 	}
-	var readCount atomic.Int64
-	defer g.logPhase(ctx, "reading the logs", &readCount, len(g.stores), time.Time{})()
-	g.forEachStore(requestCount, func(index int, s *storeRun) {
+	g.forEachStore(g.divideConcurrency(requestCount), func(index int, s *storeRun) {
 		replicas.recordLogs(ctx, s, g.selectNode(index))
-		readCount.Add(1)
+		g.doneCounts[readingLogs].Add(1)
 	})
-	g.logger.Info("read the logs")
+	g.beginPhase(checking)
 	return ctx.Err()
 }
 

@@ -3,7 +3,10 @@ package runner
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,77 +22,186 @@ const (
 	minConnectRate = 1000
 )
 
-// repeatPeriodically calls logProgress every progressInterval. It has returned when stop does.
-func repeatPeriodically(ctx context.Context, logProgress func()) (stop func()) {
+type phase int
+
+const (
+	preloading phase = iota
+	connecting
+	running
+	readingLogs
+	checking
+	phaseCount
+)
+
+var phaseNames = [phaseCount]string{"preloading", "connecting", "running", "reading the logs", "checking"}
+
+// progress is the state of one process, or of several.
+type progress struct {
+	Phase phase
+	// DoneCounts holds the events, devices or stores that each phase has finished.
+	DoneCounts                                          [phaseCount]int64
+	LiveCount, PendingCount, DelayedDialCount, PeakSize int64
+	CPUTime                                             time.Duration
+	// Recent covers a progressInterval, by group.
+	Recent map[string]*report.Window
+	// SilentCount is the number of child processes whose part is outdated.
+	SilentCount int64
+}
+
+func (p *progress) merge(other *progress) {
+	p.Phase = min(p.Phase, other.Phase)
+	for index, doneCount := range other.DoneCounts {
+		p.DoneCounts[index] += doneCount
+	}
+	p.LiveCount += other.LiveCount
+	p.PendingCount += other.PendingCount
+	p.DelayedDialCount += other.DelayedDialCount
+	p.PeakSize += other.PeakSize
+	p.CPUTime += other.CPUTime
+	for name, window := range other.Recent {
+		if p.Recent[name] == nil {
+			p.Recent[name] = new(report.Window)
+		}
+		p.Recent[name].Merge(window)
+	}
+}
+
+// phaseTracker is the part of a generator that readProgress needs.
+type phaseTracker struct {
+	doneCounts [phaseCount]atomic.Int64
+	// phaseMutex keeps the devices in place while phase is running.
+	phaseMutex sync.Mutex
+	phase      phase
+}
+
+func (t *phaseTracker) beginPhase(next phase) {
+	t.phaseMutex.Lock()
+	defer t.phaseMutex.Unlock()
+	t.phase = next
+}
+
+func (g *generator) readProgress() *progress {
+	g.phaseMutex.Lock()
+	defer g.phaseMutex.Unlock()
+	p := &progress{
+		Phase: g.phase, DelayedDialCount: link.CountDelayedDials(), PeakSize: readPeakResidentSize(), CPUTime: ReadProcessCPUTime(),
+		Recent: map[string]*report.Window{},
+	}
+	for index := range p.DoneCounts {
+		p.DoneCounts[index] = g.doneCounts[index].Load()
+	}
+	if g.phase != running {
+		return p
+	}
+	for _, s := range g.stores {
+		for _, d := range s.devices {
+			status := d.sdk.Status()
+			if p.PendingCount += int64(status.PendingCount); status.State == client.StateLive {
+				p.LiveCount++
+			}
+		}
+	}
+	// The latest window still lacks its slow deliveries.
+	end := g.clock.Now().Round(report.WindowDuration) - report.WindowDuration
+	for index, group := range g.source.Workload.Groups {
+		p.Recent[group.Name] = new(g.statistics[index].mergeWindows(end-progressInterval, end))
+	}
+	return p
+}
+
+// repeatPeriodically calls task after each interval. It has returned when stop does.
+func repeatPeriodically(ctx context.Context, interval time.Duration, task func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for ticks := time.Tick(progressInterval); ; {
+		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-ticks:
-				logProgress()
+				task()
 			}
 		}
 	})
 	return func() { cancel(); group.Wait() }
 }
 
-// logPhase logs how far a phase outside the load has come, until stop is called. It
-// warns if the phase will end after deadline, unless that is zero.
-func (g *generator) logPhase(ctx context.Context, name string, doneCount *atomic.Int64, totalCount int, deadline time.Time) (stop func()) {
-	startTime := time.Now()
-	return repeatPeriodically(ctx, func() {
-		fraction := max(float64(doneCount.Load())/float64(max(totalCount, 1)), 1e-3)
-		remaining := time.Duration(float64(time.Since(startTime)) * (1/fraction - 1)).Round(time.Second)
-		attributes := []any{"percent", int(100 * fraction), "remaining", remaining}
-		if delay := remaining - time.Until(deadline); !deadline.IsZero() && delay > 0 {
-			g.logger.Warn(name+"; likely to miss --start-time", append(attributes, "delay", delay.Round(time.Second))...)
-		} else {
-			g.logger.Info(name, attributes...)
-		}
-	})
+// progressLog writes one line for all processes of this machine.
+type progressLog struct {
+	logger *slog.Logger
+	load   load
+	clock  *link.Clock
+	// deadline is zero without --start-time.
+	deadline     time.Time
+	totalCounts  [phaseCount]int64
+	previous     *progress
+	previousTime time.Time
 }
 
-// getPreloadDeadline returns the zero time without --start-time.
-func (g *generator) getPreloadDeadline() time.Time {
-	if g.config.StartTime.IsZero() {
-		return time.Time{}
+func (r *run) newProgressLog(load load, clock *link.Clock) *progressLog {
+	l := &progressLog{logger: r.logger, load: load, clock: clock, deadline: r.config.StartTime}
+	storeCounts, estimatedCores := map[string]int{}, 0.0
+	for _, work := range r.assignments {
+		l.totalCounts[preloading] += work.PreloadCount
+		l.totalCounts[connecting] += int64(work.Share.DeviceCount)
+		l.totalCounts[readingLogs] += int64(len(work.Stores))
+		estimatedCores += work.Share.EstimatedCores
+		for _, store := range work.Stores {
+			storeCounts[r.workload.Groups[store.Group].Name]++
+		}
 	}
-	return g.config.StartTime.Add(-time.Duration(g.share.DeviceCount) * time.Second / minConnectRate)
+	r.logger.Info("divided the stores", "store_counts", storeCounts, "device_count", l.totalCounts[connecting], "preload_events", l.totalCounts[preloading],
+		"process_count", len(r.assignments), "estimated_cores", fmt.Sprintf("%.2f", estimatedCores))
+	return l
 }
 
-// logLoad logs the state of the devices and of this process, until stop is called.
-func (g *generator) logLoad(ctx context.Context) (stop func()) {
-	cpuTime, now := ReadProcessCPUTime(), g.clock.Now()
-	return repeatPeriodically(ctx, func() {
-		liveCount, pendingCount, previousCPUTime, previousTime := 0, 0, cpuTime, now
-		for _, s := range g.stores {
-			for _, d := range s.devices {
-				status := d.sdk.Status()
-				if pendingCount += status.PendingCount; status.State == client.StateLive {
-					liveCount++
-				}
-			}
+func (l *progressLog) start(ctx context.Context) (stop func()) {
+	l.previous, l.previousTime = l.load.readProgress(), time.Now()
+	return repeatPeriodically(ctx, progressInterval, func() {
+		current, elapsed := l.load.readProgress(), time.Since(l.previousTime)
+		if current.Phase == running {
+			l.logLoad(current, elapsed)
+		} else {
+			l.logPhase(current, elapsed)
 		}
-		cpuTime, now = ReadProcessCPUTime(), g.clock.Now()
-		attributes := []any{
-			"time_s", math.Round(now.Seconds()), "live", fmt.Sprintf("%d/%d", liveCount, g.share.DeviceCount), "pending", pendingCount,
-			"cores", fmt.Sprintf("%.2f", float64(cpuTime-previousCPUTime)/float64(now-previousTime)), "peak_mib", readPeakResidentSize() >> 20,
-		}
-		if dialCount := link.CountDelayedDials(); dialCount > 0 {
-			attributes = append(attributes, "delayed_dials", dialCount)
-		}
-		maxLagMs := 0.0
-		for index, group := range g.source.Workload.Groups {
-			// The latest window still lacks its slow deliveries.
-			end := now.Round(report.WindowDuration) - report.WindowDuration
-			recent := g.statistics[index].mergeWindows(end-progressInterval, end)
-			if maxLagMs = max(maxLagMs, recent.MaxLagMs); recent.ExcessMs.Count() > 0 {
-				attributes = append(attributes, group.Name+"_excess_p99_ms", math.Round(recent.ExcessMs.Quantile(0.99)))
-			}
-		}
-		g.logger.Info("running", append(attributes, "max_lag_ms", math.Round(maxLagMs))...)
+		l.previous, l.previousTime = current, l.previousTime.Add(elapsed)
 	})
+}
+
+func (l *progressLog) logPhase(p *progress, elapsed time.Duration) {
+	name, doneCount, totalCount := phaseNames[p.Phase], p.DoneCounts[p.Phase], l.totalCounts[p.Phase]
+	attributes := []any{"peak_mib", p.PeakSize >> 20}
+	if totalCount > 0 {
+		attributes = append(attributes, "percent", 100*doneCount/totalCount)
+	}
+	var remaining time.Duration
+	if addedCount := doneCount - l.previous.DoneCounts[p.Phase]; addedCount > 0 {
+		remaining = time.Duration(float64(elapsed) * float64(totalCount-doneCount) / float64(addedCount)).Round(time.Second)
+		attributes = append(attributes, "remaining", remaining)
+	}
+	remaining += time.Duration(l.totalCounts[connecting]-p.DoneCounts[connecting]) * time.Second / minConnectRate
+	if delay := remaining - time.Until(l.deadline); p.Phase < running && !l.deadline.IsZero() && delay > 0 {
+		l.logger.Warn(name+"; likely to miss --start-time", append(attributes, "delay", delay.Round(time.Second))...)
+	} else {
+		l.logger.Info(name, attributes...)
+	}
+}
+
+func (l *progressLog) logLoad(p *progress, elapsed time.Duration) {
+	attributes := []any{
+		"time_s", max(0, math.Round(l.clock.Now().Seconds())), "live", fmt.Sprintf("%d/%d", p.LiveCount, l.totalCounts[connecting]), "pending", p.PendingCount,
+		"cores", fmt.Sprintf("%.1f", float64(p.CPUTime-l.previous.CPUTime)/float64(elapsed)), "peak_mib", p.PeakSize >> 20,
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.Recent)) {
+		if recent := p.Recent[name]; recent.ScheduledCount > 0 {
+			attributes = append(attributes, name+"_excess_p99_ms", math.Round(recent.ExcessMs.Quantile(0.99)), name+"_lag_ms", math.Round(recent.MaxLagMs))
+		}
+	}
+	if p.DelayedDialCount > 0 {
+		attributes = append(attributes, "delayed_dials", p.DelayedDialCount)
+	}
+	if p.SilentCount > 0 {
+		attributes = append(attributes, "silent_processes", p.SilentCount)
+	}
+	l.logger.Info(phaseNames[running], attributes...)
 }

@@ -36,6 +36,8 @@ type load interface {
 	run(ctx context.Context, startTime time.Time) error
 	// finish returns the checked report, which includes server.
 	finish(server *report.Report) (*report.Report, error)
+	// readProgress may be called at any time.
+	readProgress() *progress
 	close()
 }
 
@@ -46,6 +48,8 @@ type run struct {
 	logger   *slog.Logger
 	abort    context.CancelCauseFunc
 	endpoint *endpoint
+	// assignments lists the processes of this machine. It is nil in a child.
+	assignments []assignment
 	// directory holds the files of local nodes and child processes.
 	directory string
 	// cluster is nil if the run uses an existing cluster.
@@ -62,8 +66,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 	if r.workload, err = config.loadWorkload(); err != nil {
 		return nil, err
 	}
-	assignments, err := config.listAssignments(r.workload, readDescriptorLimit())
-	if err != nil {
+	if r.assignments, err = config.listAssignments(r.workload, readDescriptorLimit()); err != nil {
 		return nil, err
 	}
 	if err := r.createDirectory(); err != nil {
@@ -90,21 +93,25 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 		}
 	}
 	return r.runWithinMemory(ctx, func() (*report.Report, error) {
-		if len(assignments) > 1 {
-			return r.runLoad(ctx, &childGroup{parent: r, assignments: assignments})
+		if len(r.assignments) > 1 {
+			return r.runLoad(ctx, newChildGroup(r))
 		}
 		stopProfile, err := startCPUProfile(config.CPUProfilePath)
 		if err != nil {
 			return nil, err
 		}
 		defer stopProfile()
-		return r.runLoad(ctx, newGenerator(r, assignments[0]))
+		return r.runLoad(ctx, newGenerator(r, r.assignments[0]))
 	})
 }
 
 func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	defer load.close()
-	if err := load.prepare(ctx); err != nil || r.config.IsPreloadOnly {
+	clock := link.NewClock()
+	log := r.newProgressLog(load, clock)
+	stopLog := log.start(ctx)
+	err := load.prepare(ctx)
+	if stopLog(); err != nil || r.config.IsPreloadOnly {
 		return nil, err
 	}
 	server, startTime := r.newReport(), time.Now().Add(startDelay)
@@ -116,7 +123,6 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	}
 	r.logger.Info("starting the load", "start_time", startTime.UTC(), "duration", r.workload.Duration)
 	server.Run.StartTime = startTime
-	clock := link.NewClock()
 	clock.SetOrigin(startTime)
 
 	var supervisors sync.WaitGroup
@@ -127,8 +133,12 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	} else {
 		server.Faults = r.listExternalFaults()
 	}
-	err := load.run(ctx, startTime)
-	if err != nil {
+	supervisors.Go(func() {
+		clock.SleepUntil(ctx, 0)
+		stopLog = log.start(ctx)
+	})
+	defer func() { stopLog() }()
+	if err := load.run(ctx, startTime); err != nil {
 		r.abort(err)
 	}
 	if supervisors.Wait(); ctx.Err() != nil {

@@ -28,8 +28,9 @@ const (
 	// A generator with more than maxSingleProcessDeviceCount devices has separate processes for the stores
 	// above each of these loads. They allocate much, and each collection would scan all other devices.
 	busyStoreLoad, mediumStoreLoad, maxSingleProcessDeviceCount = 900_000, 150_000, 2000
-	// singleThreadLoad fills about a third of a thread, since the rest is the network stack's.
-	singleThreadLoad = 700_000
+	// singleThreadLoad leaves a thread mostly idle. During a collection, each goroutine that wakes up
+	// must scan at least 64 KiB, which multiplies the cost of a small store's frame.
+	singleThreadLoad = 170_000
 	// reservedDescriptorCount covers requests and files, and descriptorsPerDevice the second
 	// connections and those that are closing.
 	reservedDescriptorCount, descriptorsPerDevice = 8 * requestCount, 1.15
@@ -37,9 +38,14 @@ const (
 
 // assignment is the work of one process.
 type assignment struct {
-	Share    report.Share
-	Stores   []storeIndex
-	HeapSize float64
+	Share        report.Share
+	Stores       []storeIndex
+	HeapSize     float64
+	PreloadCount int64
+	// ProcessCount covers this machine.
+	ProcessCount int
+	// IsBackground makes the process yield to the others, because a catch-up takes all the time that it gets.
+	IsBackground bool
 }
 
 type storeIndex struct{ Group, Store int }
@@ -123,8 +129,8 @@ func (c *Config) listStores(w *workload.Workload) (stores []costedStore) {
 
 // processPlan holds the stores of one process.
 type processPlan struct {
-	stores           []costedStore
-	isSingleThreaded bool
+	stores                         []costedStore
+	isSingleThreaded, isBackground bool
 }
 
 // divideAmongProcesses takes one generator's stores, by descending load. It returns at least one plan.
@@ -148,7 +154,7 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 			parts = divideStores(class, len(parts)+1, getWeight)
 		}
 		for _, part := range parts {
-			plans = append(plans, processPlan{part, isSingleThreaded})
+			plans = append(plans, processPlan{part, isSingleThreaded, minLoad == mediumStoreLoad && c.GeneratorIndex != nil && len(part[0].Group.OfflineRules) > 0})
 		}
 	}
 	return plans
@@ -173,16 +179,20 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 			added := assignment{Share: report.Share{
 				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(plan.stores),
 				EstimatedCores: sumWeights(plan.stores, getLoad) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
-			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize)}
+			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize), IsBackground: plan.isBackground}
 			if plan.isSingleThreaded {
 				added.Share.CoreCount = 1
 			}
 			for _, store := range plan.stores {
 				added.Stores = append(added.Stores, storeIndex{store.GroupIndex, store.Index})
+				added.PreloadCount += int64(store.PreloadCount)
 				added.Share.DeviceCount += store.Group.DeviceCount
 			}
 			assignments = append(assignments, added)
 		}
+	}
+	for index := range assignments {
+		assignments[index].ProcessCount = len(assignments)
 	}
 	c.limitHeapSizes(assignments)
 	return assignments, nil

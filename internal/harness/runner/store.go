@@ -59,7 +59,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
 	}
 	preload, err := store.Preload(ctx, func(records []byte, eventCount int) error {
-		defer g.preloadedCount.Add(int64(eventCount))
+		defer g.doneCounts[preloading].Add(int64(eventCount))
 		return importer.AddRecords(records, eventCount)
 	})
 	if _, closeErr := importer.Close(); err == nil {
