@@ -38,7 +38,7 @@ func readRuntimeSizes() (totalSize, liveSize int64) {
 
 // FixHeap calls allocateGarbage, and from then until release is called, runs the collector only
 // when the heap has that size again. The runtime then reuses the same pages, and returns none to
-// the system. The size grows only if less than a third of it would be left for garbage.
+// the system. The size grows only if less than half of it would be left for garbage.
 func FixHeap(allocateGarbage func()) (release func()) {
 	percent := debug.SetGCPercent(-1)
 	allocateGarbage()
@@ -50,8 +50,8 @@ func FixHeap(allocateGarbage func()) (release func()) {
 	var poller sync.WaitGroup
 	poller.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			if _, liveSize := readRuntimeSizes(); liveSize > size/3*2 {
-				size = liveSize / 4 * 7
+			if _, liveSize := readRuntimeSizes(); liveSize > size/2 {
+				size = 3 * liveSize
 				setSoftLimit(&softLimits.fixed, size)
 			}
 		}

@@ -10,6 +10,7 @@
 package eventstream
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -45,7 +46,7 @@ type Device struct {
 // Advance yields the messages for confirmed, which must directly follow
 // p.Confirmed, and then, if that reaches device.Cursor, for the device's pending
 // events. A nil device gives a confirmed-only stream. p moves with each message,
-// so the caller may stop at any of them.
+// so the caller may stop at any of them. All calls for p must have the same filter.
 func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter apiwire.Filter) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		s := step{Position: p, device: device, filter: &filter, yield: yield}
@@ -120,7 +121,7 @@ func (s *step) rollBack(keptCount int) bool {
 	if keptCount == s.shown.countIDs() {
 		return true
 	}
-	s.digests = s.digests[:keptCount]
+	s.digests, s.shownRecords = s.digests[:keptCount], nil
 	s.digestSum = sumDigests(s.digests)
 	retractedIDs := s.shown.truncate(keptCount)
 	return planted.IsActive(planted.OmitRollback) || s.emit(Message{Kind: Rollback, EventIDs: retractedIDs})
@@ -133,7 +134,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 	case isOpen && isMatch && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
 		s.shown.Remove(record.ID)
 		s.digestSum -= s.digests[0]
-		s.digests = s.digests[1:]
+		s.digests, s.shownRecords = s.digests[1:], nil
 	case isMatch || (isOpen && s.shown.contains(record.ID)):
 		if !s.rollBack(0) {
 			return false
@@ -152,6 +153,10 @@ func (s *step) confirm(record *eventlog.Record) bool {
 
 func (s *step) showPending() bool {
 	pending, keptCount := s.device.Pending, 0
+	if count := len(s.shownRecords); count > 0 && count <= len(pending) && slices.EqualFunc(s.shownRecords, pending[:count], hasEqualBytes) {
+		pending, keptCount = pending[count:], len(s.digests)
+	}
+	s.shownRecords = nil
 	for ; len(pending) > 0 && keptCount < len(s.digests); pending = pending[1:] {
 		if s.filter.Matches(&pending[0].Event) {
 			if computeDigest(&pending[0]) != s.digests[keptCount] {
@@ -178,14 +183,18 @@ func (s *step) showPending() bool {
 			return false
 		}
 	}
+	s.shownRecords = s.device.Pending
 	return true
 }
+
+// hasEqualBytes takes constant time for records that share their memory.
+func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.Bytes) }
 
 // reportDrops ends the open events that the device has resolved. The consumer is
 // at the device's cursor, so it has already passed those that were confirmed.
 func (s *step) reportDrops() bool {
 	drops := s.device.Drops
-	for id := range slices.Clone(s.open).all() {
+	for id := range slices.DeleteFunc(slices.Clone(s.open), s.device.Unresolved.containsRange).all() {
 		if s.device.Unresolved.contains(id) {
 			continue
 		}

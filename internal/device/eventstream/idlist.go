@@ -67,6 +67,13 @@ func (l IDList) contains(id string) bool {
 	return index >= 0
 }
 
+// containsRange reports whether one range of l has all IDs of part.
+func (l IDList) containsRange(part idRange) bool {
+	return slices.ContainsFunc(l, func(candidate idRange) bool {
+		return candidate.First <= part.First && part.First+part.Count <= candidate.First+candidate.Count && candidate.Prefix == part.Prefix
+	})
+}
+
 func (l IDList) findRange(id string) (index int, counter int64) {
 	prefix, counter := splitID(id)
 	return slices.IndexFunc(l, func(candidate idRange) bool {

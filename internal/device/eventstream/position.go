@@ -32,6 +32,8 @@ type Position struct {
 	digests []uint64
 	// digestSum is the sum of the digests of all versions in shown.
 	digestSum uint64
+	// shownRecords is the Device.Pending that shown stands for, or nil. It spares each commit the digests of all earlier ones.
+	shownRecords []eventlog.Record
 	// open lists the events that were shown and have had no final message.
 	open IDList
 }

@@ -80,6 +80,8 @@ type SharedDevice struct {
 	// device.startSeq follows the position within the preloaded log.
 	device *Device
 	view   layeredView
+	// clientID is set by the first replay. No other device reduces the same copies of its events.
+	clientID string
 	// ownJobs holds the jobs that the device's events have read. Their confirmed changes also go
 	// into the client's own view, because the client repeats a local replay only after such a change.
 	ownJobs     map[string]struct{}
@@ -125,6 +127,9 @@ func (d *SharedDevice) NewEvent(view syncstate.View, event *workload.Event) even
 
 // Rebase is the syncstate.RebaseFunc.
 func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncstate.Decision {
+	if d.clientID == "" {
+		d.clientID = strings.Clone(event.ClientID)
+	}
 	// Only a replay for the server is evidence for the checker.
 	if d.view.overlay = view; !syncstate.IsLocalView(view) {
 		return d.device.rebase(&d.view, event)
@@ -144,6 +149,9 @@ func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog
 		d.view.overlay, d.view.writable = transaction, transaction
 		if syncstate.IsLocalView(transaction) {
 			return d.device.reduceRevision(&d.view, event)
+		}
+		if event.ClientID == d.clientID {
+			return d.device.reduce(&d.view, event)
 		}
 		effect, err := d.device.store.findEffect(event)
 		if d.device.witness.ReduceHash(&d.view, effect.hash, event.ConflictKeys); effect.job != nil {

@@ -20,6 +20,8 @@ const (
 	// store's longest backlog, and for a delivery without shared decoding. A device holds a fifth
 	// of its size; the rest makes collections rare, since each takes 50 µs for it.
 	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 160 << 10, 5 << 10, 512
+	// pendingEventHeapSize leaves a busy store room for the backlog of a fault, on a machine that has no nodes.
+	pendingEventHeapSize = 24 << 10
 	// replayHeapSize is added for a delivery in store scope.
 	replayHeapSize = 48
 	// skippedEventHeapSize stands for the view of its own that a device gets with a snapshot.
@@ -51,6 +53,9 @@ func (c *Config) estimateHeapSize(s costedStore) float64 {
 		eventSize += deviceCount * deliveryHeapSize
 	}
 	eventCount := s.EventRate * min(heapDuration, s.Workload.Duration).Seconds()
+	if c.GeneratorIndex != nil && s.load >= busyStoreLoad {
+		eventSize += pendingEventHeapSize
+	}
 	return eventCount*float64(eventSize) + float64(deviceCount*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
 }
 

@@ -41,7 +41,8 @@ type progress struct {
 	// DoneCounts holds the events, devices or stores that each phase has finished.
 	DoneCounts                                          [phaseCount]int64
 	LiveCount, PendingCount, DelayedDialCount, PeakSize int64
-	CPUTime                                             time.Duration
+	// CPUCores is the mean since the previous progress.
+	CPUCores float64
 	// Recent covers a progressInterval, by group.
 	Recent map[string]*report.Window
 	// SilentCount is the number of child processes whose part is outdated.
@@ -57,7 +58,7 @@ func (p *progress) merge(other *progress) {
 	p.PendingCount += other.PendingCount
 	p.DelayedDialCount += other.DelayedDialCount
 	p.PeakSize += other.PeakSize
-	p.CPUTime += other.CPUTime
+	p.CPUCores += other.CPUCores
 	for name, window := range other.Recent {
 		if p.Recent[name] == nil {
 			p.Recent[name] = new(report.Window)
@@ -70,8 +71,10 @@ func (p *progress) merge(other *progress) {
 type phaseTracker struct {
 	doneCounts [phaseCount]atomic.Int64
 	// phaseMutex keeps the devices in place while phase is running.
-	phaseMutex sync.Mutex
-	phase      phase
+	phaseMutex      sync.Mutex
+	phase           phase
+	previousTime    time.Time
+	previousCPUTime time.Duration
 }
 
 func (t *phaseTracker) beginPhase(next phase) {
@@ -83,10 +86,12 @@ func (t *phaseTracker) beginPhase(next phase) {
 func (g *generator) readProgress() *progress {
 	g.phaseMutex.Lock()
 	defer g.phaseMutex.Unlock()
+	now, cpuTime := time.Now(), ReadProcessCPUTime()
 	p := &progress{
-		Phase: g.phase, DelayedDialCount: link.CountDelayedDials(), PeakSize: readPeakResidentSize(), CPUTime: ReadProcessCPUTime(),
-		Recent: map[string]*report.Window{},
+		Phase: g.phase, DelayedDialCount: link.CountDelayedDials(), PeakSize: readPeakResidentSize(),
+		CPUCores: float64(cpuTime-g.previousCPUTime) / float64(now.Sub(g.previousTime)), Recent: map[string]*report.Window{},
 	}
+	g.previousTime, g.previousCPUTime = now, cpuTime
 	for index := range p.DoneCounts {
 		p.DoneCounts[index] = g.doneCounts[index].Load()
 	}
@@ -160,7 +165,7 @@ func (l *progressLog) start(ctx context.Context) (stop func()) {
 	return repeatPeriodically(ctx, progressInterval, func() {
 		current, elapsed := l.load.readProgress(), time.Since(l.previousTime)
 		if current.Phase == running {
-			l.logLoad(current, elapsed)
+			l.logLoad(current)
 		} else {
 			l.logPhase(current, elapsed)
 		}
@@ -187,10 +192,10 @@ func (l *progressLog) logPhase(p *progress, elapsed time.Duration) {
 	}
 }
 
-func (l *progressLog) logLoad(p *progress, elapsed time.Duration) {
+func (l *progressLog) logLoad(p *progress) {
 	attributes := []any{
 		"time_s", max(0, math.Round(l.clock.Now().Seconds())), "live", fmt.Sprintf("%d/%d", p.LiveCount, l.totalCounts[connecting]), "pending", p.PendingCount,
-		"cores", fmt.Sprintf("%.1f", float64(p.CPUTime-l.previous.CPUTime)/float64(elapsed)), "peak_mib", p.PeakSize >> 20,
+		"cores", fmt.Sprintf("%.1f", p.CPUCores), "peak_mib", p.PeakSize >> 20,
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.Recent)) {
 		if recent := p.Recent[name]; recent.ScheduledCount > 0 {

@@ -25,6 +25,9 @@ const (
 	readRetryDelay = 100 * time.Millisecond
 	// pacingPeriod is the time whose events a rate-limited reader consumes at once.
 	pacingPeriod = 10 * time.Millisecond
+	// A reader pauses after a long rollback. It would otherwise see all those events again after
+	// every frame, and take from the devices the CPU time that they need to resolve them.
+	maxUnpacedRollbackCount, rollbackDelayPerEvent, maxRollbackDelay = 100, time.Millisecond, 2 * time.Second
 )
 
 // messageSource is a client.Store or a client.Reader.
@@ -172,6 +175,9 @@ func (r *reader) consume(ctx context.Context, message *client.Message) error {
 		r.actor.RecordRollback(now, message.EventIDs)
 		r.shownCount.Add(-int64(len(message.EventIDs)))
 		r.statistics.RollbackCount++
+		if excessCount := len(message.EventIDs) - maxUnpacedRollbackCount; excessCount > 0 {
+			r.store.clock.SleepUntil(ctx, now+min(time.Duration(excessCount)*rollbackDelayPerEvent, maxRollbackDelay))
+		}
 	}
 	return nil
 }
