@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/peerwire"
 )
 
 const seedCount = 10
@@ -294,6 +295,28 @@ func TestRestartLeavesNoDetour(t *testing.T) {
 			require.Zero(t, c.nodes[0].monitor.FindDetour(2), "restarted index %d", restartedIndex)
 			c.run(100 * ms)
 		}
+	}
+}
+
+func TestEndOfAPartitionCausesNoDetourOrEviction(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	returning := c.nodes[0]
+	c.isCut = func(from, to *testNode) bool { return from == returning || to == returning }
+	c.run(10 * time.Second)
+	// One link connects later than the other.
+	c.isCut = func(from, to *testNode) bool { return from.ID+to.ID == 3 }
+	c.run(600 * ms)
+	require.Zero(t, c.nodes[1].monitor.FindDetour(1))
+	c.isCut = nil
+	c.run(500 * ms)
+	// The old connections deliver the probes from the start of the partition.
+	for range 40 {
+		for _, from := range []uint64{2, 3} {
+			sendTime := int64(2 * time.Second)
+			returning.monitor.ReceiveProbe(c.readClock(), from, 0, &peerwire.Probe{Incarnation: 1, SendTimeNs: sendTime, EchoTimeNs: sendTime, IsReceiving: true})
+		}
+		c.run(100 * ms)
+		require.Less(t, returning.monitor.Verdict().Delays[health.Network], time.Second)
 	}
 }
 

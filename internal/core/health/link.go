@@ -16,6 +16,9 @@ const (
 	suspicionDelay = 300 * time.Millisecond
 	// detourHoldTime keeps an intermittent link out of use. Each change of route reorders messages.
 	detourHoldTime = 3 * time.Second
+	// reconnectTime is what a direct link gets after its node was unreachable by any route. A
+	// detour would send that node's catch-up over the links on which all commits depend.
+	reconnectTime = time.Second
 	// A silent node is unreachable once minUnansweredCount probes through third nodes have had no answer.
 	minUnansweredCount = 3
 	// unusedTimeout ends the probes of a link to a node that is no neighbor.
@@ -48,6 +51,8 @@ type link struct {
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
 	cutEndTime time.Duration
+	// No cut begins before reconnectEndTime.
+	reconnectEndTime time.Duration
 	// confirmationTime is the peer's clock in its latest probe that said that the direct link works.
 	// It is 0 until the link has worked between the current incarnations of both nodes.
 	confirmationTime time.Duration
@@ -128,7 +133,10 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	}
 	m.updateCut(l, via, probe)
 	l.report, l.unansweredCount = probe, 0
-	if via == 0 {
+	switch {
+	case via == 0 && time.Duration(probe.GetSendTimeNs()) < l.confirmationTime-maxSilenceTimeout:
+		// A connection that failed in a partition may deliver its rest long afterwards.
+	case via == 0:
 		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
 			l.clockOffset, l.hasOffset, l.isEchoDue = offset, true, true
@@ -136,7 +144,7 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 		if probe.GetEchoTimeNs() != 0 {
 			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
 		}
-	} else if !probe.GetIsRequest() {
+	case !probe.GetIsRequest():
 		l.via, l.viaTime, l.contactTime = via, m.now, m.now
 	}
 	if probe.GetIsRequest() {
@@ -159,7 +167,7 @@ func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
 			l.cutEndTime = 0
 		}
 		l.confirmationTime = sendTime
-	case via != 0 && !probe.GetIsRequest():
+	case via != 0 && !probe.GetIsRequest() && (m.now < l.cutEndTime || m.now >= l.reconnectEndTime):
 		// Only an answer counts, because a request may date from a pause of this node.
 		l.cutEndTime = m.now + detourHoldTime
 	}
@@ -174,6 +182,9 @@ func (m *Monitor) probeLink(now time.Time, l *link) {
 	} else if m.now-l.useTime >= unusedTimeout {
 		l.isWaiting = false
 		return
+	}
+	if m.isUnreachable(l) || (isNeighbor && m.isSilent(l)) {
+		l.reconnectEndTime = m.now + reconnectTime
 	}
 	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= suspicionDelay) || m.now < l.cutEndTime ||
 		(l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= suspicionDelay)
