@@ -283,3 +283,19 @@ The longer interval now also needs 2,000 connections for each core, since it [co
 
 With 14,700 connections to 2,100 stores that had no events yet, in the first minute, a node took 0.087 cores against 0.020 when empty,
 and 14.6 KiB for each connection. `e10f3b3`, beside it, took 0.095 cores and 13.1 KiB. I did not find which change added the 1.5 KiB.
+
+`scripts/bench-footprint.sh idle` repeats that measurement for five minutes, which showed that the first minute is too early.
+KiB for each connection after one and five minutes, on a saturated machine unless stated, one pair for each run:
+
+| Build | Resident memory |
+|---|---|
+| `4a471a4` | 15.0, 16.2 |
+| Before the second release; the live heap has 0.4 KiB more | 15.9, 17.6 |
+| A quiet node collects at 50% instead of 100%; huge pages arrived at the same time | 15.0, 21.3; 15.5, 24.5; 16.5, 23.5; 18.0, 23.0 |
+| No huge pages while the node is quiet; a larger allowance of garbage for busy nodes arrived at the same time | 18.8, 18.8; 16.1, 16.9; 17.1, 18.3 |
+| The same on a machine of its own | 15.5, 16.0; 15.6, 14.4 |
+
+I took the growth in the third row for larger stacks. The runtime's own total was constant, though: the kernel collapsed the ranges
+that the runtime had partly returned into huge pages again. The lower percentage was not measured by itself; it takes the heap's goal
+from 161 MB to about 125. What remains is fragmentation. With fewer collections during the handshakes, 66 MB of live objects occupy
+150 MB of spans instead of about 110. A read buffer of 512 B would save about 1 KiB, at a second system call for most pushes, and was not tried.

@@ -44,3 +44,7 @@ With a budget of 256 MiB, the reading streams peaked at 232* and the pages at 24
 ## Cost
 
 The default budget admits 49,152 devices instead of 65,536. A feed's unflushed updates are still bounded by count, not by bytes, and the small caches of decompressed blocks and stream texts by constants.
+
+## Small imports
+
+An import reserved twice the largest block, 4 MiB, before it read any. With a budget of 512 MiB, loading 200,000 stores of 20 events failed: one import was refused 75 times in two minutes. It now reserves by the size that precedes each block, and that load took 88 s and at most 451 MiB. With the default budget, 50,000 stores took 18 and 16 s, against 21 and 22 s before, and 24 and 25 s for commit 4a471a4 (alternating; the newer build also had other changes).

@@ -51,6 +51,33 @@ them. Alternating runs were too noisy to show a gain (213, 220, 270 without copi
 with one). Running the three builds at the same time gave 184, 198, 202; then 144, 167, 167; then 153, 178, 175. So it gains 5 to
 7%, and this reducer remains 10 to 17% slower than before. The profile attributes that to the copy and the garbage collector.
 
+### Winning it back
+
+Before the second release, a Go catch-up with a parsing reducer was 8 to 21% slower than commit 4a471a4. The structured
+decoder and the tracking of reads were suspected. Neither appears in the profile of a catch-up; the copies do.
+
+Go now takes the arguments of 32 calls from one allocation, and the payloads from buffers of 8 KiB, and still reuses no
+memory. Second, a checkpoint keeps its batches of changes instead of appending them to one slice. Thousands of events/s,
+three alternating runs on 4 cores of a busy machine:
+
+| Reducer | Before | Batched allocations | And batches of changes |
+|---|---|---|---|
+| Depot | 579, 457, 478 | 466, 471, 627 | 609, 532, 610 |
+| JSON that stores each payload | 158, 129, 148 | 148, 170, 186 | 173, 157, 180 |
+| JSON with a key per event | 162, 160, 184 | 186, 212, 205 | 195, 172, 200 |
+
+The second change is within the noise; the profile gave it 2%. On a quiet machine, the medians of three runs were 879, 182
+and 195, against 889, 167 and 191 for commit 4a471a4. The second check of each block's hash costs under 2% and stays.
+
+In TypeScript the depot's flat payloads had hidden the cost. With the nested `orders` of `bench/interfaces`, 300,000 events
+took 6.0, 5.5 and 5.6 s on Node.js, against 4.1, 3.8 and 4.1 for commit 4a471a4. The parser already visits every member to freeze it,
+so it now measures the depth too, and marks the root unless a number is `-0` or infinite: 4.6, 4.2 and 4.2 s. A reducer that
+stores a part of a payload still copies that part, because marking every object would cost all reducers.
+
+One regression remains. A backlog of 20,000 orders reaches a second device over loopback in 3.4 to 5.8 s in Chromium, against 1.9
+to 2.9 s, and in 2.9 to 3.0 s on Node.js, against 1.8 to 2.8 s. The new entries of the Node.js profile are the structured encoder
+and decoder, which make the same upload three times as fast on a slow link. Chromium was not profiled.
+
 ## Differential tests
 
 One test cannot cover both levels. The state machines are deterministic, so their pushes can be compared exactly
