@@ -103,7 +103,7 @@ func TestResetOfTheMetadataGroupKeepsAJoinInItsLog(t *testing.T) {
 	c.Isolate(survivor.ID, true, true)
 	manager.Submit(1000, placement.Request{Action: placement.ActionJoin, Node: c.describeNode(c.AddNode().ID)})
 	survivor.Wake()
-	c.Run(5 * time.Second)
+	c.Run(15 * time.Second) // The request expires, so only the log has the join.
 	status := survivor.Host.Status().Groups[1]
 	last := storage.EntryID{Index: status.LastIndex, Term: status.LastTerm}
 	reset := replication.Reset{Group: replication.MetadataGroup, Voters: []uint64{survivor.ID}, Last: last, Highest: last}
