@@ -55,3 +55,42 @@ At 3592095, on machines with no other work. [The manual](../docs/performance.md#
 ## Failed pushes in a rolling restart
 
 `TestShutdownHandsOverEveryLeadership` failed in two ways. A restarted node's links counted as cut while they connected, and kept a detour for 3 s through the node that stopped next. A link that works within 1 s now ends its detour at once. Then 3 of 72 runs still had one push with an unknown outcome, presumably because a connection closed before the last answers were read. With a pause of 100 ms after the handover, 0 of 144 did.
+
+The pause and the 1 s were both guesses, and both are gone. Runs with eight tests on two cores found four causes:
+
+| Version | Failed runs | Cause of the failures |
+|---|---|---|
+| No pause | 4 of 144 | In 15 runs `Close` discarded queued messages. In 28, answers arrived after the relay had ended their link: a peer sees the end of its own connection, while the answers come on the other. |
+| The transport drains with a ping | 19 of 600 | A restart counted as a repeated cut, so its detour stayed. |
+| Probes carry the incarnation | 5 of 593 | A successor had heard only from its predecessor. When that stopped, it counted as without a majority. |
+| A new leader counts its live followers for 0.5 s | 0 of 590 | Ten further runs failed on a full disk. |
+
+Replication's own record of incarnations would not do: neighbors need not share a group, and a probe can precede the first envelope.
+
+## The causes of the misses
+
+A temporary build logged every health tick, every change of a store's leader, and each device's dials and lag. A variant of the workload capped the leader's link five times in a row, which leaves it with up to 215 of the 300 devices. Each row is one run in key scope on one 8-core machine, with the same seed. The leader's device count differs between runs, from about 100 in the first column to 180 to 215 in the last.
+
+| Version | Worst windows, s |
+|---|---|
+| Before | 0.56, 1.72, 0.83, 1.40, 4.13 |
+| The request to campaign follows the last entry after 100 ms | 0.35, 1.54, 1.06, 1.96, 1.62 |
+| And a score in proportion to the queue (rejected) | 0.51, 1.29, 0.96, 0.98, 2.32 |
+| The request after 10 ms; leaderships leave at a queue of 200 ms | 0.40, 1.02, 1.48, 0.56, 1.46 |
+| They leave at 100 ms (chosen) | 0.68, 1.03, 1.06, 1.11, 1.13 |
+
+- **The handover, not `Move`, waited longest.** `Move` arrived within 0.5 s. But a device that comes from the leader is ahead of its new node, which must ask that leader for the head. Raft's handover crosses the queue twice, and missed its deadline of 1 s. The slow node then campaigned, and won again.
+- **A steeper score** evicted a node in the test with uniform congestion, because the peers' reports of their own delay arrive later than the verdict. Only leaderships now leave early. In that test a few nodes hand over once, in 4 of 10 seeds. The other disturbances cause no handover.
+- **A real capped link drops packets.** Its queue stayed at about 90 ms, below the 100 ms of the fast score, with 5 to 15% of retransmissions. Adding the two shortened the verdict from 1.8 to 1.0 s (one and two runs).
+- **Packet loss on a follower** took 4.5 and 6.3 s to count. Its link to the other follower has 30 segments a second, and the estimate started from 100 lossless ones. With 20, and the fast score for ongoing loss, it took 1.5 s. In the tests' model (200 seeds) the median fell from 5.0 to 2.2 s on idle links, and from 2.3 to 1.2 s on busy ones. An hour each of 0.2, 1, 3 and 5% of loss on all links gave one eviction, against three before.
+- **A power loss** on these machines is about 0.6 s of silence before the first reset, so it costs what a silent node does. Devices need 0.5 to 0.75 s to notice either, and a dial.
+- **The election** now starts after 0.6 s if third nodes cannot reach the leader either. A silent leader's worst window fell from 1.18 to 1.02 s, one run each. A shorter timeout would gain nothing, because its devices need as long.
+- **A block read from a failing peer** could hold all readers of that block for 2 s. This came from reading the code; no trace showed it. The local replica now competes with the peer.
+- **The end of a partition** cost windows of 143 and 223 ms. One link connected first, the other got a detour, and 25 MB of catch-up crossed a link that the commits used. That is the likely cause; a lost packet on these machines also costs 200 ms.
+- **The 8.5 s** of a silent node did not recur, and remain unexplained. In store scope, one run collapsed for 65 s after a bandwidth cap although the handover took 1.9 s: 24,000 events stayed in the [rebase queue](queue-policy.md).
+
+## An eviction at the fleet's density
+
+With 15,000 devices on each node and machines that were 85% busy, one node evicted itself for a disk delay of 105 ms against 22 ms. Its devices filled the others to their connection limits, and latency stayed five times as high. The threshold now includes all delays of the peers, devices need a delay in proportion to their number, and they move only while the node is slow and the others have room. These rules were added together.
+
+Two clusters on separate machines then ran for a minute with three of four cores taken by other processes, 10 to 50 ms between the nodes and 0.3% of loss. Neither evicted a node or moved the store's leader.

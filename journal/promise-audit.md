@@ -373,7 +373,7 @@ A check by a model that wrote none of the system, on a shared machine at load av
 ### Findings
 
 1. **Steering redirected devices to a paused node.** On five nodes, one device waited 8 s for a commit. By reading, a redirect named any replica, and both connection attempts could hang on the same node; the planner's model reproduced that. Nodes now skip silent peers, and both SDKs decline a redirect to a URL in use.
-2. **Open: HTTP writers that keep using a delayed node wait over 30 s on a contended store.** They choose a node for each request and ignore `/readyz`. The script `delay:0-rc` therefore sometimes fails, and was left as it is. In one run each, 4 of 8 consecutive probes timed out, and 2 of 8 with commit 4a471a4. Devices waited up to 7.6 s. The first guess was the penalty after a missed turn, but ending it at a late push gave 3 of 8. The likely cause is that five slow writers queue for exclusive turns of up to 8 s.
+2. **HTTP writers that keep using a delayed node wait over 30 s on a contended store** ([traced later](#http-writers-on-a-delayed-node)). They choose a node for each request and ignore `/readyz`. The script `delay:0-rc` therefore sometimes fails, and was left as it is. In one run each, 4 of 8 consecutive probes timed out, and 2 of 8 with commit 4a471a4. Devices waited up to 7.6 s. The first guess was the penalty after a missed turn, but ending it at a late push gave 3 of 8. The likely cause is that five slow writers queue for exclusive turns of up to 8 s.
 3. **The audit demanded too much (seed 709).** Eight stores had no leader for 30 s, because one script cut a node off about 55 ms before the previous script's node had restarted. That is a documented exception. Scripts with probes now start on a healthy cluster, with the same faults and timeout.
 4. Left as it is: after a restart or a pause, nodes use detours around healthy links for 3 s. The forwarding node can change every 100 ms, with a warning each time.
 5. Most probes that take 5 s follow an abandoned request: 1 s of an unused turn and 4 s of penalty, on an idle store too. The manual now mentions the penalty.
@@ -421,3 +421,22 @@ At `0925d1e`, side by side. A fault is one kill, SIGTERM, pause, lost or damaged
 | All faults, seed 709, 5 nodes, 150 s | 58 | 77,445 | 510 | 1,088 | 4.1 s, 6.0 s | No violation |
 | `-faults outage`, seed 723, 3 nodes, 110 s | 38 | 54,530 | 410 | 1,020 | 2.1 s, 5.5 s | No violation |
 | Upgrade from 4a471a4, then all faults, seed 724, 3 nodes, 120 s | 36 | 83,970 | 682 | 1,088 | 2.1 s, 6.0 s | No violation |
+
+## HTTP writers on a delayed node
+
+A trace of each request explains the probes that timed out in the script `delay:0-rc`. The guess above, five writers that queue for turns, was the smallest part.
+
+1. **The probe measured its own backlog.** It read everything since its last probe, in pages of 250 events on average, a third of them through the delayed node: 46 to 92 pages in 26 to 30 s, in all six timeouts of twelve probes. No server can help, since the client's own round trip is up to 0.9 s. Such a reader is even slower than the store grows. The probe now reads its backlog before the fault, and uses the default page size. It still ignores `/readyz`, and has the same 30 s.
+2. **A lost answer cost up to 40 s, on an idle store too.** The retry waited behind the turn of its own abandoned request, and then for a penalty of four times that turn's timeout. It now gets that turn's token, the penalty depends only on the misses, and a late push ends it.
+3. **A request timeout of 15 s sent a writer to the end of the queue.** A retry now keeps its position.
+4. **The evicted node held requests for 5 to 10 s before it failed them.** The audit's proxy has a window of 256 KiB, so a long delay also fills the link. Such a node now refuses at once.
+
+With the corrected probe, the longest delay (450 ms each way) and twelve probes in a row, on a machine at a load average of 50:
+
+| Server | Timeouts | On idle stores, requests that waited 15 s |
+|---|---|---|
+| Before | 4 of 24 | 3 in the first 16 probes |
+| With 2 and 3 | 1 of 24 | 0 in the first 20 |
+| And 4 | 2 of 34 | 0 |
+
+So five writers that all keep using such a node can still wait 30 s, because their turns are exclusive and last seconds. The script as it is passed with 40 of 40 seeds, and the longest probe took 13.7 s.
