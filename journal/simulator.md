@@ -123,6 +123,10 @@ to 40 or 45 s. Moves and restarts coincide in only 3% of the ordinary seeds. 124
 | A reset of the metadata group applied a join from its log, and then replaced the map by one without it. Nodes that had seen the join kept it, so two maps had the same version, and one node rejected every later change. | The reset continues with the newest map in the log, and a change across a reset replaces all nodes. |
 | A drain waited for its only destination, whose probation had doubled to 80 s. A rebuild would have waited too. | A node on probation takes the replicas that no other can. |
 
+After the link's average had become a geometric mean, 5 of 49,680 seeds with slow links had a wait above 40 s. In each, a slow clone started from
+a fast one's average, which then rose by at most a third in each round trip. A new connection that is eight times slower is now measured
+again, and none of the five waits for 25 s.
+
 ## False alarms
 These failures were the simulator's mistakes.
 

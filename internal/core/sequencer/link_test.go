@@ -25,3 +25,16 @@ func TestFastCloneDoesNotShortenTheTimeoutOfASlowClone(t *testing.T) {
 	require.Equal(t, 1, slow.link.missCount)
 	require.GreaterOrEqual(t, slow.estimateDelay(s.now), 700*time.Millisecond)
 }
+
+func TestConnectionOnAMuchSlowerNetworkIsMeasuredAgain(t *testing.T) {
+	for command, expected := range map[string]time.Duration{
+		"push client=a#2 rtt=1400 events=(a2)":       1400 * time.Millisecond,
+		"push client=a#2 rtt=100 events=(a2)":        20 * time.Millisecond,
+		"push client=a chain=2 rtt=1400 events=(a2)": 20 * time.Millisecond,
+	} {
+		s := newTestStore()
+		s.runLine(t, "push client=a rtt=20 events=(a1)")
+		s.runLine(t, command)
+		require.Equal(t, expected, s.sequencer.links.byClient["a"].roundTrip, command)
+	}
+}

@@ -24,8 +24,13 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// idleTimeout is how long the state of a silent device is kept, at least.
-const idleTimeout = 30 * time.Second
+const (
+	// idleTimeout is how long the state of a silent device is kept, at least.
+	idleTimeout = 30 * time.Second
+	// Another connection with slowerNetworkFactor times a client's average round trip is on another
+	// network, or belongs to a clone. The average would take over ten round trips to follow.
+	slowerNetworkFactor = 8
+)
 
 // Sequencer orders one store during one Raft term.
 type Sequencer struct {
@@ -79,7 +84,9 @@ func (s *Sequencer) Receive(now time.Time, from Origin, clientID string, roundTr
 func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) {
 	link := s.links.byClient.getLink(now, clientID)
 	if push, c := message.GetPush(), s.chains.byOrigin[from]; push != nil && (c == nil || c.number != push.GetChain()) {
+		isOnSlowerNetwork := link.origin != from && roundTrip > slowerNetworkFactor*link.roundTrip
 		s.chains.transferLink(link, from)
+		link.isMeasured = link.isMeasured && !isOnSlowerNetwork
 	}
 	// A late message of an earlier connection must not move the link back.
 	if message.GetPush() != nil && s.chains.byOrigin[from] == nil {
