@@ -12,8 +12,8 @@ import (
 // nothing while the devices of a node move one by one. Instead, the queued items of a closed
 // connection stay for a grace period, and the device's next chain adopts them at their positions.
 
-// gracePeriodFactor times the slow threshold is the grace period.
-const gracePeriodFactor = 2
+// gracePeriodFactor times the slow threshold is the grace period. An unanswered offer still times out during it.
+const gracePeriodFactor = 4
 
 // closeChain ends the input of c. Its items may still be proposed, as if the disconnect had come later.
 func (t *chainTable) closeChain(c *chain) {

@@ -22,6 +22,8 @@ const (
 	maxWaitFactor = 4
 	// minWaitFactor times the threshold extends SlowWait, so that longer rounds have no more slow links in them.
 	minWaitFactor = 4.5
+	// Each waiting event counts as itemCredit of waiting, up to maxCredit, as one entry serves them all.
+	itemCredit, maxCredit = 10 * time.Millisecond, 2 * time.Second
 	// A delay is an outlier if it exceeds both these multiples, of the threshold and of the link's average.
 	outlierThresholdFactor, outlierAverageFactor = 3, 1.6
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
@@ -55,7 +57,8 @@ func (c *chain) predictDelay(now time.Time, threshold, maxTimeout time.Duration)
 // getDelayLimit returns the longest delay that the store accepts for the waiting items of c.
 // It reaches the link's average after SlowWait, so a varying link enters in a fast moment.
 func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Config) time.Duration {
-	wait := now.Sub(c.items[c.queuedCount].pushTime)
+	waiting := c.items[c.queuedCount:]
+	wait := now.Sub(waiting[0].pushTime) + min(time.Duration(len(waiting))*itemCredit, maxCredit)
 	if c.link.hasRepeatedTimeouts() {
 		wait = min(wait, now.Sub(c.link.missTime))
 	}

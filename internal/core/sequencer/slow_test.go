@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,4 +137,13 @@ func TestAveragesFollowSteadyCommonDelay(t *testing.T) {
 		s.runLine(t, "replay client=a")
 	}
 	require.InDelta(t, 150*time.Millisecond, s.sequencer.links.byClient["a"].roundTrip, float64(5*time.Millisecond))
+}
+
+func TestManyWaitingEventsShortenTheWait(t *testing.T) {
+	const roundTrip, threshold = 300 * time.Millisecond, 150 * time.Millisecond
+	config, now := DefaultConfig(), time.Unix(1000, 0)
+	for eventCount, isAdmitted := range map[int]bool{10: false, 100: true} {
+		slow := &chain{link: &link{roundTrip: roundTrip}, items: slices.Repeat([]*item{{pushTime: now}}, eventCount)}
+		require.Equal(t, isAdmitted, slow.getDelayLimit(now, threshold, &config) >= roundTrip, "%d events", eventCount)
+	}
 }
