@@ -11,7 +11,7 @@ const (
 	// defaultRoundTrip stands in until a link is measured.
 	defaultRoundTrip = 100 * time.Millisecond
 	sampleLifetime   = time.Second
-	smoothingPeriod  = 2500 * time.Millisecond
+	smoothingPeriod  = 5 * time.Second
 	// A sample counts as at least minSample, and as within maxSampleRatio of the average.
 	minSample      = 10 * time.Millisecond
 	maxSampleRatio = 3.0

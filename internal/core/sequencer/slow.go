@@ -24,8 +24,8 @@ const (
 	minWaitFactor = 4.5
 	// Each waiting event counts as itemCredit of waiting, up to maxCredit, as one entry serves them all.
 	itemCredit, maxCredit = 10 * time.Millisecond, 2 * time.Second
-	// A delay is an outlier if it exceeds both these multiples, of the threshold and of the link's average.
-	outlierThresholdFactor, outlierAverageFactor = 3, 1.6
+	// A delay is an outlier if it exceeds all these multiples: of the threshold, the link's average and the wait.
+	outlierThresholdFactor, outlierAverageFactor, outlierWaitFactor = 3, 1.3, 0.125
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
 	// A store has a backlog while its window is full and backlogFactor times WindowSize is unproposed.
@@ -74,9 +74,9 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	if c.link.roundTrip > unit {
 		limit = max(limit, wait/maxWaitFactor)
 	}
-	// An outlier soon ends, or becomes the average.
+	// An outlier usually ends within a second or two.
 	if !c.link.hasRepeatedTimeouts() {
-		limit = min(limit, max(outlierThresholdFactor*threshold, scaleDuration(c.link.roundTrip, outlierAverageFactor)))
+		limit = min(limit, max(outlierThresholdFactor*threshold, scaleDuration(c.link.roundTrip, outlierAverageFactor), scaleDuration(wait, outlierWaitFactor)))
 	}
 	return max(limit, threshold)
 }

@@ -113,25 +113,18 @@ func TestTimeoutsBelowTheKnownRoundTripDoNotRestartTheWait(t *testing.T) {
 	}
 }
 
-func TestOutlierIsNotAdmittedUntilItBecomesTheAverage(t *testing.T) {
-	const outlier, threshold = time.Second, 150 * time.Millisecond
-	config, start := DefaultConfig(), time.Unix(1000, 0)
-	slow := &chain{
-		link:  &link{roundTrip: 250 * time.Millisecond, isMeasured: true, sampleTime: start},
-		items: []*item{{pushTime: start.Add(-10 * time.Second)}},
-	}
-	now := start
-	for slow.getDelayLimit(now, threshold, &config) < outlier {
-		now = now.Add(probeInterval)
-		slow.link.addSample(now, outlier)
-	}
-	require.WithinRange(t, now, start.Add(2*time.Second), start.Add(4*time.Second))
+func TestOutlierWaitsEightTimesItsDelay(t *testing.T) {
+	const outlier, threshold = 700 * time.Millisecond, 150 * time.Millisecond
+	config, pushTime := DefaultConfig(), time.Unix(1000, 0)
+	slow := &chain{link: &link{roundTrip: 400 * time.Millisecond}, items: []*item{{pushTime: pushTime}}}
+	require.Less(t, slow.getDelayLimit(pushTime.Add(7*outlier), threshold, &config), outlier)
+	require.GreaterOrEqual(t, slow.getDelayLimit(pushTime.Add(8*outlier), threshold, &config), outlier)
 }
 
 func TestAveragesFollowSteadyCommonDelay(t *testing.T) {
 	s := newTestStore()
 	s.runLine(t, "push client=first events=(first)")
-	for step := range 100 {
+	for step := range 200 {
 		s.runLine(t, fmt.Sprintf("push client=a rtt=20 index=%d events=(e%[1]d)", step))
 		s.runLine(t, "sleep ms=150")
 		s.runLine(t, "replay client=a")
