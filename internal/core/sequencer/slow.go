@@ -28,8 +28,8 @@ const (
 	outlierThresholdFactor, outlierAverageFactor, outlierWaitFactor = 3, 1.3, 0.125
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
-	// A store has a backlog while its window is full and backlogFactor times WindowSize is unproposed.
-	backlogFactor = 1.5
+	// A store has a backlog while these shares of WindowSize are queued and unproposed.
+	backlogQueuedShare, backlogUnproposedShare = 0.55, 0.8
 	// A backlog may be permanent, so slow links wait for only backlogWait of each backlogPeriod.
 	backlogWait, backlogPeriod = 4 * time.Second, 5 * time.Second
 )
@@ -83,7 +83,8 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 
 // recordBacklog precedes isDrainingBacklog.
 func (s *scheduler) recordBacklog(now time.Time) {
-	if s.queue.size < s.config.WindowSize || float64(s.chains.unproposedSize) < backlogFactor*float64(s.config.WindowSize) {
+	windowSize := float64(s.config.WindowSize)
+	if float64(s.queue.size) < backlogQueuedShare*windowSize || float64(s.chains.unproposedSize) < backlogUnproposedShare*windowSize {
 		return
 	}
 	if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
