@@ -39,6 +39,16 @@ func TestTokenEqualsThatOfJSONEncoder(t *testing.T) {
 	}
 }
 
+func TestContainsRangeRequiresEveryID(t *testing.T) {
+	list := IDList{{"a.", 5, 3}, {"b", noCounter, 1}}
+	for part, expected := range map[idRange]bool{
+		{"a.", 5, 3}: true, {"a.", 6, 1}: true, {"b", noCounter, 1}: true,
+		{"a.", 4, 2}: false, {"a.", 7, 2}: false, {"c.", 5, 3}: false, {"a.", noCounter, 1}: false,
+	} {
+		require.Equal(t, expected, list.containsRange(part), part)
+	}
+}
+
 func BenchmarkToken(b *testing.B) {
 	for _, rangeCount := range []int{0, 1, 10} {
 		var ids []string

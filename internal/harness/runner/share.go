@@ -15,7 +15,7 @@ import (
 
 const (
 	// The CPU time of a machine, in microseconds and with its network stack, for a commit, for
-	// a frame and each event in it, and for a second of an idle device. See journal/harness.md.
+	// a frame and each event in it, and for a second of an idle device. See journal/fleet-generators.md.
 	commitCost, frameCost, deliveryCost, deviceCost = 300, 55, 0.25, 35
 	// replayCost is added to each delivery in store scope, and backlogCost is for one in a catch-up.
 	// Half of replayCost is headroom, since a late replay lengthens the queue that all devices replay.
@@ -25,8 +25,8 @@ const (
 	// catchUpSeconds is the time over which the cost of a backlog is spread.
 	catchUpSeconds = 60
 
-	// A generator with more than maxSingleProcessDeviceCount devices has separate processes for the stores
-	// above each of these loads. They allocate much, and each collection would scan all other devices.
+	// A generator with an index, or with more than maxSingleProcessDeviceCount devices, has separate processes for the
+	// stores above each of these loads. They allocate much, and each collection would scan all other devices.
 	busyStoreLoad, mediumStoreLoad, maxSingleProcessDeviceCount = 900_000, 150_000, 2000
 	// singleThreadLoad leaves a thread mostly idle. During a collection, each goroutine that wakes up
 	// must scan at least 64 KiB, which multiplies the cost of a small store's frame.
@@ -135,7 +135,7 @@ type processPlan struct {
 
 // divideAmongProcesses takes one generator's stores, by descending load. It returns at least one plan.
 func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount float64) (plans []processPlan) {
-	if sumWeights(stores, countConnections) <= min(maxSingleProcessDeviceCount, maxConnectionCount) {
+	if len(stores) == 0 || (c.GeneratorIndex == nil && sumWeights(stores, countConnections) <= min(maxSingleProcessDeviceCount, maxConnectionCount)) {
 		return []processPlan{{stores: stores}}
 	}
 	isTooLarge := func(part []costedStore) bool { return sumWeights(part, countConnections) > maxConnectionCount }
