@@ -114,8 +114,7 @@ func (a *activeStores) update(store *activeStore, options *Options) {
 	}
 	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize + store.writeCache.size
 	a.size, store.accountedSize = a.size+size-store.accountedSize, size
-	// The next checkpoint seals the blocks that end in the buffer.
-	if (store.head.tailSize >= store.bufferedSize+uint64(options.BlockSize) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
+	if (store.isSealingDue(options) || store.isIndexDue(options) || store.isSpanDue(options)) && !store.isQueued {
 		store.isQueued = true
 		a.workQueue = append(a.workQueue, store)
 	}

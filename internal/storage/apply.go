@@ -269,7 +269,7 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 			// No checkpoint rewrites an imported block, so none would write its index.
 			store.renewalCount = maxRenewalCount
 		}
-		if store.head.tailSize >= 2*uint64(a.db.options.BlockSize) {
+		if store.getPlainTailSize() >= 2*uint64(a.db.options.BlockSize) {
 			buffer.dueTime = time.Time{}
 		}
 	}

@@ -98,21 +98,22 @@ type mergedRun struct {
 }
 
 // prepareRewrite compresses what is due in a buffered store, without holding a lock. It leaves
-// imported blocks, and those that are complete in the engine, to rewriteTail.
+// imported blocks, and those that are mostly compressed or complete in the engine, to rewriteTail.
 func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error) {
 	store.mutex.Lock()
 	head, tail, commits, restSize := store.head, store.tail, store.buffered, store.bufferedSize
+	plainSize, isCompressed := store.getPlainTailSize(), store.isTailCompressed()
 	store.mutex.Unlock()
 	blockSize, afterSeq := uint64(db.options.BlockSize), head.sealedSeq
-	if len(commits) == 0 || commits[0].isSealed || head.tailSize >= blockSize+restSize {
+	switch hasStoredBlock := head.tailSize >= blockSize+restSize; {
+	case len(commits) == 0 || commits[0].isSealed || hasStoredBlock && !isCompressed:
 		return rewrite, nil
-	}
-	plainSize := min(head.LogSize-tail.compressedLogSize, head.tailSize)
-	// Sealing a block that is mostly compressed frees no memory, so it waits for its turn in rewriteTail.
-	if head.tailSize < blockSize || plainSize < head.tailSize/2 {
-		if plainSize < blockSize/plainTailDivisor && restSize < blockSize/bufferedTailDivisor {
-			return rewrite, nil
-		}
+	case head.tailSize >= blockSize && !isCompressed:
+	case plainSize < blockSize/plainTailDivisor && restSize < blockSize/bufferedTailDivisor:
+		return rewrite, nil
+	case hasStoredBlock:
+		afterSeq = commits[0].Start.Seq
+	default:
 		afterSeq = max(afterSeq, tail.compressedSeq)
 	}
 	rewrite = tailRewrite{store: store, bufferStart: commits[0].Start}

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -21,6 +23,25 @@ type tailProgress struct {
 	expiredSeq uint64
 	// The events after compressedSeq, at which Head.LogSize was compressedLogSize, may be plain.
 	compressedSeq, compressedLogSize uint64
+}
+
+// getPlainTailSize returns the size of the events after the last compression of the tail.
+func (s *storeState) getPlainTailSize() uint64 {
+	return min(s.head.LogSize-s.tail.compressedLogSize, s.head.tailSize)
+}
+
+// isTailCompressed means that sealing would save so little that it can wait.
+func (s *storeState) isTailCompressed() bool { return s.getPlainTailSize() < s.head.tailSize/2 }
+
+// isSealingDue reports whether rewriteTail should seal a block. The next checkpoint seals those that end in the
+// buffer. Stores that grow alike fill their blocks together, so one whose tail is compressed
+// waits for its own part of a further block. It requires s.mutex.
+func (s *activeStore) isSealingDue(options *Options) bool {
+	dueSize := uint64(options.BlockSize)
+	if s.getPlainTailSize() < s.bufferedSize+dueSize/(2*plainTailDivisor) {
+		dueSize += xxh3.HashString(s.id) % dueSize
+	}
+	return s.head.tailSize >= s.bufferedSize+dueSize
 }
 
 // run is consecutive segments of one block.
