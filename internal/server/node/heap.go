@@ -17,8 +17,8 @@ const (
 	minCollectionInterval = 3 * time.Second
 	garbageDivisor        = 2
 	// New memory is costly in a virtual machine, so a short burst does not get all of that. The limit
-	// starts at an initialGarbageDivisor-th, and takes garbageGrowthDuration to grow.
-	initialGarbageDivisor = 8
+	// starts at up to an initialGarbageDivisor-th, and takes garbageGrowthDuration to grow.
+	initialGarbageDivisor = 4
 	garbageGrowthDuration = time.Minute
 	// A busy node starts a collection when it has earlyCollectionShare of that garbage.
 	earlyCollectionShare = 0.75
@@ -64,8 +64,9 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 		}
 		previous = heap
 		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, garbageLimit)
-		garbageLimit = min(garbageLimit+maxGarbageSize*elapsed/garbageGrowthDuration.Seconds(), maxGarbageSize)
-		if initialLimit := maxGarbageSize / initialGarbageDivisor; target < defaultGCPercent || garbageLimit < initialLimit {
+		garbageLimit = min(garbageLimit+maxGarbageSize*elapsed/garbageGrowthDuration.Seconds(), maxGarbageSize-heap.liveSize/2)
+		initialLimit := min(allocationRate*minCollectionInterval.Seconds(), maxGarbageSize/initialGarbageDivisor)
+		if target < defaultGCPercent || garbageLimit < initialLimit {
 			garbageLimit = initialLimit
 		}
 		// A node that has just started keeps them, because only new pages become huge at once.
