@@ -16,7 +16,7 @@ const (
 	// queueDelayFactor is about the number of queues that an event passes.
 	queueDelayFactor = 5
 	// The loop batches by itself, so its delay stays short until it is nearly saturated.
-	loopDelayFactor = 30
+	loopDelayFactor = 45
 	// toleratedDelay is the jitter of an idle node's timers and wake-ups.
 	toleratedDelay = time.Millisecond
 	// Queues raise the interval to at most maxIntervalPerPacket for each packet in a second.

@@ -65,3 +65,11 @@ func TestOneStallIsNotLoad(t *testing.T) {
 	controller.Update(Load{Duration: time.Second, PacketCount: 30_000, SchedulingDelay: time.Second, NetworkDelay: time.Second})
 	require.Less(t, controller.GetInterval(), 5*time.Millisecond)
 }
+
+func TestBusyLoopRaisesTheIntervalOfNearDevices(t *testing.T) {
+	controller := NewController(4)
+	for range 30 {
+		controller.Update(Load{Duration: Period, PacketCount: 4000, LoopDelay: 700 * time.Microsecond, DeviceRoundTrip: time.Millisecond})
+	}
+	require.InDelta(t, 30*time.Millisecond, controller.GetInterval(), float64(5*time.Millisecond))
+}
