@@ -18,7 +18,7 @@ const (
 	// maxSchedulingDelay bounds the effect of one pause of the process.
 	maxSchedulingDelay = 3 * targetSchedulingDelay
 	// budgetGain doubles the budget of an idle node in about six periods. initialBudgetGain
-	// applies until the first sign of load.
+	// applies until assuredShare or the first sign of load.
 	budgetGain        = 0.2
 	initialBudgetGain = 0.8
 	// unusedDecrease keeps a storm from starting with the budget that an idle node once had.
@@ -62,11 +62,11 @@ func (c *budgetController) update(load Load) {
 	schedulingDelay := min(load.SchedulingDelay, maxSchedulingDelay)
 	pressure := float64(schedulingDelay) / float64(targetSchedulingDelay)
 	networkDelay := load.NetworkDelay - pingWakeUpCount*schedulingDelay
-	if pressure > 1 || networkDelay > maxNetworkDelay/2 {
+	assuredFactor := assuredShare * c.coreCount / c.value
+	if pressure > 1 || networkDelay > maxNetworkDelay/2 || assuredFactor < 1 {
 		c.gain = budgetGain
 	}
 	busyShare := load.CPUTime.Seconds() / (c.coreCount * load.Duration.Seconds())
-	assuredFactor := assuredShare * c.coreCount / c.value
 	factor := min(math.Exp2(c.gain*(1-pressure)), max(math.Exp2(maxBusyShare-busyShare), assuredFactor))
 	if !load.IsBudgetExhausted {
 		factor = min(factor, unusedDecrease)

@@ -47,7 +47,7 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64)
 	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
 	// Behind a busy lane every link seems slow, and the node has no processor time to spare.
-	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.scheduler.GetLaneDelay() > maxTranscodedLaneDelay
+	isThrottled := c.backlogEndSeq > 0 && c.gateway.scheduler.GetLaneDelay() > maxTranscodedLaneDelay
 	isSlowLink, budgetShare := linkRate <= maxSlowLinkRate, t.budget.Tokens()/transcodeBurstSize
 	isEligible := isSlowLink || (linkRate <= maxTranscodedLinkRate && budgetShare > 0.5)
 	if !c.acceptsStructure || !isEligible || isThrottled || headSeq-afterSeq > maxTranscodedBacklogCount {
