@@ -23,12 +23,14 @@ func (t *chainTable) proposeReadyItems() {
 	t.queue.isDirty = false
 	// remaining has no keys, because the index of the queue does.
 	var remaining, passed scopeSet
+	isBehindWholeStore := false // That item may have been proposed in this call.
 	for _, queued := range t.queue.items {
 		// The items of one chain keep their order. So do those of one key, except
 		// that a whole-store item may be published ahead of an earlier lazy one.
-		if queued.isDependent && (len(queued.scope) != 1 || remaining.hasWholeStore) && passed.isDependencyOf(queued.scope) {
+		if queued.isDependent && (len(queued.scope) != 1 || isBehindWholeStore) && passed.isDependencyOf(queued.scope) {
 			t.queue.invalidateItem(queued)
 		}
+		isBehindWholeStore = isBehindWholeStore || (passed.hasAny && queued.scope.IsWholeStore())
 		switch {
 		case queued.isProposed:
 			// It passed the remaining items in an earlier call, and blocks nothing.
