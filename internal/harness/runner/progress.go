@@ -180,7 +180,7 @@ func (l *progressLog) logPhase(p *progress, elapsed time.Duration) {
 		attributes = append(attributes, "percent", 100*doneCount/totalCount)
 	}
 	var remaining time.Duration
-	if addedCount := doneCount - l.previous.DoneCounts[p.Phase]; addedCount > 0 {
+	if addedCount := doneCount - l.previous.DoneCounts[p.Phase]; addedCount > 0 && l.previous.Phase == p.Phase {
 		remaining = time.Duration(float64(elapsed) * float64(totalCount-doneCount) / float64(addedCount)).Round(time.Second)
 		attributes = append(attributes, "remaining", remaining)
 	}
