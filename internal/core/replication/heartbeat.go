@@ -89,7 +89,9 @@ func (l *leaderState) runHeartbeatTimer() {
 	r := l.replica
 	interval := r.host.tuning.HeartbeatInterval
 	isQuiescent := r.isQuiescent()
-	isFlowing := r.host.now-r.appendTime < commitDelayFactor*interval && !l.needsHeartbeat(l.expectedIndex)
+	// Quiet groups share these times, and so their envelopes.
+	commitTime := (r.appendTime + commitDelayFactor*interval).Round(interval)
+	isFlowing := r.host.now < commitTime && !l.needsHeartbeat(l.expectedIndex)
 	l.expectedIndex = r.log.last.Index
 	isIdleHeartbeatDue := r.host.now >= l.idleHeartbeatTime
 	if isIdleHeartbeatDue {
@@ -105,7 +107,7 @@ func (l *leaderState) runHeartbeatTimer() {
 	case isQuiescent:
 		l.heartbeatTime, l.retryCount = l.idleHeartbeatTime, 0
 	case isFlowing && !l.needsHeartbeat(r.log.last.Index):
-		l.startHeartbeatTimer(r.appendTime + commitDelayFactor*interval - r.host.now)
+		l.startHeartbeatTimer(commitTime - r.host.now)
 	default:
 		l.startHeartbeatTimer(interval << min(l.retryCount/4, 3))
 	}
