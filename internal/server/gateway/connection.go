@@ -71,11 +71,13 @@ type connection struct {
 	// refusedChain is the latest chain that the gateway has ended itself.
 	refusedChain uint64
 	// lastChain is the highest chain that it has forwarded.
-	lastChain    uint64
-	busyUntil    time.Time
-	readDeadline time.Time
-	roundTrip    time.Duration
-	minRoundTrip atomic.Int64
+	lastChain       uint64
+	busyUntil       time.Time
+	hasReadDeadline bool
+	roundTrip       time.Duration
+	minRoundTrip    atomic.Int64
+	// idleDeadline is in nanoseconds after Gateway.startTime, or 0 outside a read.
+	idleDeadline atomic.Int64
 }
 
 // Send implements delivery.Sink.

@@ -14,15 +14,12 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 const (
 	// smallEnvelopeSize is the size up to which an envelope needs no share of the
 	// memory budget.
 	smallEnvelopeSize = 16 << 10
-	// idleTimeout ends a connection that has not answered a ping.
-	idleTimeout = delivery.MaxPingInterval + 30*time.Second
 	// minUploadRate, in bytes per second, limits how long an envelope holds memory.
 	minUploadRate = 8 << 10
 	// maxFieldCount bounds the fields of one message's body, because decoding
@@ -37,10 +34,7 @@ var envelopeBuffers = sync.Pool{New: func() any { return new([smallEnvelopeSize 
 // readEnvelope waits up to timeout for an envelope of at most maxSize bytes, and
 // passes each of its messages to handle, with its encoded size.
 func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle func(message *wire.ClientMessage, size int) error) error {
-	// Moving the deadline is not free, and it need not be exact.
-	if deadline := time.Now().Add(timeout); deadline.Sub(c.readDeadline).Abs() > time.Second {
-		c.setReadDeadline(deadline)
-	}
+	c.setReadTimeout(timeout)
 	opcode, reader, err := c.websocket.NextReader()
 	if err != nil {
 		return errDisconnected
@@ -60,6 +54,7 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 		case len(envelope) > maxSize:
 			return fmt.Errorf("message has more than %d bytes: %w", maxSize, eventlog.ErrTooLarge)
 		case errors.Is(err, io.EOF):
+			c.idleDeadline.Store(0) // handle may wait.
 			return decodeEnvelope(envelope, handle)
 		case err != nil:
 			return errDisconnected
@@ -70,14 +65,9 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 				return err
 			}
 			envelope = slices.Grow(envelope, growth)[: len(envelope) : len(envelope)+growth]
-			c.setReadDeadline(time.Now().Add(timeout + time.Duration(growth/minUploadRate)*time.Second))
+			c.setReadTimeout(timeout + time.Duration(growth/minUploadRate)*time.Second)
 		}
 	}
-}
-
-func (c *connection) setReadDeadline(deadline time.Time) {
-	c.readDeadline = deadline
-	_ = c.socket.SetReadDeadline(deadline) // the next read reports a closed socket
 }
 
 // decodeEnvelope decodes one message at a time, to bound the memory.

@@ -67,6 +67,7 @@ type Gateway struct {
 	shedding   shedding
 	transcoder *transcoder
 	pushWindow admission.PushWindow
+	startTime  time.Time
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
@@ -83,7 +84,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	config = config.applyDefaults()
 	coreCount := runtime.GOMAXPROCS(0)
 	g := &Gateway{
-		backend: cluster, config: config, feeds: map[string]*feed{}, connections: map[*connection]struct{}{},
+		startTime: time.Now(), backend: cluster, config: config, feeds: map[string]*feed{}, connections: map[*connection]struct{}{},
 		upgrader: gws.NewUpgrader(gws.BuiltinEventHandler{}, &gws.ServerOption{
 			SubProtocols: []string{wire.Subprotocol}, ReadBufferSize: readBufferSize,
 			// readEnvelope applies the limit, so that the device learns the reason.
@@ -100,6 +101,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.lendMemoryToCache()
 	g.streams, g.transcoder = &streamPool{use: g.memory.streams}, newTranscoder(config.Memory)
 	g.metrics = newMetrics(g)
+	g.scheduleIdleSweep()
 	return g
 }
 

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+const (
+	// idleTimeout ends a connection that has not answered a ping.
+	idleTimeout = delivery.MaxPingInterval + 30*time.Second
+	// A sweep enforces it, because the runtime scans the timers of read deadlines many times a second.
+	idleSweepInterval = 5 * time.Second
+)
+
+// setReadTimeout limits the following reads. Only the reader calls it.
+func (c *connection) setReadTimeout(timeout time.Duration) {
+	isExact := timeout < idleTimeout
+	// The next read reports a closed socket.
+	if isExact {
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
+	} else if c.hasReadDeadline {
+		_ = c.socket.SetReadDeadline(time.Time{})
+	}
+	c.hasReadDeadline = isExact
+	c.idleDeadline.Store(int64(time.Since(c.gateway.startTime) + timeout))
+}
+
+// closeIdleConnections returns false once the gateway has no connections and accepts none.
+func (g *Gateway) closeIdleConnections(now time.Time) (shouldRepeat bool) {
+	var expired []*connection
+	elapsed := int64(now.Sub(g.startTime))
+	g.mutex.Lock()
+	for current := range g.connections {
+		if deadline := current.idleDeadline.Load(); deadline != 0 && deadline < elapsed {
+			expired = append(expired, current)
+		}
+	}
+	shouldRepeat = !g.isDraining || len(g.connections) > 0
+	g.mutex.Unlock()
+	for _, current := range expired {
+		current.socket.abort()
+	}
+	return shouldRepeat
+}
+
+func (g *Gateway) scheduleIdleSweep() {
+	time.AfterFunc(idleSweepInterval, func() {
+		if g.closeIdleConnections(time.Now()) {
+			g.scheduleIdleSweep()
+		}
+	})
+}
