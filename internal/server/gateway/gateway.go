@@ -42,8 +42,8 @@ import (
 )
 
 const (
-	// readBufferSize is held by every idle connection. It fits a typical push.
-	readBufferSize = 1 << 10
+	// readBufferSize is held by every idle connection. It fits a frame's header; the layer below reads ahead.
+	readBufferSize = 16
 	// helloRatePerCore lets connection attempts use about a quarter of the processors.
 	helloRatePerCore  = 500
 	helloBurstPerCore = 100

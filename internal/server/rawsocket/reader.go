@@ -4,10 +4,20 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
+// A smaller read uses a shared buffer of readAheadSize, so that a waiting reader needs no large one.
+const readAheadSize = 4 << 10
+
+var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
+
 type reader struct {
+	// unread is the rest of readAhead, which is nil if that is empty.
+	readAhead *[readAheadSize]byte
+	unread    []byte
+
 	raw syscall.RawConn
 	// The argument and the results of tryRead, kept here to avoid allocations.
 	buffer   []byte
@@ -29,6 +39,9 @@ func NewReader(conn net.Conn) io.Reader {
 }
 
 func (r *reader) Read(buffer []byte) (int, error) {
+	if r.readAhead != nil {
+		return r.copyUnread(buffer), nil
+	}
 	r.buffer = buffer
 	err := r.raw.Read(r.readFunc)
 	r.buffer = nil
@@ -44,8 +57,26 @@ func (r *reader) Read(buffer []byte) (int, error) {
 }
 
 func (r *reader) tryRead(descriptor uintptr) (isDone bool) {
+	target := r.buffer
+	if len(target) < readAheadSize {
+		r.readAhead = readAheadBuffers.Get().(*[readAheadSize]byte)
+		target = r.readAhead[:]
+	}
 	for r.errno = syscall.EINTR; r.errno == syscall.EINTR; {
-		r.size, r.errno = receive(descriptor, r.buffer)
+		r.size, r.errno = receive(descriptor, target)
+	}
+	if r.readAhead != nil {
+		r.unread = target[:max(r.size, 0)]
+		r.size = r.copyUnread(r.buffer)
 	}
 	return r.errno != syscall.EAGAIN
+}
+
+func (r *reader) copyUnread(buffer []byte) int {
+	size := copy(buffer, r.unread)
+	if r.unread = r.unread[size:]; len(r.unread) == 0 {
+		readAheadBuffers.Put(r.readAhead)
+		r.readAhead, r.unread = nil, nil
+	}
+	return size
 }
