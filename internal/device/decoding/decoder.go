@@ -8,8 +8,6 @@ package decoding
 import (
 	"slices"
 	"sync"
-	"unique"
-	"unsafe"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
@@ -80,7 +78,6 @@ func (u Update) Apply(queue *tentative.Queue, confirmed []eventlog.Record, expec
 			t.confirmed, t.err = after.Apply(u.Update, make([]eventlog.Record, 0, expectedCount))
 			t.after = after.Share()
 			internClientIDs(t.confirmed)
-			internNewEntries(t.before.Entries, t.after.Entries)
 		})
 		if queue.Equal(&t.before) {
 			*queue = t.after
@@ -88,22 +85,6 @@ func (u Update) Apply(queue *tentative.Queue, confirmed []eventlog.Record, expec
 		}
 	}
 	return queue.Apply(u.Update, slices.Grow(confirmed, expectedCount))
-}
-
-// internNewEntries writes only to records that no other device has yet, since the others are interned.
-func internNewEntries(before, after []tentative.Entry) {
-	var maxRef uint64
-	for _, entry := range before {
-		maxRef = max(maxRef, entry.Ref)
-	}
-	for _, entry := range after {
-		if entry.Ref <= maxRef {
-			continue
-		}
-		if interned := unique.Make(entry.ClientID).Value(); unsafe.StringData(interned) != unsafe.StringData(entry.ClientID) {
-			entry.ClientID = interned
-		}
-	}
 }
 
 // Concatenate appends decoded to records. It never writes to the array of decoded,

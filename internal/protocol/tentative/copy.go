@@ -3,6 +3,9 @@ package tentative
 import (
 	"bytes"
 	"slices"
+	"unique"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // Equal reports whether every update has the same effect on q as on other. It takes
@@ -26,6 +29,15 @@ func areEqual(a, b []Entry) bool {
 func (q *Queue) Share() Queue {
 	q.isShared = true
 	return *q
+}
+
+// newQueuedRecord interns the client ID for a shared queue. That spares each of its devices a
+// cache miss for each entry, when it looks for its own.
+func newQueuedRecord(record eventlog.Record, isShared bool) *eventlog.Record {
+	if isShared {
+		record.ClientID = unique.Make(record.ClientID).Value()
+	}
+	return &record
 }
 
 func (q *Queue) unshare() {

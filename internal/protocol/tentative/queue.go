@@ -43,6 +43,7 @@ func (q *Queue) EstimateSize() (size int) {
 // Apply applies update and appends the events that it confirms to confirmed. A
 // reset confirms none and moves Head to its own. After an error, the queue needs a reset.
 func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]eventlog.Record, error) {
+	isShared := q.isShared
 	if term := update.GetResetTerm(); term != 0 {
 		*q = Queue{Term: term, Head: update.Head()}
 	}
@@ -54,7 +55,7 @@ func (q *Queue) Apply(update *wire.Update, confirmed []eventlog.Record) ([]event
 	confirmed = slices.Grow(confirmed, min(countQueuedConfirmations(update), len(q.Entries)))
 	var err error
 	for _, change := range update.GetChanges() {
-		if confirmed, err = q.applyChange(change, confirmed); err != nil {
+		if confirmed, err = q.applyChange(change, confirmed, isShared); err != nil {
 			*q = Queue{}
 			return confirmed[:previousCount], fmt.Errorf("apply %v of ref %d: %w", change.GetKind(), change.GetRef(), err)
 		}
@@ -78,7 +79,7 @@ func countQueuedConfirmations(update *wire.Update) (count int) {
 	return count
 }
 
-func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([]eventlog.Record, error) {
+func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record, isShared bool) ([]eventlog.Record, error) {
 	reader := eventlog.NewReader(change.GetRecords())
 	switch kind := change.GetKind(); kind {
 	case wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS:
@@ -91,14 +92,14 @@ func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([
 		q.Head = q.Head.Advance(change.GetRecords(), int(seq-q.Head.Seq))
 	case wire.ChangeKind_CHANGE_KIND_ENQUEUE:
 		for ref := change.GetRef(); reader.Next(); ref++ {
-			q.Entries = append(q.Entries, Entry{ref, new(reader.Record)})
+			q.Entries = append(q.Entries, Entry{ref, newQueuedRecord(reader.Record, isShared)})
 		}
 	case wire.ChangeKind_CHANGE_KIND_REPLACE:
 		index := q.findIndex(change.GetReplacedRef())
 		if index < 0 || !reader.Next() {
 			return confirmed, fmt.Errorf("replaced_ref %d or the record is missing: %w", change.GetReplacedRef(), eventlog.ErrInvalid)
 		}
-		q.Entries[index] = Entry{change.GetRef(), new(reader.Record)}
+		q.Entries[index] = Entry{change.GetRef(), newQueuedRecord(reader.Record, isShared)}
 	case wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED, wire.ChangeKind_CHANGE_KIND_REMOVE:
 		for ref, endRef := change.GetRef(), change.GetRef()+uint64(change.GetCount()); ref != endRef; {
 			start := q.findIndex(ref)
@@ -117,7 +118,7 @@ func (q *Queue) applyChange(change *wire.Change, confirmed []eventlog.Record) ([
 		}
 	case wire.ChangeKind_CHANGE_KIND_STAGE:
 		for ref := change.GetRef(); reader.Next(); ref++ {
-			if err := q.staged.add(ref, new(reader.Record)); err != nil {
+			if err := q.staged.add(ref, newQueuedRecord(reader.Record, isShared)); err != nil {
 				return confirmed, err
 			}
 		}
