@@ -1,0 +1,298 @@
+package sequencer
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup/lookuptest"
+)
+
+var (
+	firstInterleavingSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomInterleavingsKeepPromises")
+	interleavingSeedCount = flag.Uint64("seed-count", 3000, "number of seeds of TestRandomInterleavingsKeepPromises")
+)
+
+// The type of an event selects what its rebase function does.
+var interleavingEventTypes = []string{"keep", "keep", "keep", "replace", "drop", "rescope"}
+
+// TestRandomInterleavingsKeepPromises checks P6 and P7 with a few real devices and events, whose
+// messages are delivered in any order. The simulator's busier queues replay so often that they hide a missing replay.
+func TestRandomInterleavingsKeepPromises(t *testing.T) {
+	config := DefaultConfig()
+	for offset := range *interleavingSeedCount {
+		newInterleaving(t, *firstInterleavingSeed+offset, config).runSteps()
+	}
+	require.NotZero(t, config.Counters.LatePublicationCount)
+	require.NotZero(t, config.Counters.AdoptionCount)
+	require.NotZero(t, config.Counters.EvictionCount)
+}
+
+type interleaving struct {
+	t           *testing.T
+	seed        uint64
+	random      *rand.Rand
+	now         time.Time
+	sequencer   *Sequencer
+	log         lookuptest.Log
+	outstanding []eventlog.Commit
+	devices     []*interleavedDevice
+	scopes      []eventlog.Scope
+	// Connections and events share the IDs. Devices commit until maxID.
+	lastID, maxID uint64
+	turn          string
+	// proposed and confirmed hold the records of the log.
+	proposed, confirmed []byte
+	replays             map[replayProof]bool
+}
+
+// replayProof says that a replay on history, the records in an event's scope, gave version.
+type replayProof struct{ version, history string }
+
+type interleavedDevice struct {
+	*syncstate.Machine
+	clientID string
+	origin   Origin
+	inbox    []*wire.ServerMessage
+	outbox   []*wire.ClientMessage
+}
+
+func newInterleaving(t *testing.T, seed uint64, config Config) *interleaving {
+	r := &interleaving{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1000, 0), replays: map[replayProof]bool{}}
+	if r.random.IntN(4) == 0 {
+		config.ChainWindowSize, config.UnpublishedSize, config.MaxProposedSize, config.GenerationKeyCount = 100, 100, 100, 2
+	}
+	r.sequencer = New(config, 1, eventlog.StartCursor("store"))
+	r.scopes, r.maxID = []eventlog.Scope{{"x"}, {"y"}}, 8+r.random.Uint64N(12)
+	for _, scope := range []eventlog.Scope{nil, {}, {"x"}, {"z"}, {"x", "y"}, {"y", "z"}} {
+		r.scopes = append(r.scopes, slices.Repeat([]eventlog.Scope{scope}, r.random.IntN(2))...)
+	}
+	for index := range 2 + r.random.IntN(3) {
+		d := &interleavedDevice{clientID: string(rune('a' + index))}
+		d.Machine = syncstate.New(syncstate.Config{StoreID: "store", ClientID: d.clientID, Reduce: appendToHistory, Rebase: r.rebaseEvent}, syncstate.State{})
+		r.devices = append(r.devices, d)
+		r.reconnectDevice(d)
+	}
+	return r
+}
+
+func (r *interleaving) runSteps() {
+	defer r.sequencer.Close()
+	var steps []func(*interleavedDevice)
+	addSteps := func(minWeight, maxWeight int, added ...func(*interleavedDevice)) {
+		for index := range added {
+			steps = append(steps, slices.Repeat(added[index:index+1], minWeight+r.random.IntN(maxWeight-minWeight+1))...)
+		}
+	}
+	addSteps(2, 8, r.downloadMessages, r.uploadMessage)
+	addSteps(1, 4, r.commitEvents, r.confirmCommit, r.advanceTime)
+	addSteps(0, 1, r.reconnectDevice, r.appendEvent)
+	for range 60 {
+		steps[r.random.IntN(len(steps))](r.devices[r.random.IntN(len(r.devices))])
+	}
+	steps = nil
+	addSteps(1, 1, r.advanceTime)
+	addSteps(4, 4, r.downloadMessages, r.uploadMessage, r.confirmCommit)
+	deadline := r.now.Add(10 * time.Minute)
+	for slices.ContainsFunc(r.devices, func(d *interleavedDevice) bool { return d.Status().PendingCount > 0 }) {
+		if r.now.After(deadline) {
+			r.failSeed("P7: an event has no outcome")
+		}
+		steps[r.random.IntN(len(steps))](r.devices[r.random.IntN(len(r.devices))])
+	}
+}
+
+func (r *interleaving) addTrace(format string, arguments ...any) {
+	if *interleavingSeedCount == 1 {
+		r.t.Logf(format, arguments...)
+	}
+}
+
+func (r *interleaving) failSeed(message string) {
+	r.t.Fatalf("%s; trace it with -first-seed %d -seed-count 1", message, r.seed)
+}
+
+// generateEvent stores the index of its scope in the ID, because a replacement may have another one.
+func (r *interleaving) generateEvent(clientID, eventType string) eventlog.Event {
+	r.lastID++
+	index := r.random.IntN(len(r.scopes))
+	return eventlog.Event{ClientID: clientID, ID: fmt.Sprint(index, clientID, r.lastID), Type: eventType, Data: []byte("0"), ConflictKeys: r.scopes[index]}
+}
+
+func appendToHistory(transaction syncstate.Transaction, event *eventlog.Event) error {
+	history, _ := transaction.Get("history")
+	transaction.Set("history", slices.Concat(history, eventlog.NewRecord(event).Bytes))
+	return nil
+}
+
+func (r *interleaving) formatHistory(history []byte, scope eventlog.Scope) string {
+	records, err := eventlog.DecodeRecords(history)
+	require.NoError(r.t, err)
+	var text strings.Builder
+	for _, record := range records {
+		if scope.DependsOn(record.ConflictKeys) {
+			text.WriteString(record.ID + "=" + string(record.Data) + " ")
+		}
+	}
+	return text.String()
+}
+
+func (r *interleaving) buildProof(version *eventlog.Event, history []byte) replayProof {
+	return replayProof{string(eventlog.NewRecord(version).Bytes), r.formatHistory(history, r.scopes[version.ID[0]-'0'].Union(version.ConflictKeys))}
+}
+
+func (r *interleaving) rebaseEvent(view syncstate.View, event *eventlog.Event) (decision syncstate.Decision) {
+	history, _ := view.Get("history")
+	version, digest := *event, xxh3.HashString(event.ID+r.formatHistory(history, event.ConflictKeys))
+	switch {
+	case event.Type == "keep" || digest%2 == 0:
+	case event.Type == "drop":
+		version.Type, version.Data, decision.IsDropped = "", nil, true
+	case event.Type == "rescope":
+		version.ConflictKeys = r.scopes[digest/2%uint64(len(r.scopes))]
+		fallthrough
+	default:
+		version.Data, decision.Replacement = fmt.Append(nil, digest%1000), &version
+	}
+	r.replays[r.buildProof(&version, history)] = true
+	return decision
+}
+
+func (r *interleaving) commitEvents(d *interleavedDevice) {
+	if r.lastID > r.maxID {
+		return
+	}
+	groupID, isAtomic := "", r.random.IntN(5) == 0
+	for range 1 + r.random.IntN(3) {
+		event := r.generateEvent(d.clientID, interleavingEventTypes[r.random.IntN(len(interleavingEventTypes))])
+		if isAtomic && groupID == "" {
+			groupID = event.ID
+		}
+		if isAtomic && event.Type == "drop" {
+			event.Type = "replace" // A drop would also withdraw events that no replay has dropped.
+		}
+		r.addTrace("commit %s %s %#v group=%s", event.ID, event.Type, event.ConflictKeys, groupID)
+		d.CommitToGroup(event, groupID)
+	}
+	r.flushDevice(d)
+}
+
+// appendEvent pushes over HTTP, with the latest turn.
+func (r *interleaving) appendEvent(*interleavedDevice) {
+	event := r.generateEvent("h", "keep")
+	r.addTrace("append %s %#v", event.ID, event.ConflictKeys)
+	r.replays[r.buildProof(&event, r.confirmed)] = true
+	request := AppendRequest{Records: eventlog.NewRecord(&event).Bytes, BaseSeq: r.sequencer.log.head.Seq, WaitForTurn: r.random.IntN(2) == 0, Turn: r.turn}
+	r.sequencer.Append(r.now, Origin{ID: r.lastID}, request)
+	r.flushSequencer()
+}
+
+func (r *interleaving) reconnectDevice(d *interleavedDevice) {
+	r.addTrace("reconnect %s", d.clientID)
+	r.sequencer.Disconnect(d.origin)
+	r.flushSequencer()
+	for len(d.inbox) > 0 { // This replaces the catch-up.
+		r.downloadMessages(d)
+	}
+	d.Attach(d.NewHello(""))
+	r.lastID++
+	d.origin, d.outbox = Origin{ID: r.lastID}, nil
+	d.inbox = []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{}}}, r.encodeUpdate(r.sequencer.Snapshot())}
+}
+
+func (r *interleaving) encodeUpdate(update *wire.Update) *wire.ServerMessage {
+	data, err := update.MarshalVT()
+	require.NoError(r.t, err)
+	return &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: &wire.Frame{Data: data}}}
+}
+
+func (r *interleaving) downloadMessages(d *interleavedDevice) {
+	count := min(len(d.inbox), 1+r.random.IntN(8))
+	for _, message := range d.inbox[:count] {
+		require.NoError(r.t, d.Receive(r.now, message), "seed=%d", r.seed)
+	}
+	d.inbox = d.inbox[count:]
+	r.flushDevice(d)
+}
+
+func (r *interleaving) flushDevice(d *interleavedDevice) {
+	d.outbox = append(d.outbox, d.Flush(r.now).Messages...)
+}
+
+func (r *interleaving) uploadMessage(d *interleavedDevice) {
+	if len(d.outbox) > 0 {
+		r.addTrace("from %s: %v", d.clientID, d.outbox[0])
+		r.sequencer.Receive(r.now, d.origin, d.clientID, 0, d.outbox[0])
+		d.outbox = d.outbox[1:]
+	}
+	if r.random.IntN(4) > 0 {
+		r.flushSequencer()
+	}
+}
+
+func (r *interleaving) confirmCommit(*interleavedDevice) {
+	if len(r.outstanding) == 0 {
+		return
+	}
+	commit := r.outstanding[0]
+	r.addTrace("confirm %d", commit.Block.End.Seq)
+	require.NoError(r.t, r.log.ApplyCommit(commit))
+	r.outstanding, r.confirmed = r.outstanding[1:], append(r.confirmed, commit.Block.Data...)
+	r.sequencer.Confirm()
+	r.flushSequencer()
+}
+
+func (r *interleaving) advanceTime(*interleavedDevice) {
+	r.now = r.now.Add(10 * time.Millisecond << r.random.IntN(5))
+	r.flushSequencer()
+}
+
+func (r *interleaving) flushSequencer() {
+	effects := r.sequencer.Flush(r.now)
+	for _, proposal := range r.sequencer.log.batches[len(r.outstanding):] {
+		for _, proposed := range proposal.items {
+			r.checkProposal(&proposed.record)
+		}
+	}
+	r.outstanding = append(r.outstanding, effects.Commits...)
+	for _, d := range r.devices {
+		if effects.Update != nil {
+			d.inbox = append(d.inbox, r.encodeUpdate(effects.Update))
+		}
+		for _, message := range effects.Messages {
+			if message.To == d.origin {
+				r.addTrace("to %s: %v", d.clientID, message.Message)
+				d.inbox = append(d.inbox, message.Message)
+			}
+		}
+	}
+	for _, reply := range effects.Replies {
+		r.turn = reply.Result.Turn
+	}
+	if effects.Lookup != nil {
+		r.log.RunLookup(effects.Lookup)
+		r.sequencer.CompleteLookup(nil)
+		r.flushSequencer()
+	}
+}
+
+func (r *interleaving) checkProposal(record *eventlog.Record) {
+	proof := r.buildProof(&record.Event, r.proposed)
+	r.addTrace("propose %s=%s %#v on %s", record.ID, record.Data, record.ConflictKeys, proof.history)
+	if !r.replays[proof] {
+		r.failSeed(fmt.Sprintf("P6: event %s was not replayed on %q", record.ID, proof.history))
+	}
+	if !record.IsTombstone() {
+		r.proposed = append(r.proposed, record.Bytes...)
+	}
+}
