@@ -22,6 +22,8 @@ const (
 	maxDebt = 16 * typicalCost
 	// maxStepCost keeps a wait for the disk from being charged as processor time.
 	maxStepCost = 5 * time.Millisecond
+	// maxChargeDelay lets paced work notice that it has become urgent, as a compaction does before writes stall.
+	maxChargeDelay = 500 * time.Millisecond
 
 	// lateTickDuration is the time between two ticks that shows a queue for the processors.
 	lateTickDuration = tickInterval + 2*time.Millisecond
@@ -139,8 +141,10 @@ func (s *Scheduler) Finish(storeID string, cost time.Duration) {
 }
 
 // Charge paces work that belongs to no store and runs in steps. It takes the duration of
-// the latest step, and waits until the budget covers it or ctx ends.
+// the latest step, and waits until the budget covers it, for at most maxChargeDelay.
 func (s *Scheduler) Charge(ctx context.Context, work Work, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, maxChargeDelay)
+	defer cancel()
 	if s.Admit(ctx, string(work)) == nil {
 		s.Finish(string(work), min(duration, maxStepCost))
 	}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,6 +96,18 @@ func TestOccasionalTasksDoNotWait(t *testing.T) {
 			require.Zero(t, time.Since(start))
 			time.Sleep(70 * time.Millisecond)
 		}
+	})
+}
+
+func TestStalledReadsDoNotStopCompactions(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		for index := range maxActiveCount {
+			require.NoError(t, s.Admit(t.Context(), strconv.Itoa(index)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		s.Charge(ctx, Compaction, typicalCost)
+		require.NoError(t, ctx.Err())
 	})
 }
 
