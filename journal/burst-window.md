@@ -2,7 +2,7 @@
 
 ## Problem
 
-In `burst.json`, 25 devices commit 40,000 events/s for 5 s. In key scope its p99 was 3.8 s against a target of 2 s, and 3.0 s of that was queue time. **The target is still missed in the slow mode below, and no change was kept.**
+In `burst.json`, 25 devices commit 40,000 events/s for 5 s. In key scope its p99 was 2.9 to 4.1 s against a target of 2 s. The result was bimodal: on six machines of 8 cores, each with the nodes and the generator, three had 0.13 to 0.19 s and three had 4.1 to 4.6 s.
 
 ## Roofline
 
@@ -12,50 +12,84 @@ An event has about 385 bytes, and the busiest device commits about 3,800 per sec
 |---|---|
 | Download, 100 Mbit/s | 20 Mbit/s, at 61 B per delivery |
 | Upload, 40 Mbit/s | 12 Mbit/s before compression |
-| A chain's 1,024 events | Never reached, as a device pauses at 256 KiB, or 680 events |
-| Those 256 KiB | 180 ms from push to outcome |
+| A device's 256 KiB in flight | 180 ms from push to outcome |
+| A chain's 1,024 events | 270 ms |
 | `ChainWindowSize`, 340 events | 90 ms in the queue |
 | **`WindowSize`, 2,000 events** | **50 ms in the queue**, if every event passes through it |
+| **One machine's 8 cores** | **About 42 CPU s in the 5 s** on the slower machines, even in a run without a backlog |
 
-## Trace
+## Causes
 
-A temporary build summed the time that each chain's first event spent in each state. In the saturated seconds of one run, on 2 server and 6 generator cores of a busy machine:
+Temporary builds logged each flush of the sequencer, and each offer at both ends. A late store made itself later in five ways.
 
-| Figure | Value |
+| Cause | Evidence in the slow mode |
 |---|---|
-| Queue | 768 to 781 KiB: always full |
-| Confirmed | 19,000 to 22,000 events/s |
-| Chains that wait for room in the window | 11 of 25 |
-| For their own answer to an offer | 11, about 75 ms each on links of 15 ms |
-| As slow links | 2 to 3 |
-| For another device's event | 0.5 |
-| Evictions; restarts after the first second | 0; 0 |
-| Events changed by an offer | 1.1% |
+| One conflict published the rest of its chain, including the 85% of events with an empty scope. The store then committed one window per answer. | The queue held 768 KiB throughout, at 15,000 to 25,000 events/s. An offer changed 1.1% of the events. |
+| Each queued event scanned the queue for conflicts. | The sequencer's flushes took 21 to 31% of the leader's loop. |
+| An offer waited for the commit of every event that had passed any other. Commits slowed with their size, and the next offer often replaced it first. | 18 to 21 ms of an answer's 78 to 92 ms, and 41 to 48 ms once the window was no limit |
+| Each push applied the device's chain and the queue again, about every 10 ms. | Replays took a third of the generator's CPU time, and growing their view 38% of its allocations. |
+| The busiest device had its 256 KiB in flight and waited. | With the first four removed, it had up to 6,000 pending events while the leader held none of its events for a third of the time. |
 
-So the earlier guess, that dependents wait for each other's changes, was wrong. One conflict puts the rest of its chain into the queue, including the 85% of events with an empty scope. The store then commits one window per answer. A replay applies the queue and the device's chain, and so does a speculative push, so a full queue slows the answers, which keeps it full. Replays took 8 of the generator's 31 CPU seconds.
+Wrong guesses: that dependents wait for each other's changes; that a device's replay makes up its answer time (it was 9 to 11 ms); and that the window was the only cause. Removing that one alone gained almost nothing on real machines, which were 80 to 95% busy.
 
-The result is bimodal. On six quiet machines of 8 cores, each with the nodes and the generator, three had a p99 of 0.13 to 0.19 s and three of 4.1 to 4.6 s. The generator used 0.9 to 1.0 cores in the fast mode and 1.6 to 1.9 in the slow one. The mode followed the machine, probably its processor's speed. `bench/contention` has the same threshold: with `--event-cost` of 0, 2, 5 and 10 µs, the p99 is 0.13, 0.15, 0.17 and 3.5 s.
+## What was built
 
-## Options
+Unless a row says otherwise, figures are the p99 on two such machines. Their speed drifted by a third within minutes, and other parts of the server changed between rows, so compare only within a row.
 
-The p99 in seconds on those six machines, one run each:
+| Change | Before, s | After, s | Runs |
+|---|---|---|---|
+| 1. [Lazy publication](../docs/architecture.md#lazy-publication) and an index of the queue by key. Beyond 2 MiB, events were published as before. | 5.0, 5.9 | 4.0 to 5.3 | 2; 4 |
+| 2. Beyond 3 MiB, admission stops instead; `is_independent`; the replay view keeps its memory | 4.0 to 5.3 | 3.0 to 4.0 | 4 each |
+| 3. An offer's `min_seq` covers only what the queue cannot show for its keys. The generator also stopped rescanning its backlog. | 3.0 to 4.0 | 1.9 to 3.4 | 4 each |
+| 4. A push delays the next by 1 ms for every 8 own events that it applied again | Median 2.35; 9 over 2 s | 0.65; 3 over 2 s | 12 each, alternating, with 5 |
+| 5. A link that resolves more than 256 KiB in 500 ms may have that much in flight | Median 1.1; 5 over 2 s | 0.65; 3 over 2 s | The same, with 4 |
+
+Change 2 cut the published queue from 768 to about 100 KiB, and a replay from 14 to 3 ms; its parts were not measured apart. Change 3 cut the wait for `min_seq` from 44 to 3 ms. An earlier series of six runs showed less for change 4, from 2.4 to 2.1 s.
+
+In the same series, `GOGC=150` on the nodes gave a median of 0.27 s. Their heaps had grown by 2 GB within the burst, and touching those pages was a quarter of their CPU time. The room for garbage now grows slowly.
+
+`bench/contention` has no noise, and shows the leader's part of changes 1 to 3 alone:
+
+| Option | Before, s | After, s |
+|---|---|---|
+| `--event-cost 15us` | 5.9 | 1.4 |
+| `--flush-interval 100ms` | 6.0 | 1.3 |
+| `hot_keys.json`, key scope, three seeds | 1.66 | 1.66 |
+| The same in store scope | 2.93 | 2.93 |
+
+## Costs
+
+- On hot keys, a push no longer sees the lazy events, so replacements rose from 88 to 116 for 1,000 events. Latency did not change.
+- A whole-store event that arrives behind lazy ones needs one more round trip.
+- A replay may see an event without its author's earlier events of other scopes. P6 never covered those. If the reducer fails without them, the answer waits for their commit, or the device is evicted and enters again behind them. No workload or simulated app has such a reducer.
+- An event whose replacement widens its scope now loses its position. That keeps scopes constant in the queue, which the index and the order of publication need.
+
+## Checks
+
+`spec/lazy.pml` was written before the code. With `ALL_SCOPES` it holds for all three shapes of chains (4 to 14 million states), and each of eight rules is needed. It showed that `queue.pml` had checked the rule for passing only through a widened scope, since at most two of its three events can be queued. The simulator catches four new planted bugs within 220 seeds. In 40,000 seeds, 11,195 had a lazy event and 2,838 a late publication, and every promise held. The released Go SDK passes `burst.json` and `hot_keys.json` against the new nodes, but its burst stays slow (11 s, one run on a busy machine).
+
+## What did not work
+
+The p99 in seconds on the six machines, one run each, before any of the above:
 
 | Version | a | b | c | d | e | f |
 |---|---|---|---|---|---|---|
 | Unchanged | 4.1 | 0.13 | 4.6 | 0.19 | 4.4 | 0.13 |
-| 1. Three times both windows for events with keys (commit `110d27f`) | 4.0 | 0.25 | 3.9 | 0.26 | 5.0 | 0.12 |
-| 2. One log offer before a keyed conflict enters the queue | 4.3 | 2.7 | 4.4 | 5.2 | 4.9 | 1.9 |
+| Three times both windows for events with keys (commit `110d27f`) | 4.0 | 0.25 | 3.9 | 0.26 | 5.0 | 0.12 |
+| One log offer before a keyed conflict enters the queue | 4.3 | 2.7 | 4.4 | 5.2 | 4.9 | 1.9 |
 
-1. With the larger window, few chains wait for room, but each replay is longer and the throughput is the same. It helps only if delay, not CPU time, fills the window: in `bench/contention` with a flush interval of 100 ms, from 6.0 to 1.8 s.
-2. This is `sendLogOffer` without its test of `isLagging`, once for each event. Replays omit the queue, but a chain passes only one conflict per round trip. Released SDKs do not answer log offers, so it would also need a capability flag. The devices of `bench/contention` do not either, and its figures for this option were discarded.
+A larger window lengthens every replay and every scan. With log offers, a chain passes only one conflict per round trip. Single runs on a busy machine had suggested a gain for both, but one run cannot be told from a change of mode.
 
-Single runs on a busy machine of 32 cores gave 3.7 s unchanged, 0.34 s with option 1, and 0.15 and 0.28 s with option 2. That looked like a gain, but one run cannot be told from a change of mode. Earlier, on six of its cores, the larger windows had 5.4 and 14.7 s against 5.3 and 6.7 s.
+After change 3:
 
-In `bench/contention` at 10 µs, none of these left the slow mode: a `ChainWindowSize` of 32 KiB (3.5 s), a window of 7 MB (3.6 s), no rejection of old conflicts (3.0 s).
+| Attempt | Result |
+|---|---|
+| A device answers the latest offer that it can, and not only the last | 1.9 to 3.2 s against 1.9 to 3.4 (4 runs each) |
+| No link counts as slow below 500 ms | 1.8 to 3.0 s against 0.3 to 3.1 (6 each) |
+| 1 MiB and 4,096 events in flight | 0.3 to 7.1 s, four of six over 4 s: each answer replays the whole chain |
 
 Not built:
 
-- **Replays skip queued events outside the chain's scopes.** A reducer may read more than its keys, so a decision could rest on a state that never existed. A device also does not know the scopes of its earlier versions, which the leader counts.
-- **Only the events that need a replay enter the queue.** The others would be validated in their chain by the same answer. This removes both causes and is the next thing to try. It changes the proof of P6, so the queue's model and the simulator come first.
-
-Real devices do not share processors as the generator's do. A run with one core for each device would show how much of the slow mode remains.
+- **Only events with an empty scope are lazy.** That is simpler, but does nothing for an app whose events all have keys.
+- **A dependent waits until the lazy event is proposed.** Its chain would again pass one conflict per round.
+- **Events that need no replay hold no position.** Others would overtake those with a busy key, and each would then cost a round.
