@@ -3,6 +3,7 @@ package eventlog
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -141,6 +142,26 @@ func (b Block) SliceUntil(seq uint64) (Block, error) {
 	}
 	size := len(b.Data) - len(rest.Data)
 	return Block{Start: b.Start, End: rest.Start, Data: b.Data[:size:size], PlainSize: size}, nil
+}
+
+// Split yields b, which must be uncompressed, as consecutive parts of at most maxSize
+// bytes or one record. Damaged records stay in the last part.
+func (b Block) Split(maxSize int) iter.Seq[Block] {
+	return func(yield func(Block) bool) {
+		rest, size, eventCount := b, 0, 0
+		for reader := NewReader(b.Data); rest.PlainSize > maxSize && reader.Next(); eventCount++ {
+			if eventCount > 0 && size+len(reader.Record.Bytes) > maxSize {
+				part := NewBlock(rest.Start, rest.Data[:size:size], eventCount)
+				if !yield(part) {
+					return
+				}
+				rest.Start, rest.Data, rest.PlainSize = part.End, rest.Data[size:], rest.PlainSize-size
+				size, eventCount = 0, 0
+			}
+			size += len(reader.Record.Bytes)
+		}
+		yield(rest)
+	}
 }
 
 // AppendRecords appends the records of b that follow event afterSeq to records,

@@ -54,7 +54,8 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64)
 		u.releaseStream()
 		return nil
 	}
-	if (!isSlowLink && budgetShare < 0.75) || block.PlainSize > wire.MaxStreamInputSize || !u.prepareStream(block.PlainSize) {
+	hasHugeEvents := block.PlainSize > block.EventCount()*wire.MaxStreamInputSize
+	if (!isSlowLink && budgetShare < 0.75) || hasHugeEvents || !u.prepareStream(block.PlainSize) {
 		return nil
 	}
 	block, err := c.gateway.log.Decompress(c.feed.storeID, block)
@@ -65,8 +66,13 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64)
 		return nil // The device reports a damaged block.
 	}
 	var envelope []byte
-	if message := u.stream.EncodeBlock(block); message != nil {
-		envelope = delivery.AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: message}})
+	// A large commit is stored as one block, which may exceed the stream's input.
+	for part := range block.Split(wire.MaxStreamInputSize) {
+		message := u.stream.EncodeBlock(part)
+		if message == nil {
+			message = wire.EncodeBlock(part.Compress())
+		}
+		envelope = delivery.AppendMessage(envelope, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: message}})
 	}
 	if !t.streams.ReserveTables(u.stream) {
 		u.releaseStream()
