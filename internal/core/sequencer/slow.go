@@ -28,8 +28,8 @@ const (
 	outlierThresholdFactor, outlierAverageFactor, outlierWaitFactor = 3, 1.3, 0.125
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
-	// A store has a backlog while these shares of WindowSize are queued and unproposed.
-	backlogQueuedShare, backlogUnproposedShare = 0.55, 0.8
+	// A store has a backlog while WindowSize is unproposed, and backlogQueuedShare of that is queued.
+	backlogQueuedShare = 0.7
 	// A backlog may be permanent, so slow links wait for only backlogWait of each backlogPeriod.
 	backlogWait, backlogPeriod = 4 * time.Second, 5 * time.Second
 )
@@ -83,8 +83,7 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 
 // recordBacklog precedes isDrainingBacklog.
 func (s *scheduler) recordBacklog(now time.Time) {
-	windowSize := float64(s.config.WindowSize)
-	if float64(s.queue.size) < backlogQueuedShare*windowSize || float64(s.chains.unproposedSize) < backlogUnproposedShare*windowSize {
+	if s.chains.unproposedSize < s.config.WindowSize || float64(s.queue.size) < backlogQueuedShare*float64(s.config.WindowSize) {
 		return
 	}
 	if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
