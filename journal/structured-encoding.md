@@ -87,3 +87,7 @@ The same binary with and without `--gateway-disable-structure`. Every run passed
 | Chromium, 120,000 events, three runs: events/s | 97,000, 101,000, 84,000 | 69,000, 90,000, 89,000 |
 | Chromium, live on a depot: cores of the main thread | 0.20 | 0.20 |
 | Go SDK, 120,000 events: events/s | not run | 173,000 |
+
+## Uploads on a fast link
+
+On loopback, the TypeScript encoder and not the link limited an upload. It now takes at most a fifth of a connection's time, after a first 100 ms. A backlog of 20,000 events in Chromium then reached a second device in 2.6 to 2.7 s instead of 2.8 to 3.4 s (`bench/interfaces`, three alternating runs on a busy machine). Its effect on a slow link was not measured; such a link paces the pushes, which leaves the encoder mostly idle. Deciding by the rate of resolved bytes was not built, because compression makes an LTE link look fast.

@@ -6,7 +6,7 @@ import { createRecord, decodeRecords } from "../src/eventlog/record.js";
 import { ClientMessage, Push, Version } from "../src/generated/lineal/v1/sync_pb.js";
 import { StructureDecoder } from "../src/structure/decoder.js";
 import { StructureEncoder } from "../src/structure/encoder.js";
-import { encodeUpload } from "../src/structure/upload.js";
+import { encodeUpload, UploadEncoder } from "../src/structure/upload.js";
 
 interface Vector {
   name: string;
@@ -118,4 +118,27 @@ test("an upload shrinks to less than a third, and a small one stays as it is", (
     ClientMessage.encode(push).finish(),
   );
   expect(encodeUpload(createPush(1)).body?.$case).toBe("push");
+});
+
+test("uploads stay plain while encoding takes more than a fifth of the time", () => {
+  const versions = Array.from({ length: 20 }, (_, index) => ({
+    ...Version.decode(new Uint8Array()),
+    record: encodeRecord(`a7Bq.${index + 1}`, '{"status":"on_site"}'),
+  }));
+  const push: ClientMessage = { body: { $case: "push", value: { ...Push.decode(new Uint8Array()), versions } } };
+  const countStructured = (pauseMs: number) => {
+    let time = 0;
+    // Each reading of the clock advances it, so that encoding takes 10 ms.
+    const encoder = new UploadEncoder(() => {
+      time += 10;
+      return time;
+    });
+    return Array.from({ length: 100 }).filter(() => {
+      time += pauseMs;
+      return encoder.encodeMessage(push).body?.$case === "structured";
+    }).length;
+  };
+  expect(countStructured(40)).toBe(100);
+  expect(countStructured(0)).toBeLessThan(40);
+  expect(countStructured(0)).toBeGreaterThan(20);
 });

@@ -40,3 +40,26 @@ export function encodeUpload(message: ClientMessage): ClientMessage {
     return message;
   return { body: { $case: "structured", value: { plainSize: plain.length, data } } };
 }
+
+/** The share of the time that encoding may take, after a first burst. */
+const MAX_TIME_SHARE = 0.2;
+const BURST_MS = 100;
+
+/**
+ * Encodes the uploads of one connection. A slow link paces them, so the encoder is mostly idle.
+ * If it is busy, it and not the link limits the rate, and plain messages arrive sooner.
+ */
+export class UploadEncoder {
+  /** When the time spent so far will have fallen to MAX_TIME_SHARE. */
+  #recoveryTime = -Infinity;
+
+  constructor(readonly getTime: () => number = () => performance.now()) {}
+
+  encodeMessage(message: ClientMessage): ClientMessage {
+    const startTime = this.getTime();
+    if (this.#recoveryTime - startTime > BURST_MS / MAX_TIME_SHARE) return message;
+    const encoded = encodeUpload(message);
+    this.#recoveryTime = Math.max(this.#recoveryTime, startTime) + (this.getTime() - startTime) / MAX_TIME_SHARE;
+    return encoded;
+  }
+}

@@ -5,7 +5,7 @@ import { LinealError, wrapError } from "../errors.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
 import { ClientEnvelope, ServerEnvelope, type ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
-import { encodeUpload } from "../structure/upload.js";
+import { UploadEncoder } from "../structure/upload.js";
 import type { OutgoingMessage } from "../syncstate/chain.js";
 import type { Attempt } from "./redial.js";
 
@@ -14,6 +14,7 @@ const MAX_INBOX_SIZE = 4 * MAX_PLAIN_SIZE;
 
 /** One WebSocket. It lasts until its controller aborts, which it does itself on a failure. */
 export class Connection {
+  readonly #encoder = new UploadEncoder();
   /** Receives each envelope before takeMessage returns its messages. */
   onEnvelope: ((envelope: readonly ServerMessage[]) => void) | undefined;
   readonly #controller: AbortController;
@@ -120,7 +121,7 @@ export class Connection {
   send(messages: readonly OutgoingMessage[]): void {
     if (messages.length === 0 || this.#closeError || this.#controller.signal.aborted) return;
     const envelope = ClientEnvelope.encode({
-      messages: messages.map((body) => (this.#acceptsStructure ? encodeUpload({ body }) : { body })),
+      messages: messages.map((body) => (this.#acceptsStructure ? this.#encoder.encodeMessage({ body }) : { body })),
     }).finish();
     this.#socket?.send(envelope);
   }
