@@ -6,6 +6,11 @@ const (
 	// MaxInterval leaves most of a device's shortest timeout for queues.
 	MaxInterval = 250 * time.Millisecond
 
+	// BusyInterval is that of a node with enough load to avoid needless work.
+	BusyInterval = 15 * time.Millisecond
+	// OverloadInterval is that of a node past its capacity, where throughput counts more than latency.
+	OverloadInterval = 60 * time.Millisecond
+
 	// A node that has no queues uses referenceInterval at referencePacketRate per second,
 	// and four times as much at twice that rate.
 	referenceInterval   = 10 * time.Millisecond
@@ -21,12 +26,15 @@ const (
 	toleratedDelay = time.Millisecond
 	// Queues raise the interval to at most maxIntervalPerPacket for each packet in a second.
 	// With few packets, their cause is not work that batching could save.
-	maxIntervalPerPacket = 10 * time.Microsecond
+	maxIntervalPerPacket = 20 * time.Microsecond
 
 	// A period moves the interval by a smoothingDivisor-th of the way to its target. That
 	// target is at most maxTargetFactor times the interval, so one stall is not taken for load.
 	smoothingDivisor = 5
 	maxTargetFactor  = 2
+
+	// marginFactor is about the ratio of the p99 latency to the interval.
+	marginFactor = 8
 
 	iterationsPerInterval = 12
 	// minIterationInterval is the resolution of timers.
@@ -57,3 +65,13 @@ func GetIterationInterval(interval time.Duration) time.Duration {
 	}
 	return interval / iterationsPerInterval
 }
+
+// GetConnectionShare returns the share of its usual rate at which a node admits connections. Past
+// its capacity, devices take its delays for dead links, and their attempts would sustain the overload.
+func GetConnectionShare(interval time.Duration) float64 {
+	ratio := float64(OverloadInterval) / float64(max(interval, OverloadInterval))
+	return ratio * ratio * ratio
+}
+
+// GetMinMargin returns the delay that devices should expect of a node with interval.
+func GetMinMargin(interval time.Duration) time.Duration { return marginFactor * interval }

@@ -55,7 +55,7 @@ func TestIntervalStaysShortWhereBatchingCannotHelp(t *testing.T) {
 		for range 100 {
 			controller.Update(load)
 		}
-		require.LessOrEqual(t, controller.GetInterval(), time.Millisecond, name)
+		require.LessOrEqual(t, controller.GetInterval(), 2*time.Millisecond, name)
 		require.Zero(t, GetIterationInterval(controller.GetInterval()), name)
 	}
 }

@@ -12,6 +12,8 @@ const (
 	hotGroupLoad = 64 << 10
 	// loadCooldown is the least time between two moves of a group for its load.
 	loadCooldown = time.Minute
+	// lastingLoadDuration outlasts most imports, which would leave nodes with very different numbers of replicas.
+	lastingLoadDuration = 5 * time.Minute
 	// maxTransfersPerNode bounds the leaderships that a node hands over in one plan.
 	maxTransfersPerNode = 64
 )
@@ -23,6 +25,8 @@ type balancer struct {
 	role role
 	// A node sheds load above the mean times loadTolerance, and only to a node that has minLoadGap less.
 	loadTolerance, minLoadGap float64
+	// A group moves for its load only after it has had load for minLoadDuration.
+	minLoadDuration time.Duration
 	// Counts within this fraction of the mean are balanced.
 	countTolerance float64
 	// canMove reports whether group may move now, and canAccept whether it may move to destination.
@@ -34,7 +38,7 @@ type balancer struct {
 func (p *planner) balanceReplicas() {
 	// Moving a replica copies its data, so it needs a larger gain than moving a leader.
 	p.balance(balancer{
-		role: replicaRole, loadTolerance: 1.3, minLoadGap: 8 * hotGroupLoad, countTolerance: 0.05,
+		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, minLoadDuration: lastingLoadDuration, countTolerance: 0.05,
 		canMove: func(group *plannedGroup, _ *plannedNode) bool {
 			// The leader may still reach a lost node, but settleMoves would cancel the move.
 			return group.canStartMove() && !group.health.isDegraded &&
@@ -106,7 +110,7 @@ func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
 		bestGain := 0.0
 		for _, group := range source.roles[b.role].groups {
 			load := group.health.load
-			if load < hotGroupLoad || now < group.health.cooldownTime || !b.canMove(group, source) {
+			if load < hotGroupLoad || now < max(group.health.cooldownTime, group.health.quietTime+b.minLoadDuration) || !b.canMove(group, source) {
 				continue
 			}
 			for _, destination := range nodes {

@@ -55,6 +55,8 @@ type groupHealth struct {
 	arrivedVersion uint64
 	// Load does not move the group again before cooldownTime.
 	cooldownTime time.Duration
+	// quietTime is the latest report with almost no load.
+	quietTime time.Duration
 }
 
 type receivedRequest struct {
@@ -117,6 +119,9 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		group := &c.groups[groupIndex]
 		weight := min(1, float64(now-group.reportTime)/float64(loadTimeConstant))
 		group.load += weight * (float64(led.Load) - group.load)
+		if led.Load < hotGroupLoad/8 {
+			group.quietTime = now
+		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
 		group.incomingNodes = led.IncomingNodes
 		if led.HasArrived {

@@ -196,6 +196,22 @@ func TestRestartMovesNoReplica(t *testing.T) {
 	require.True(t, f.current.IsInitial())
 }
 
+func TestOnlyLastingLoadMovesReplicas(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 12, 12, 0))
+	f.run(10 * time.Minute)
+	hotCount := 0
+	for index := 0; hotCount < 6; index++ {
+		if slices.Contains(f.current.groups[index].Replicas, 1) {
+			f.loads[index] = depotLoad
+			hotCount++
+		}
+	}
+	f.run(lastingLoadDuration - 10*time.Second)
+	require.True(t, f.current.IsInitial())
+	f.run(time.Minute)
+	require.False(t, f.current.IsInitial())
+}
+
 func TestSingleDepotStaysWhereItIs(t *testing.T) {
 	f := newFleet(t, 1, buildMap(t, 5, 5, 0))
 	f.loads[7] = 10 * depotLoad

@@ -214,6 +214,12 @@ func newHeartbeat(isCurrent bool, intervalMs uint32) *wire.ServerMessage {
 	return &wire.ServerMessage{Body: &wire.ServerMessage_Heartbeat{Heartbeat: &wire.Heartbeat{IsCurrent: isCurrent, HeartbeatIntervalMs: intervalMs}}}
 }
 
+func newLoadedHeartbeat(minMarginMs uint32) *wire.ServerMessage {
+	message := newHeartbeat(true, 5000)
+	message.GetHeartbeat().MinMarginMs = minMarginMs
+	return message
+}
+
 func newMove(url string) *wire.ServerMessage {
 	return &wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: url}}}
 }
@@ -247,7 +253,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 		case choice == 3 && m.primary != nil:
 			m.fail(m.primary, errRefused)
 		default:
-			m.deliver(drawItem(random, frame, frame, frame, block, newHeartbeat(true, 20_000), newHeartbeat(true, 20_000),
+			m.deliver(drawItem(random, frame, frame, frame, block, newHeartbeat(true, 20_000), newLoadedHeartbeat(900),
 				newHeartbeat(false, 5000), newMove(drawItem(random, "", "http://d"))))
 		}
 	}

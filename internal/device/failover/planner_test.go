@@ -76,6 +76,16 @@ func TestPingTellsASlowLeaderFromADeadConnection(t *testing.T) {
 	require.Equal(t, "http://b", m.primary.URL)
 }
 
+func TestAnnouncedMarginPreventsPingsAndCandidates(t *testing.T) {
+	m := connectModel(t, healthy)
+	m.deliver(newLoadedHeartbeat(2000))
+	m.push(80)
+	m.runFor(1900 * time.Millisecond)
+	require.Equal(t, []int{0, 0}, []int{m.pingCount, m.dialCount})
+	m.runFor(2500 * time.Millisecond)
+	require.Equal(t, "http://b", m.primary.URL)
+}
+
 func TestMove(t *testing.T) {
 	stale := healthy
 	stale.isStale = true

@@ -44,7 +44,7 @@ type watchState struct {
 
 // primaryState ends with the primary.
 type primaryState struct {
-	heartbeatInterval time.Duration
+	heartbeatInterval, announcedMargin time.Duration
 	// margin changes only with a message, so that an alarm does not move its own deadline.
 	margin              time.Duration
 	acceptsPing, isLive bool
@@ -64,6 +64,7 @@ func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 		p.setHeartbeatInterval(body.Welcome.GetHeartbeatIntervalMs())
 	case *wire.ServerMessage_Heartbeat:
 		p.setHeartbeatInterval(body.Heartbeat.GetHeartbeatIntervalMs())
+		p.announcedMargin = time.Duration(body.Heartbeat.GetMinMarginMs()) * time.Millisecond
 		if body.Heartbeat.GetIsCurrent() {
 			p.staleDeadline = time.Time{}
 		} else if p.staleDeadline.IsZero() {
@@ -87,7 +88,7 @@ func (p *Planner) RecordEnvelope(now time.Time, envelope []*wire.ServerMessage) 
 	for p.isLive && p.alarmCount > 0 && now.Sub(p.alarmTime) >= alarmDecayInterval {
 		p.alarmCount, p.alarmTime = p.alarmCount-1, p.alarmTime.Add(alarmDecayInterval)
 	}
-	p.margin = min(max(p.dialDuration, MinMargin), maxMargin) << p.alarmCount
+	p.margin = min(max(p.dialDuration, p.announcedMargin, MinMargin), maxMargin) << p.alarmCount
 	p.requestTime, p.hasPinged = time.Time{}, false
 }
 

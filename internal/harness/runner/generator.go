@@ -25,6 +25,8 @@ const (
 	// maxPreloadEventCount bounds the events of the stores that are preloaded at one
 	// time, and so the memory. One large store uses all cores by itself.
 	maxPreloadEventCount = 1_000_000
+	// connectDuration is how long before a given start time the devices connect.
+	connectDuration = time.Minute
 	// maxConnectingCount bounds the devices that connect at one time before time 0.
 	maxConnectingCount = 1024
 	// A generator is the bottleneck above maxCoreShare of its cores, or if its p99 lag
@@ -96,6 +98,8 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		}
 	}
 
+	// Nodes that still import for other generators would refuse devices, and leave them unevenly spread.
+	waitUntil(ctx, g.config.StartTime.Add(-connectDuration), func() bool { return false })
 	g.beginPhase(connecting)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(g.divideConcurrency(maxConnectingCount))

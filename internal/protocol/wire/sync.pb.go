@@ -1216,8 +1216,10 @@ type Heartbeat struct {
 	PingId uint64 `protobuf:"varint,3,opt,name=ping_id,json=pingId,proto3" json:"ping_id,omitempty"`
 	// Replaces Welcome.heartbeat_interval_ms: short while the store is busy.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// By how much this node's load may delay a message. A shorter silence needs no Ping or new connection.
+	MinMarginMs   uint32 `protobuf:"varint,5,opt,name=min_margin_ms,json=minMarginMs,proto3" json:"min_margin_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1274,6 +1276,13 @@ func (x *Heartbeat) GetPingId() uint64 {
 func (x *Heartbeat) GetHeartbeatIntervalMs() uint32 {
 	if x != nil {
 		return x.HeartbeatIntervalMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetMinMarginMs() uint32 {
+	if x != nil {
+		return x.MinMarginMs
 	}
 	return 0
 }
@@ -2600,13 +2609,14 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\";\n" +
 	"\rTokenAccepted\x12*\n" +
-	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\x92\x01\n" +
+	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\xb6\x01\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x12\x17\n" +
 	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\"\x06\n" +
+	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12\"\n" +
+	"\rmin_margin_ms\x18\x05 \x01(\rR\vminMarginMs\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +

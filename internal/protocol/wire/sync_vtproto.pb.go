@@ -1153,6 +1153,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinMarginMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinMarginMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HeartbeatIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatIntervalMs))
 		i--
@@ -2727,6 +2732,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.HeartbeatIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeartbeatIntervalMs))
+	}
+	if m.MinMarginMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinMarginMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5538,6 +5546,25 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMarginMs", wireType)
+			}
+			m.MinMarginMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinMarginMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

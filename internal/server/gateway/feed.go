@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -197,6 +198,7 @@ func (f *feed) flushOnce() (isDue bool) {
 
 	start := time.Now()
 	if err == nil {
+		input.MinMargin = pacing.GetMinMargin(f.gateway.scheduler.GetInterval())
 		if err = f.state.Flush(start, input); err != nil {
 			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
 			err = fmt.Errorf("%w: %w", err, backend.ErrUnavailable)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -20,7 +22,8 @@ const (
 	// maxHelloSize bounds the first envelope, which nothing has authenticated yet.
 	maxHelloSize = auth.MaxTokenSize + smallEnvelopeSize
 	// verifyTimeout bounds the check of a cursor. It covers an election.
-	verifyTimeout = 8 * time.Second
+	verifyTimeout  = 8 * time.Second
+	unsteeredShare = 0.1
 )
 
 var (
@@ -72,7 +75,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	}
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
-	if retryAfter := g.gate.Admit(time.Now(), attempt); retryAfter > 0 {
+	now := time.Now()
+	g.gate.SetShare(now, pacing.GetConnectionShare(g.scheduler.GetInterval()))
+	if retryAfter := g.gate.Admit(now, attempt); retryAfter > 0 {
 		return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
 	}
 
@@ -82,7 +87,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	if c.isSteerable = hello.GetAcceptsRedirect() && g.config.Steering != nil; c.isSteerable {
+	if c.isSteerable = hello.GetAcceptsRedirect() && g.config.Steering != nil; c.isSteerable || g.shouldRepeatRedirect(hello) {
 		if url := g.config.Steering.FindReplicaURL(storeID); url != "" {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
@@ -124,6 +129,13 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		c.sendMarks(failedSeq, 0)
 	}
 	return nil
+}
+
+// shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because
+// one has failed. Relaying its store costs a large cluster many times what a replica pays. A share is
+// admitted, for devices that cannot reach the replicas. SDKs without Move predate this rule.
+func (g *Gateway) shouldRepeatRedirect(hello *wire.Hello) bool {
+	return g.config.Steering != nil && hello.GetAcceptsMove() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
 }
 
 // joinFeed sends no events to a device that isStopped by its reducer.

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 const (
@@ -54,20 +56,26 @@ func (r *iterationRunner) recordIteration(now time.Time, duration time.Duration)
 	}
 }
 
+// isSpaced reports whether all input waits for the interval. In a large cluster, each peer's
+// message would otherwise cause an iteration, and that further messages.
+func (r *iterationRunner) isSpaced() bool {
+	return r.isBusy.Load() || time.Duration(r.interval.Load()) >= pacing.GetIterationInterval(pacing.OverloadInterval)
+}
+
 // run waits for a running iteration, runs the next, and returns when another may start.
 func (r *iterationRunner) run() {
 	start := time.Now()
 	r.mutex.Lock()
 	r.resume()
 	r.mutex.Unlock()
-	if r.isBusy.Load() {
+	if r.isSpaced() {
 		time.Sleep(time.Duration(r.interval.Load()) - time.Since(start))
 	}
 }
 
 // tryRun runs an iteration unless one is running or the loop is busy. The caller must hold no lock.
 func (r *iterationRunner) tryRun() (hasRun bool) {
-	if r.isBusy.Load() || !r.mutex.TryLock() {
+	if r.isSpaced() || !r.mutex.TryLock() {
 		return false
 	}
 	defer r.mutex.Unlock()

@@ -56,6 +56,20 @@ func TestGateSpreadsCrowdWithoutJitter(t *testing.T) {
 	}
 }
 
+func TestGateFollowsItsShare(t *testing.T) {
+	gate, now := NewGate(1000, 10), time.Unix(1, 0)
+	for _, share := range []float64{0.05, 1} {
+		gate.SetShare(now, share)
+		admittedCount := 0
+		for index := range 20_000 {
+			if now = now.Add(500 * time.Microsecond); gate.Admit(now, Attempt{ClientID: strconv.Itoa(index)}) == 0 {
+				admittedCount++
+			}
+		}
+		require.InEpsilon(t, 10_000*share, admittedCount, 0.1)
+	}
+}
+
 func TestGateAdmitsNewClientBesideReconnectLoops(t *testing.T) {
 	for name, newAttempt := range map[string]func(loopID, uniqueID string) Attempt{
 		"same store, token and host": func(loopID, _ string) Attempt { return Attempt{"store", loopID, "token", "proxy"} },

@@ -33,7 +33,7 @@ type Attempt struct{ StoreID, ClientID, Token, Host string }
 // tokens in the bucket in proportion. So clients in a reconnect loop get only the
 // capacity that others leave, even if they change their IDs or share a proxy with them.
 type Gate struct {
-	spacing       time.Duration
+	attemptsPerS  float64
 	tokensPerRank float64
 	seed          maphash.Seed
 
@@ -48,9 +48,14 @@ type Gate struct {
 // NewGate admits attemptsPerS attempts per second, and burstCount to twice as many at once.
 func NewGate(attemptsPerS float64, burstCount int) *Gate {
 	return &Gate{
-		spacing: time.Duration(float64(time.Second) / attemptsPerS), tokensPerRank: float64(burstCount) / maxRank,
+		attemptsPerS: attemptsPerS, tokensPerRank: float64(burstCount) / maxRank,
 		seed: maphash.MakeSeed(), limiter: rate.NewLimiter(rate.Limit(attemptsPerS), 2*burstCount),
 	}
+}
+
+// SetShare scales the rate of NewGate.
+func (g *Gate) SetShare(now time.Time, share float64) {
+	g.limiter.SetLimitAt(now, rate.Limit(share*g.attemptsPerS))
 }
 
 // Admit returns 0, or the delay after which attempt should be repeated.
@@ -71,7 +76,7 @@ func (g *Gate) Admit(now time.Time, attempt Attempt) (retryAfter time.Duration) 
 		retryAfter = minRetryAfter
 	}
 	if clientCount < loopAttemptCount {
-		g.nextRetry = now.Add(retryAfter + g.spacing)
+		g.nextRetry = now.Add(retryAfter + time.Duration(float64(time.Second)/float64(g.limiter.Limit())))
 	}
 	return retryAfter
 }

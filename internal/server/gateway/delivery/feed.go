@@ -59,6 +59,8 @@ type Input struct {
 	Messages []Message
 	// IsStale is true while the leader has no recent contact with a majority.
 	IsStale bool
+	// MinMargin is announced in the following heartbeats.
+	MinMargin time.Duration
 }
 
 type session struct {
@@ -258,6 +260,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 		}
 	}
 	var notices []byte
+	f.heartbeat.minMargin = input.MinMargin
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}

@@ -33,7 +33,7 @@ type heartbeatSchedule struct {
 	sentAt, updatedAt, pingedAt time.Time
 	// writtenAt is the latest flush that wrote to every session.
 	writtenAt                  time.Time
-	interval                   time.Duration
+	interval, minMargin        time.Duration
 	flushCount, heartbeatCount int
 }
 
@@ -72,7 +72,10 @@ func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 }
 
 func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heartbeat {
-	return &wire.Heartbeat{HeadSeq: headSeq, IsCurrent: isCurrent, HeartbeatIntervalMs: uint32(h.interval.Milliseconds())}
+	return &wire.Heartbeat{
+		HeadSeq: headSeq, IsCurrent: isCurrent,
+		HeartbeatIntervalMs: uint32(h.interval.Milliseconds()), MinMarginMs: uint32(h.minMargin.Milliseconds()),
+	}
 }
 
 // takePingID returns 0 if no ping is due.

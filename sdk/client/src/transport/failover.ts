@@ -110,7 +110,8 @@ export class Planner {
       this.#alarmCount--;
       this.#alarmTime += ALARM_DECAY_INTERVAL_MS;
     }
-    primary.marginMs = Math.min(Math.max(this.#dialDurationMs, MIN_MARGIN_MS), MAX_MARGIN_MS) * 2 ** this.#alarmCount;
+    const marginMs = Math.max(this.#dialDurationMs, primary.announcedMarginMs, MIN_MARGIN_MS);
+    primary.marginMs = Math.min(marginMs, MAX_MARGIN_MS) * 2 ** this.#alarmCount;
   }
 
   /** Ends attempt. It returns false if that had ended before. */

@@ -14,6 +14,8 @@ const MOVE_ATTEMPT_COUNT = 5;
 export class PrimaryWatch {
   /** By how much a message may be late. */
   marginMs = 0;
+  /** The least margin for the load of the node. */
+  announcedMarginMs = 0;
   /** Is Infinity while the node is current. */
   staleDeadline = Infinity;
   /** The number of candidates that the latest Move has left. */
@@ -36,6 +38,7 @@ export class PrimaryWatch {
           this.#acceptsPing = body.value.acceptsPing;
           break;
         case "heartbeat":
+          this.announcedMarginMs = body.value.minMarginMs;
           if (body.value.isCurrent) this.staleDeadline = Infinity;
           else if (this.staleDeadline === Infinity)
             this.staleDeadline = now + drawDurationMs(redialer.random, STALE_TIMEOUT_MS, 2 * STALE_TIMEOUT_MS);

@@ -191,6 +191,8 @@ export interface Heartbeat {
   pingId: bigint;
   /** Replaces Welcome.heartbeat_interval_ms: short while the store is busy. */
   heartbeatIntervalMs: number;
+  /** By how much this node's load may delay a message. A shorter silence needs no Ping or new connection. */
+  minMarginMs: number;
 }
 
 /** Asks for an empty envelope, which tells a slow leader from a dead connection. */
@@ -1414,7 +1416,7 @@ export const TokenAccepted: MessageFns<TokenAccepted> = {
 };
 
 function createBaseHeartbeat(): Heartbeat {
-  return { headSeq: 0n, isCurrent: false, pingId: 0n, heartbeatIntervalMs: 0 };
+  return { headSeq: 0n, isCurrent: false, pingId: 0n, heartbeatIntervalMs: 0, minMarginMs: 0 };
 }
 
 export const Heartbeat: MessageFns<Heartbeat> = {
@@ -1436,6 +1438,9 @@ export const Heartbeat: MessageFns<Heartbeat> = {
     }
     if (message.heartbeatIntervalMs !== 0) {
       writer.uint32(32).uint32(message.heartbeatIntervalMs);
+    }
+    if (message.minMarginMs !== 0) {
+      writer.uint32(40).uint32(message.minMarginMs);
     }
     return writer;
   },
@@ -1483,6 +1488,14 @@ export const Heartbeat: MessageFns<Heartbeat> = {
             }
 
             message.heartbeatIntervalMs = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.minMarginMs = reader.uint32();
             continue;
           }
         }
