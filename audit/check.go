@@ -143,10 +143,10 @@ func (c *checker) checkDeliveries(observer *observer) {
 				c.report("P2", observer, record, "the view at seq=%d differs from the log's", record.Seq)
 			}
 			if !hasOpened {
-				if deliveredSeq := findLastDelivery(observer.Parent); record.Seq > deliveredSeq {
-					c.report("P2", observer, record, "opened at seq=%d, but OnConfirmed had reached only %d", record.Seq, deliveredSeq)
+				position, hasOpened = record.Seq-record.CallbackLag, true
+				if deliveredSeq := findLastDelivery(observer.Parent); position > deliveredSeq {
+					c.report("P2", observer, record, "opened at seq=%d, but OnConfirmed had reached only %d", position, deliveredSeq)
 				}
-				position, hasOpened = record.Seq, true
 			}
 		case kindDelivery:
 			skipFiltered()

@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/wistera/lineal/client"
 )
 
 func (r *run) newActor(history *history, observer *observer) *actor {
@@ -61,17 +64,37 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 			return os.Executable()
 		})
 	}
-	r.startBulkStore(ctx)
-	return r.openProbes()
+	keyed := r.addHistory(string(profileKeyed))
+	for index := range keyedDeviceCount {
+		r.startDevice(ctx, keyed, fmt.Sprintf("%s-%d", profileKeyed, index), profileKeyed, os.Executable)
+	}
+	if r.oldAuditBinary != "" {
+		r.startDevice(ctx, keyed, "old-keyed", profileKeyed, func() (string, error) { return r.oldAuditBinary, nil })
+	}
+	return errors.Join(r.startBulkStore(ctx), r.openProbes())
 }
 
 // startBulkStore writes many UUIDs, and so a backlog that seldom conflicts with the store's lagging devices.
-func (r *run) startBulkStore(ctx context.Context) {
+func (r *run) startBulkStore(ctx context.Context) error {
 	h := r.addHistory("bulk")
 	writer := r.newWriter(h, uuidWriterName)
 	writer.usesUUIDs, writer.maxBatchSize, writer.generateEvent = true, maxBulkBatchSize, generateBulkEvent
 	r.startWriter(ctx, writer)
-	r.startDevice(ctx, h, string(profileLagging), profileLagging, os.Executable)
+	for _, profile := range []deviceProfile{profileLagging, profileSnapshot} {
+		r.startDevice(ctx, h, string(profile), profile, os.Executable)
+	}
+	publisher, err := client.NewCluster(client.Server{URLs: r.cluster.urls})
+	if err != nil {
+		return err
+	}
+	r.readers.Go(func() {
+		defer publisher.Close()
+		// Faults and old nodes fail publications, and a missing snapshot costs only time.
+		_ = publisher.RunSnapshotWorker(r.followContext, client.SnapshotWorkerOptions{
+			Prefix: h.StoreID, Reduce: reduceEvent, MinEventCount: snapshotEventCount, OnError: func(string, error) {},
+		})
+	})
+	return nil
 }
 
 func (r *run) startStore(ctx context.Context, storeIndex int) {

@@ -64,9 +64,13 @@ func (d *device) writeRecord(record record) {
 
 func (d *device) run() (err error) {
 	random := rand.New(rand.NewPCG(d.Seed, 0))
+	minSnapshotBacklog := -1
+	if d.Profile == profileSnapshot {
+		minSnapshotBacklog = snapshotEventCount
+	}
 	d.store, err = client.Open(client.Options{
 		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: client.Server{URLs: d.URLs, Dial: d.dialNode},
-		StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
+		MinSnapshotBacklog: minSnapshotBacklog, StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,
 		OnConfirmed: func(records []client.Record) {
 			for _, confirmed := range records {
@@ -93,8 +97,9 @@ func (d *device) run() (err error) {
 }
 
 func (d *device) writeView() {
+	callbackLag := d.store.Status().CallbackLag
 	d.store.QueryConfirmed(func(view client.View, at client.Cursor) {
-		d.writeRecord(record{Kind: kindView, Seq: at.Seq, Text: readDigests(view)[wholeStore]})
+		d.writeRecord(record{Kind: kindView, Seq: at.Seq, CallbackLag: callbackLag, Text: readDigests(view)[wholeStore]})
 	})
 }
 
@@ -105,7 +110,7 @@ func (d *device) drain() error {
 		return errors.Join(err, d.store.Status().LastError)
 	}
 	for status := range d.store.Changes(ctx) {
-		if status.Cursor.Seq >= d.FinalSeq {
+		if status.Cursor.Seq >= d.FinalSeq && status.CallbackLag == 0 {
 			break
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	kindDelivery recordKind = "delivery" // Event, the next one of a sequential reader
 	kindRead     recordKind = "read"     // Seq, the head that a read between Start and Time included
 	kindPush     recordKind = "push"     // Events, with their Seq if Result is resultAccepted
-	kindView     recordKind = "view"     // Text, the wholeStore digest of a device at Seq
+	kindView     recordKind = "view"     // Text, the wholeStore digest of a device at Seq; its CallbackLag at the start
 	kindCommit   recordKind = "commit"   // Event, after Commit has returned
 	kindDrop     recordKind = "drop"     // Event, which a replay dropped on the state whose stamp is Text
 	kindOutcome  recordKind = "outcome"  // Result, Event and the reason in Text
@@ -38,6 +38,9 @@ const (
 // resultMoved is the status of a device that is live on another node without an interruption.
 const resultMoved = "moved"
 
+// resultSkipped is the status of a device whose view has passed OnConfirmed through a snapshot.
+const resultSkipped = "skipped"
+
 // record is one thing that a client sent or received. All processes run on one
 // machine, so their times are comparable.
 type record struct {
@@ -45,6 +48,7 @@ type record struct {
 	Time        time.Time
 	Start       time.Time      `json:",omitzero"`
 	Seq         uint64         `json:",omitzero"`
+	CallbackLag uint64         `json:",omitzero"`
 	Event       eventSummary   `json:",omitzero"`
 	Events      []eventSummary `json:",omitzero"`
 	EventIDs    []string       `json:",omitzero"`

@@ -20,6 +20,10 @@ const (
 	profileLagging deviceProfile = "lagging"
 	// profileResident stays online through a whole fault, so it opens second connections.
 	profileResident deviceProfile = "resident"
+	// profileKeyed has a delayed link and few whole-store events, so its queued events are published late or never.
+	profileKeyed deviceProfile = "keyed"
+	// profileSnapshot is like profileLagging, but takes snapshots and pushes during their download.
+	profileSnapshot deviceProfile = "snapshot"
 )
 
 const (
@@ -28,7 +32,12 @@ const (
 	maxAtomicEventCount      = 6
 	maxSmallPayloadSize      = 20 << 10
 	bulkEventsPerConflict    = 1500
+	keyedDrawsPerWholeStore  = 20
+	maxKeyedReadDelay        = 40 * time.Millisecond
+	snapshotEventCount       = 200
 )
+
+func (p deviceProfile) isLagging() bool { return p == profileLagging || p == profileSnapshot }
 
 var eventTypes = []string{typePlain, typePlain, typePlain, typeStamped, typeStamped, typeConditional, typeConditional, typeWidening, typeFailing}
 
@@ -42,7 +51,7 @@ func (d *device) commitEvents(random *rand.Rand) ([]client.Event, []*client.Rece
 		d.store.GoOnline()
 	}
 	d.writeView()
-	if d.Profile == profileAtomic && random.IntN(2) == 0 || d.Profile == profileLagging && random.IntN(10) == 0 {
+	if d.Profile == profileAtomic && random.IntN(2) == 0 || (d.Profile.isLagging() || d.Profile == profileKeyed) && random.IntN(10) == 0 {
 		events := d.generateAtomicEvents(random)
 		attempt := record{Kind: kindAtomic}
 		for _, event := range events {
@@ -82,7 +91,15 @@ func (d *device) generateProfileEvent(random *rand.Rand, eventType string) clien
 		return generateEvent(random, eventType)
 	}
 	event := generateSmallEvent(random, eventType)
-	if d.Profile == profileLagging {
+	if d.Profile == profileKeyed && random.IntN(keyedDrawsPerWholeStore) > 0 {
+		for event.ConflictKeys == nil {
+			event = generateSmallEvent(random, eventType)
+		}
+		if event.Type == typeWidening {
+			event.Type = typeStamped
+		}
+	}
+	if d.Profile.isLagging() {
 		event.ConflictKeys = pickOne(random, [][]string{{}, conflictKeys[:1], conflictKeys[1:2], conflictKeys[:2]})
 		if event.Type == typeWidening && random.IntN(100) > 0 { // an event in the whole store's scope waits for the catch-up
 			event.Type = typeStamped
@@ -117,25 +134,30 @@ func (d *device) writeStatusChanges() {
 		} else if status.State == client.StateLive && status.URL != previous.URL {
 			d.writeRecord(record{Kind: kindStatus, Result: resultMoved, Text: status.URL})
 		}
+		if status.CallbackLag > 0 && previous.CallbackLag == 0 && previous.State != "" {
+			d.writeRecord(record{Kind: kindStatus, Result: resultSkipped})
+		}
 		previous = status
 	}
 }
 
 func (d *device) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err == nil && d.Profile == profileLagging && d.CommitDuration > 0 {
-		connection = throttledConnection{connection, minLaggingBytesPerSecond << (d.Seed % 7)}
+	if err == nil && d.Profile.isLagging() && d.CommitDuration > 0 {
+		connection = throttledConnection{Conn: connection, delayPerByte: time.Second / minLaggingBytesPerSecond >> (d.Seed % 7)}
+	} else if err == nil && d.Profile == profileKeyed && d.CommitDuration > 0 {
+		connection = throttledConnection{Conn: connection, delayPerRead: maxKeyedReadDelay >> (d.Seed % 4)}
 	}
 	return connection, err
 }
 
 type throttledConnection struct {
 	net.Conn
-	bytesPerSecond int
+	delayPerRead, delayPerByte time.Duration
 }
 
 func (c throttledConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	time.Sleep(time.Duration(size) * time.Second / time.Duration(c.bytesPerSecond))
+	time.Sleep(c.delayPerRead + time.Duration(size)*c.delayPerByte)
 	return size, err
 }

@@ -19,7 +19,8 @@ import (
 
 const (
 	writersPerStore  = 3
-	devicesPerStore  = 2  // and as many clones
+	devicesPerStore  = 2 // and as many clones
+	keyedDeviceCount = 4
 	maxNodeCount     = 10 // scripts name a node by one digit
 	maxBatchSize     = 3
 	maxBulkBatchSize = 60

@@ -41,9 +41,9 @@ func (s *deviceSupervisor) runWithFaults(loadContext, ctx context.Context, clone
 	for loadContext.Err() == nil {
 		var err error
 		switch choice := s.random.IntN(8); {
-		case backup == nil || choice == 0:
+		case backup == nil || choice == 0 && s.profile != profileSnapshot: // the empty backup gives a long backlog
 			backup, err = s.copyTo(s.directory + ".backup")
-		case choice == 1:
+		case choice <= 1:
 			err = s.restoreFrom(backup)
 		case choice < 4:
 			err = clone.restoreFrom(s)

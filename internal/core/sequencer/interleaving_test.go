@@ -199,7 +199,9 @@ func (r *interleaving) appendEvent(*interleavedDevice) {
 
 func (r *interleaving) reconnectDevice(d *interleavedDevice) {
 	r.addTrace("reconnect %s", d.clientID)
-	r.sequencer.Disconnect(d.origin)
+	if r.lastID%3 > 0 { // Otherwise the leader does not notice the loss.
+		r.sequencer.Disconnect(d.origin)
+	}
 	r.flushSequencer()
 	for len(d.inbox) > 0 { // This replaces the catch-up.
 		r.downloadMessages(d)
