@@ -20,7 +20,7 @@ import (
 
 var (
 	firstInterleavingSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomInterleavingsKeepPromises")
-	interleavingSeedCount = flag.Uint64("seed-count", 3000, "number of seeds of TestRandomInterleavingsKeepPromises")
+	interleavingSeedCount = flag.Uint64("seed-count", 4000, "number of seeds of TestRandomInterleavingsKeepPromises")
 )
 
 // The type of an event selects what its rebase function does.
@@ -46,6 +46,7 @@ type interleaving struct {
 	sequencer   *Sequencer
 	log         lookuptest.Log
 	outstanding []eventlog.Commit
+	blocks      []eventlog.Block
 	devices     []*interleavedDevice
 	scopes      []eventlog.Scope
 	// Connections and events share the IDs. Devices commit until maxID.
@@ -63,6 +64,8 @@ type interleavedDevice struct {
 	*syncstate.Machine
 	clientID string
 	origin   Origin
+	isLive   bool
+	sentSeq  uint64
 	inbox    []*wire.ServerMessage
 	outbox   []*wire.ClientMessage
 }
@@ -202,14 +205,23 @@ func (r *interleaving) reconnectDevice(d *interleavedDevice) {
 	if r.lastID%3 > 0 { // Otherwise the leader does not notice the loss.
 		r.sequencer.Disconnect(d.origin)
 	}
-	r.flushSequencer()
-	for len(d.inbox) > 0 { // This replaces the catch-up.
-		r.downloadMessages(d)
-	}
 	d.Attach(d.NewHello(""))
 	r.lastID++
-	d.origin, d.outbox = Origin{ID: r.lastID}, nil
-	d.inbox = []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{}}}, r.encodeUpdate(r.sequencer.Snapshot())}
+	d.origin, d.outbox, d.isLive, d.sentSeq = Origin{ID: r.lastID}, nil, false, d.Status().Cursor.Seq
+	d.inbox = []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{}}}}
+	for isFast := r.random.IntN(4) > 0; isFast && !d.isLive; {
+		r.continueCatchUp(d)
+	}
+}
+
+func (r *interleaving) continueCatchUp(d *interleavedDevice) {
+	if index := slices.IndexFunc(r.blocks, func(block eventlog.Block) bool { return block.End.Seq > d.sentSeq }); index >= 0 {
+		d.inbox = append(d.inbox, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(r.blocks[index])}})
+		d.sentSeq = r.blocks[index].End.Seq
+		return
+	}
+	r.flushSequencer()
+	d.inbox, d.isLive = append(d.inbox, r.encodeUpdate(r.sequencer.Snapshot())), true
 }
 
 func (r *interleaving) encodeUpdate(update *wire.Update) *wire.ServerMessage {
@@ -219,6 +231,9 @@ func (r *interleaving) encodeUpdate(update *wire.Update) *wire.ServerMessage {
 }
 
 func (r *interleaving) downloadMessages(d *interleavedDevice) {
+	if !d.isLive {
+		r.continueCatchUp(d)
+	}
 	count := min(len(d.inbox), 1+r.random.IntN(8))
 	for _, message := range d.inbox[:count] {
 		require.NoError(r.t, d.Receive(r.now, message), "seed=%d", r.seed)
@@ -250,6 +265,7 @@ func (r *interleaving) confirmCommit(*interleavedDevice) {
 	r.addTrace("confirm %d", commit.Block.End.Seq)
 	require.NoError(r.t, r.log.ApplyCommit(commit))
 	r.outstanding, r.confirmed = r.outstanding[1:], append(r.confirmed, commit.Block.Data...)
+	r.blocks = append(r.blocks, commit.Block)
 	r.sequencer.Confirm()
 	r.flushSequencer()
 }
@@ -268,8 +284,8 @@ func (r *interleaving) flushSequencer() {
 	}
 	r.outstanding = append(r.outstanding, effects.Commits...)
 	for _, d := range r.devices {
-		if effects.Update != nil {
-			d.inbox = append(d.inbox, r.encodeUpdate(effects.Update))
+		if effects.Update != nil && d.isLive {
+			d.inbox, d.sentSeq = append(d.inbox, r.encodeUpdate(effects.Update)), effects.Update.GetHeadSeq()
 		}
 		for _, message := range effects.Messages {
 			if message.To == d.origin {
