@@ -20,6 +20,8 @@ The harness and the simulator share their checker, and drive mostly in-memory SD
 | One replica at a time may lose its disk | replication.md, operations.md | Wipes, rollbacks and damage, also while the only other current replica is away, and during a drain. A node that exits by itself fails the run. |
 | An atomic commit is in the log as a whole or not at all, with one outcome, and no view has a part of it | atomic-commits.md | A device records the payloads before it commits, so a kill hides nothing. A drop needs the proof of P6 for one event. Every device records its confirmed view before each commit. |
 | Uploads during catch-up, lost acknowledgements and second connections keep P3, P6 and P7 | protocol.md | The same checks, on a device that downloads slowly and on one that stays online. The summary counts `upload_during_catch_up` and `status/moved`. |
+| Lazy publication and kept positions keep P6 and P7 | architecture.md, contention.md | The same checks, in a store whose four devices and their clones have delayed links and few whole-store events. |
+| After a snapshot, the view is that of a prefix, included events are confirmed, and `OnConfirmed` and streams skip nothing | snapshots.md | A worker publishes under the faults, and a slow device is often restored to an empty storage. The summary counts `status/skipped`. |
 | An identity never expires, with a UUID too | P3 | Writers repeat batches of any age, also across an upgrade. |
 | A majority in contact accepts pushes; a third node forwards for a cut link; devices leave a silent or degraded node | guarantees.md, health.md | Probes during the fault, through each end of a cut link too |
 | With one node down, the others restart without an operator, on an old or empty disk too | replication.md | Probes after each restart. Two nodes with old disks run for over 3 s without the only current one. |
@@ -28,7 +30,7 @@ The harness and the simulator share their checker, and drive mostly in-memory SD
 
 Checked once with curl and scripts, and found as documented: `serve` without flags, pushes without a `Content-Type`, about 50 malformed requests, files with a byte order mark, CRLF or UTF-16, export and import byte for byte, store deletion, `stale` on SSE (2.6 s after the majority paused), `assert-disk-current`, and two or three wiped disks.
 
-Not covered: packet loss, power loss and slow disks (the harness and the simulator have them), authentication, rights and marks, view snapshots, the feed of stores, overload, the TypeScript SDK, and starvation on slow links.
+Not covered: packet loss, power loss and slow disks (the harness and the simulator have them), authentication, rights and marks, the feed of stores, overload, the TypeScript SDK, and starvation on slow links.
 
 ## Runs
 
