@@ -9,7 +9,7 @@ const (
 	// BusyInterval is that of a node with enough load to avoid needless work.
 	BusyInterval = 15 * time.Millisecond
 	// OverloadInterval is that of a node past its capacity, where throughput counts more than latency.
-	OverloadInterval = 60 * time.Millisecond
+	OverloadInterval = 80 * time.Millisecond
 
 	// A node that has no queues uses referenceInterval at referencePacketRate per second,
 	// and four times as much at twice that rate.
