@@ -43,6 +43,7 @@ type model struct {
 	primary          *failover.Attempt
 	open             []*failover.Attempt
 	isRedialing      bool
+	hello            wire.Hello // of the latest dial
 
 	dialCount, pingCount, maxOpenCount int
 	steps                              [][]any
@@ -138,9 +139,9 @@ func (m *model) fail(attempt *failover.Attempt, err error) {
 }
 
 func (m *model) dial(attempt *failover.Attempt) {
-	hello, result := new(wire.Hello), m.respond(attempt.URL)
-	m.planner.CompleteHello(attempt, hello)
-	m.record("dial", attempt.Number, attempt.URL, hello.GetAcceptsRedirect())
+	m.planner.CompleteHello(attempt, &m.hello)
+	result := m.respond(attempt.URL)
+	m.record("dial", attempt.Number, attempt.URL, m.hello.GetAcceptsRedirect())
 	m.planner.RecordDial(m.readClock(), attempt)
 	m.open = append(m.open, attempt)
 	m.dialCount, m.maxOpenCount = m.dialCount+1, max(m.maxOpenCount, len(m.open))

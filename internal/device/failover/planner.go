@@ -52,8 +52,8 @@ type Attempt struct {
 	Number uint32
 	URL    string
 
-	acceptsRedirect, isRedirect bool
-	dialTimeout                 time.Duration
+	acceptsRedirect, acceptsMove, isRedirect bool
+	dialTimeout                              time.Duration
 	// Each time is zero until that step.
 	dialTime, openTime, welcomeTime time.Time
 }
@@ -117,11 +117,14 @@ func (p *Planner) RecordOpen(now time.Time, attempt *Attempt) {
 	if p.minDialDuration == 0 || p.dialDuration < p.minDialDuration {
 		p.minDialDuration = p.dialDuration
 	}
+	if attempt.isRedirect {
+		p.unopenedRedirectCount = 0
+	}
 }
 
 // CompleteHello sets the fields of hello that describe attempt.
 func (p *Planner) CompleteHello(attempt *Attempt, hello *wire.Hello) {
-	hello.AcceptsRedirect, hello.AcceptsMove = attempt.acceptsRedirect, true
+	hello.AcceptsRedirect, hello.AcceptsMove = attempt.acceptsRedirect, attempt.acceptsMove
 	hello.Order = &wire.ConnectionOrder{InstanceId: p.instanceID, Number: attempt.Number}
 }
 
@@ -145,7 +148,7 @@ func (p *Planner) RecordWelcome(now time.Time, attempt *Attempt, envelope []*wir
 	p.removeAttempt(attempt)
 	p.CloseAll()
 	p.primary, attempt.welcomeTime = attempt, now
-	p.hasRedirectFailed, p.redirectURL, p.offlineTime = false, "", time.Time{}
+	p.hasRedirectFailed, p.redirectURL, p.offlineTime, p.unopenedRedirectCount = false, "", time.Time{}, 0
 	p.RecordEnvelope(now, envelope)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,24 @@ func TestRedirectToAHungNodeIsDeclined(t *testing.T) {
 	m.runFor(1500 * time.Millisecond)
 	require.NotNil(t, m.primary)
 	require.Equal(t, "http://c", m.primary.URL)
+}
+
+func TestBusyNodeAdmitsADeviceThatReachesNoReplica(t *testing.T) {
+	for _, replica := range []response{{dialDuration: never}, {dialDuration: healthy.dialDuration, err: errRefused}} {
+		m := newModel(nil)
+		m.respond = func(url string) response {
+			switch {
+			case strings.HasPrefix(url, "http://replica"):
+				return replica
+			case !m.hello.GetAcceptsMove():
+				return healthy
+			}
+			redirect := &syncstate.ServerError{Code: wire.CodeRedirect, RedirectURL: "http://replica" + strconv.Itoa(m.dialCount%3)}
+			return response{dialDuration: healthy.dialDuration, err: redirect}
+		}
+		m.runFor(10 * time.Second)
+		require.NotNil(t, m.primary)
+	}
 }
 
 func TestPingTellsASlowLeaderFromADeadConnection(t *testing.T) {

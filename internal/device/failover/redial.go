@@ -25,6 +25,8 @@ const (
 	MaxDialTimeout = 20 * time.Second
 	// stableDuration is how long a connection must last to reset the backoff.
 	stableDuration = 3 * time.Second
+	// A busy node repeats its redirects while a device accepts moves. After this many that opened no socket, it accepts none.
+	maxUnopenedRedirectCount = 3
 )
 
 // redialState decides where and when to connect next.
@@ -35,8 +37,9 @@ type redialState struct {
 	redirectURL  string
 	// hasRedirectFailed reports that the last redirect led to another one, or to an
 	// address that this device cannot reach.
-	hasRedirectFailed bool
-	minDialDuration   time.Duration
+	hasRedirectFailed     bool
+	unopenedRedirectCount int
+	minDialDuration       time.Duration
 	// offlineTime is the first of the latest consecutive failures that reached no node, or zero.
 	offlineTime time.Time
 	// A node has forbidden attempts before permittedTime. retryTime adds the backoff.
@@ -79,11 +82,15 @@ func (p *Planner) ResetBackoffIfStable(uptime time.Duration) {
 
 func (p *Planner) chooseTarget(attempt *Attempt) {
 	attempt.dialTimeout = min(minDialTimeout<<min(max(p.failureCount-1, 0), 8), MaxDialTimeout)
+	if p.redirectURL != "" {
+		p.unopenedRedirectCount++
+	}
 	// An attempt is only added beside one that is silent or leaving, so the same node would not help.
 	if p.isInUse(p.redirectURL) {
 		p.redirectURL, p.hasRedirectFailed = "", true
 	}
 	attempt.acceptsRedirect = !p.hasRedirectFailed
+	attempt.acceptsMove = p.redirectURL != "" || p.unopenedRedirectCount < maxUnopenedRedirectCount
 	if p.redirectURL != "" {
 		attempt.URL, attempt.isRedirect, p.redirectURL = p.redirectURL, true, ""
 		return

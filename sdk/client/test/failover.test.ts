@@ -16,6 +16,17 @@ test("a redirect to the address of an open attempt is declined", () => {
   expect(planner.begin()).toMatchObject({ url: "http://a", isRedirect: false, acceptsRedirect: false });
 });
 
+test("three redirects that open no socket end the acceptance of moves", () => {
+  const planner = new Planner(["http://a"]);
+  const followRedirect = (isOpened: boolean) => {
+    planner.redialer.setRedirect(planner.redialer.createAttempt([]), "http://replica");
+    const attempt = planner.redialer.createAttempt([]);
+    if (isOpened) planner.recordOpen(0, attempt);
+    return planner.redialer.createAttempt([]).acceptsMove;
+  };
+  expect([false, false, true, false, false, false].map(followRedirect)).toEqual([true, true, true, true, true, false]);
+});
+
 test("the planner makes the decisions of the Go SDK", () => {
   let state = 0;
   const planner = new Planner(["http://c", "http://a", "http://b"], () => {

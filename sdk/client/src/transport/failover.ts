@@ -74,13 +74,14 @@ export class Planner {
 
   recordOpen(now: number, attempt: Attempt): void {
     attempt.openTime = now;
+    if (attempt.isRedirect) this.redialer.unopenedRedirectCount = 0;
     this.#dialDurationMs = now - (attempt.dialTime ?? now);
     this.redialer.minDialDurationMs = Math.min(this.redialer.minDialDurationMs || Infinity, this.#dialDurationMs);
   }
 
   /** Adds the fields that describe attempt. */
-  completeHello({ acceptsRedirect, number }: Attempt, hello: Hello): Hello {
-    return { ...hello, acceptsRedirect, acceptsMove: true, order: { instanceId: this.#instanceId, number } };
+  completeHello({ acceptsRedirect, acceptsMove, number }: Attempt, hello: Hello): Hello {
+    return { ...hello, acceptsRedirect, acceptsMove, order: { instanceId: this.#instanceId, number } };
   }
 
   /** Takes the envelope with a candidate's Welcome, and reports whether that is now the primary. */

@@ -15,6 +15,8 @@ const MIN_DIAL_TIMEOUT_MS = 4000;
 const MAX_DIAL_TIMEOUT_MS = 20_000;
 /** How long a connection must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;
+/** A busy node repeats its redirects while a device accepts moves. After this many that opened no socket, it accepts none. */
+const MAX_UNOPENED_REDIRECT_COUNT = 3;
 
 /** Returns a number in [0, 1). */
 export type Random = () => number;
@@ -44,6 +46,7 @@ export interface Attempt {
   readonly dialTimeoutMs: number;
   readonly isRedirect: boolean;
   readonly acceptsRedirect: boolean;
+  readonly acceptsMove: boolean;
   dialTime?: number;
   openTime?: number;
   welcomeTime?: number;
@@ -64,6 +67,7 @@ export class Redialer {
   #redirectUrl: string | undefined;
   /** Whether the last redirect led to another one, or to an address that this device cannot reach. */
   #hasRedirectFailed = false;
+  unopenedRedirectCount = 0;
 
   constructor(
     readonly urls: readonly string[],
@@ -71,6 +75,7 @@ export class Redialer {
   ) {}
 
   createAttempt(usedUrls: readonly (string | undefined)[]): Attempt {
+    if (this.#redirectUrl !== undefined) this.unopenedRedirectCount++;
     // An attempt is only added beside one that is silent or leaving, so the same node would not help.
     if (this.#redirectUrl !== undefined && usedUrls.includes(this.#redirectUrl)) {
       this.#redirectUrl = undefined;
@@ -80,7 +85,9 @@ export class Redialer {
     const url = this.#redirectUrl ?? this.#takeUrl([this.#failedUrl, ...usedUrls]);
     const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
     this.#redirectUrl = undefined;
-    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect: !this.#hasRedirectFailed };
+    const acceptsRedirect = !this.#hasRedirectFailed;
+    const acceptsMove = isRedirect || this.unopenedRedirectCount < MAX_UNOPENED_REDIRECT_COUNT;
+    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsMove };
   }
 
   #takeUrl(avoidedUrls: readonly (string | undefined)[]): string {
@@ -111,6 +118,7 @@ export class Redialer {
 
   recordSuccess(): void {
     this.#hasRedirectFailed = false;
+    this.unopenedRedirectCount = 0;
     this.#redirectUrl = this.offlineTime = undefined;
   }
 
