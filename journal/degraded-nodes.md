@@ -94,3 +94,9 @@ A temporary build logged every health tick, every change of a store's leader, an
 With 15,000 devices on each node and machines that were 85% busy, one node evicted itself for a disk delay of 105 ms against 22 ms. Its devices filled the others to their connection limits, and latency stayed five times as high. The threshold now includes all delays of the peers, devices need a delay in proportion to their number, and they move only while the node is slow and the others have room. These rules were added together.
 
 Two clusters on separate machines then ran for a minute with three of four cores taken by other processes, 10 to 50 ms between the nodes and 0.3% of loss. Neither evicted a node or moved the store's leader.
+
+## Detours in an overloaded fleet
+
+A run with 96 nodes had queues of 0.2 to 1.5 s on all links. The logs had 18,667 changes of route and 2,583 connections that ended by a ping's timeout, and each of those restarted subscriptions. Only links to neighbors had a round trip to scale their timeouts with. All timeouts now grow with the upper quartile of the neighbors' delays.
+
+The simulator rejected two versions. In the first, an isolated node kept its long timeouts and claimed to be current after 4 s. In the second, a dead node counted as live for so long that the others restarted before its exclusion (3 of 14,000 seeds).

@@ -28,6 +28,7 @@ func (e *Engine) flushHealth(now time.Time) {
 	verdict := e.health.Verdict()
 	e.output.Health = &verdict
 	e.updateAvailability(verdict)
+	e.Host.TimeoutExtension, e.Relay.TimeoutExtension, e.Leader.TimeoutExtension = verdict.TimeoutExtension, verdict.TimeoutExtension, verdict.TimeoutExtension
 	for _, nodeID := range verdict.UnreachablePeers {
 		e.Host.ConfirmSilence(now, nodeID)
 	}

@@ -37,6 +37,8 @@ type testNode struct {
 	// lossRate is the share of probes that wait for a retransmission timeout.
 	lossRate        float64
 	segmentsPerTick uint32
+	// stallRate is the share of messages that wait for three retransmission timeouts.
+	stallRate float64
 	// The node is paused for quotaPause of every 100 ms, and until pauseEndTime.
 	quotaPause, pauseEndTime time.Duration
 	deviceCount              int
@@ -113,6 +115,9 @@ func (c *testCluster) transmit(from, to *testNode, receive func()) {
 	}
 	if c.random.Float64() < from.lossRate {
 		delay += 200 * ms
+	}
+	if from.stallRate > 0 && c.random.Float64() < from.stallRate {
+		delay += 1400 * ms
 	}
 	key := [2]uint64{from.ID, to.ID}
 	arrivalTime := max(c.arrivalTimes[key], c.now+delay)

@@ -320,6 +320,32 @@ func TestEndOfAPartitionCausesNoDetourOrEviction(t *testing.T) {
 	}
 }
 
+func TestUniformCongestionCausesNoDetourOrElection(t *testing.T) {
+	c := startCluster(1, 40, nil)
+	c.nodes[0].sendDelay = 300 * ms
+	c.exchangePings(5 * time.Second)
+	for _, n := range c.nodes[1:] {
+		require.Zero(t, n.monitor.Verdict().TimeoutExtension, "one slow peer")
+		n.sendDelay = 100 * ms
+	}
+	c.exchangePings(5 * time.Second)
+	for range 300 {
+		for _, n := range c.nodes {
+			n.stallRate = 0.02
+			verdict := n.monitor.Verdict()
+			require.Empty(t, verdict.Detours)
+			require.Empty(t, verdict.UnreachablePeers)
+		}
+		c.exchangePings(100 * ms)
+	}
+	c.isCut = func(from, to *testNode) bool { return from.ID+to.ID == 3 }
+	c.exchangePings(20 * time.Second)
+	require.NotZero(t, c.nodes[0].monitor.FindDetour(2), "a real cut")
+	c.isCut = func(_, to *testNode) bool { return to.ID == 1 }
+	c.run(3 * time.Second)
+	require.Zero(t, c.nodes[0].monitor.Verdict().TimeoutExtension, "a node that is cut off")
+}
+
 func TestPauseLeavesNoDetour(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		c := startCluster(seed, 3, nil)

@@ -51,6 +51,9 @@ type link struct {
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
 	cutEndTime time.Duration
+	// While hasComplaint, every answer since complaintTime has said so.
+	hasComplaint  bool
+	complaintTime time.Duration
 	// No cut begins before reconnectEndTime.
 	reconnectEndTime time.Duration
 	// confirmationTime is the peer's clock in its latest probe that said that the direct link works.
@@ -68,8 +71,8 @@ type link struct {
 func (l *link) getState() State { return State(l.report.GetState()) }
 
 // getSilenceTimeout grows with the round trip, so that an overloaded cluster does not fall apart.
-func (l *link) getSilenceTimeout() time.Duration {
-	return min(minSilenceTimeout+2*l.roundTrips.recent.getPeak(), maxSilenceTimeout)
+func (m *Monitor) getSilenceTimeout(l *link) time.Duration {
+	return min(minSilenceTimeout+2*l.roundTrips.recent.getPeak(), maxSilenceTimeout) + m.timeoutExtension
 }
 
 func (m *Monitor) getLink(nodeID uint64) *link {
@@ -82,7 +85,7 @@ func (m *Monitor) getLink(nodeID uint64) *link {
 }
 
 func (m *Monitor) isSilent(l *link) bool {
-	return l.report != nil && m.now-l.contactTime >= l.getSilenceTimeout()
+	return l.report != nil && m.now-l.contactTime >= m.getSilenceTimeout(l)
 }
 
 // isUnreachable reports whether third nodes confirm a silence. Unlike isSilent, it also applies to a node that is no neighbor.
@@ -91,11 +94,11 @@ func (m *Monitor) isUnreachable(l *link) bool {
 }
 
 func (m *Monitor) isReceiving(l *link) bool {
-	return l.hasReceived && m.now-l.receiveTime < l.getSilenceTimeout()
+	return l.hasReceived && m.now-l.receiveTime < m.getSilenceTimeout(l)
 }
 
 func (m *Monitor) hasWorkingDetour(l *link) bool {
-	return l.via != 0 && m.now-l.viaTime < l.getSilenceTimeout()
+	return l.via != 0 && m.now-l.viaTime < m.getSilenceTimeout(l)
 }
 
 // FindDetour returns the node that should forward the messages for nodeID, or 0 for the direct link.
@@ -166,10 +169,16 @@ func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
 		if l.confirmationTime == 0 {
 			l.cutEndTime = 0
 		}
-		l.confirmationTime = sendTime
+		l.confirmationTime, l.hasComplaint = sendTime, false
 	case via != 0 && !probe.GetIsRequest() && (m.now < l.cutEndTime || m.now >= l.reconnectEndTime):
 		// Only an answer counts, because a request may date from a pause of this node.
-		l.cutEndTime = m.now + detourHoldTime
+		if !l.hasComplaint {
+			l.hasComplaint, l.complaintTime = true, m.now
+		}
+		// If the other links of this node are slow too, a detour is no better.
+		if m.now < l.cutEndTime || m.now-l.complaintTime >= m.timeoutExtension {
+			l.cutEndTime = m.now + detourHoldTime
+		}
 	}
 }
 
@@ -186,8 +195,9 @@ func (m *Monitor) probeLink(now time.Time, l *link) {
 	if m.isUnreachable(l) || (isNeighbor && m.isSilent(l)) {
 		l.reconnectEndTime = m.now + reconnectTime
 	}
-	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= suspicionDelay) || m.now < l.cutEndTime ||
-		(l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= suspicionDelay)
+	delay := suspicionDelay + m.timeoutExtension/2
+	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= delay) || m.now < l.cutEndTime ||
+		(l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= delay)
 	if isNeighbor || isSuspect {
 		m.sendProbe(now, l, 0, isSuspect)
 	}

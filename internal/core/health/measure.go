@@ -139,6 +139,33 @@ func (m *Monitor) measureDelays() {
 	}
 }
 
+// Timeouts grow by extensionFactor times the common delay above toleratedDelay. The factor
+// covers the repeated retransmission timeouts of a congested link.
+const (
+	toleratedDelay      = 40 * time.Millisecond
+	extensionFactor     = 8
+	maxTimeoutExtension = 8 * time.Second
+)
+
+// updateTimeoutExtension uses the upper quartile of the links, which one slow peer does not raise.
+func (m *Monitor) updateTimeoutExtension() {
+	delays := make([]time.Duration, 0, neighborhoodSize)
+	for _, g := range m.gauges[Network] {
+		delays = append(delays, g.average)
+	}
+	// A node that hears nobody is cut off, and must report its stores as stale in time.
+	if !slices.ContainsFunc(m.orderedLinks, func(l *link) bool { return m.now-l.receiveTime < stallTimeout }) {
+		m.timeoutExtension = 0
+		return
+	}
+	if len(delays) == 0 {
+		m.timeoutExtension -= m.timeoutExtension / averageTickCount
+		return
+	}
+	slices.Sort(delays)
+	m.timeoutExtension = min(extensionFactor*max(delays[(len(delays)-1)*3/4]-toleratedDelay, 0), maxTimeoutExtension)
+}
+
 // findLowestDelay returns the minimum of getDelay over the gauges of resource.
 func (m *Monitor) findLowestDelay(resource Resource, getDelay func(*gauge) time.Duration) time.Duration {
 	lowest := unknownDelay

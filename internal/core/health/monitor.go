@@ -66,11 +66,12 @@ type Monitor struct {
 	neighbors    []*link
 
 	// A resource is as slow as the best of its gauges: a fault of this node delays all its links, and a fault of a peer only one.
-	gauges          [resourceCount][]*gauge
-	processor, disk gauge
-	deviceCount     int
-	isFull          bool
-	judgment        judgment
+	gauges           [resourceCount][]*gauge
+	processor, disk  gauge
+	deviceCount      int
+	isFull           bool
+	judgment         judgment
+	timeoutExtension time.Duration
 }
 
 // NewMonitor returns a Monitor without neighbors. SetMembers must follow.
@@ -101,6 +102,7 @@ func (m *Monitor) Tick(now time.Time) bool {
 	}
 	m.deviceCount, m.isFull = m.config.Node.CountDevices()
 	m.measureDelays()
+	m.updateTimeoutExtension()
 	m.judgeNode()
 	for _, probed := range m.orderedLinks {
 		m.probeLink(now, probed)
@@ -137,5 +139,6 @@ func (m *Monitor) Verdict() Verdict {
 	}
 	slices.Sort(verdict.SilentPeers)
 	verdict.SurplusDeviceCount = m.countSurplusDevices()
+	verdict.TimeoutExtension = m.timeoutExtension
 	return verdict
 }

@@ -63,6 +63,9 @@ type Verdict struct {
 	// UnreachablePeers lists the nodes that send nothing and answer no probe through a third node either.
 	UnreachablePeers []uint64
 	Detours          []Detour
+	// TimeoutExtension is added to every timeout between nodes. It is 0 unless several links are slow,
+	// when elections, detours and new subscriptions would only add to the overload.
+	TimeoutExtension time.Duration
 	// SurplusDeviceCount is the number of devices that should gradually leave, for a peer that has recovered.
 	SurplusDeviceCount int
 	// EvictionCount counts the times that the node began to shed its devices.

@@ -53,6 +53,9 @@ type Config struct {
 
 // Leader is the state of one node.
 type Leader struct {
+	// TimeoutExtension prolongs the timeout of the sessions. It may change at any time.
+	TimeoutExtension time.Duration
+
 	config Config
 	// clock converts the time that each exported method receives.
 	clock deadline.Clock

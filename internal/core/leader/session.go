@@ -140,7 +140,7 @@ func (l *Leader) closeSession(closed *session) {
 
 func (l *Leader) expireSessions(now time.Time) {
 	for _, checked := range ordered.ListValues(l.sessions) {
-		if now.Sub(checked.receiveTime) >= sessionTimeout {
+		if now.Sub(checked.receiveTime) >= sessionTimeout+l.TimeoutExtension {
 			l.closeSession(checked)
 		}
 	}

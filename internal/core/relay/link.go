@@ -46,7 +46,9 @@ func (l *link) getWaitDuration(now time.Time) time.Duration {
 	return now.Sub(l.waitStartTime)
 }
 
-func (l *link) isResponsive(now time.Time) bool { return l.getWaitDuration(now) < suspectDelay }
+func (r *Relay) isResponsive(now time.Time, l *link) bool {
+	return l.getWaitDuration(now) < suspectDelay+r.TimeoutExtension/2
+}
 
 func (r *Relay) getLink(now time.Time, nodeID uint64) *link {
 	if r.links[nodeID] == nil {
@@ -149,14 +151,14 @@ func (r *Relay) closeLink(now time.Time, closed *link) {
 func (r *Relay) checkLinks(now time.Time) {
 	for _, checked := range ordered.ListValues(r.links) {
 		switch waitDuration := checked.getWaitDuration(now); {
-		case waitDuration >= linkTimeout:
+		case waitDuration >= linkTimeout+r.TimeoutExtension:
 			r.failLink(now, checked)
 		case checked.isUnused(now):
 			r.closeLink(now, checked)
-		case waitDuration >= pingDelay || now.Sub(checked.sendTime) >= keepAliveInterval:
+		case waitDuration >= pingDelay+r.TimeoutExtension/4 || now.Sub(checked.sendTime) >= keepAliveInterval:
 			checked.needsPing = true
 			r.markDirty(checked)
-			if !checked.isResponsive(now) {
+			if !r.isResponsive(now, checked) {
 				for _, suspect := range ordered.ListValues(checked.routes) {
 					r.startSearch(now, suspect)
 				}

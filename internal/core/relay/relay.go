@@ -49,6 +49,8 @@ type Relay struct {
 	// ObserveReset, if set, is called before the first use of a partition that an operator has reset.
 	// Events that were read from it earlier may no longer be part of its history.
 	ObserveReset func()
+	// TimeoutExtension prolongs the timeouts of the links. It may change at any time.
+	TimeoutExtension time.Duration
 
 	cluster Cluster
 	lastID  uint64

@@ -183,7 +183,7 @@ func (r *Relay) searchLeaders(now time.Time) {
 	r.searchingRoutes = slices.DeleteFunc(r.searchingRoutes, func(target *route) bool {
 		// An outage is remembered between requests, so that each one does not wait for requestDelay.
 		isNeeded := target.isUsed() || (!target.isAttached && now.Sub(target.failureTime) < requestDelay)
-		if target.isSearching = isNeeded && (!target.isAttached || !target.link.isResponsive(now)); !target.isSearching {
+		if target.isSearching = isNeeded && (!target.isAttached || !r.isResponsive(now, target.link)); !target.isSearching {
 			return true
 		}
 		if !now.Before(target.searchTime) {

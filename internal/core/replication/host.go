@@ -91,6 +91,9 @@ type MetadataChange struct {
 // peerTable, taskQueues, diskOrigin, snapshotSender and snapshotReceiver. A replica in turn has an
 // election, a recovery, a reconfiguration, a checkpoint and, while it leads, a leaderState.
 type Host struct {
+	// TimeoutExtension prolongs the silence after which a peer counts as failed. It may change at any time.
+	TimeoutExtension time.Duration
+
 	nodeID      uint64
 	incarnation uint64
 	tuning      Tuning

@@ -236,7 +236,7 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 	r := l.replica
 	if r.hasMajorityContact() {
 		l.contactTime = r.host.now
-	} else if r.host.now-l.contactTime > r.host.tuning.PeerTimeout {
+	} else if r.host.now-l.contactTime > r.host.tuning.PeerTimeout+r.host.TimeoutExtension {
 		r.election.stepDown()
 		return
 	}

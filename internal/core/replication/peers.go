@@ -135,8 +135,10 @@ func (t *peerTable) runTimers() {
 	if isPingDue {
 		t.pingTime = t.host.scheduleScan(t.alignWithPings(t.host.now))
 	}
+	// The status must name a stopped node, and its groups must have leaders, well before its exclusion is due.
+	timeout := t.host.tuning.PeerTimeout + min(t.host.TimeoutExtension, t.host.tuning.ExclusionDelay/4)
 	for _, p := range t.values {
-		if p.isReceiving && t.host.isDue(p.receiveTime+t.host.tuning.PeerTimeout) {
+		if p.isReceiving && t.host.isDue(p.receiveTime+timeout) {
 			p.isReceiving = false
 			t.host.setPeerLive(p, false)
 		}

@@ -104,7 +104,7 @@ func (l *leaderState) startTransfer(nodeID uint64) bool {
 	r.host.counters.TransferCount++
 	l.isReady = false
 	l.transferee = best.id
-	l.transferDeadline = r.host.scheduleScan(r.host.now + r.host.tuning.PeerTimeout)
+	l.transferDeadline = r.host.scheduleScan(r.host.now + r.host.tuning.PeerTimeout + r.host.TimeoutExtension)
 	r.raft.startTransfer(l.transferee)
 	// The timer calls repeatTransfer, which must follow the appends that Raft has yet to emit.
 	if r.host.avoidsLeadership {

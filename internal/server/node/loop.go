@@ -119,6 +119,7 @@ func (l *loop) dispatchOutput(output engine.Output) {
 		}
 	}
 	if output.Health != nil {
+		l.transport.TimeoutExtension.Store(int64(output.Health.TimeoutExtension))
 		l.health.publishVerdict(output.Health)
 	}
 	l.observeMembership(output.Placement, output.Results)

@@ -229,7 +229,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
-			deadline := now.Add(s.transport.pingTimeouts[s.class])
+			deadline := now.Add(s.transport.pingTimeouts[s.class] + time.Duration(s.transport.TimeoutExtension.Load()))
 			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
 				cancel(err)
 			}

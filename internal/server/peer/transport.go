@@ -86,6 +86,8 @@ type senderKey struct {
 // Transport is a node's endpoint.
 type Transport struct {
 	Counters Counters
+	// TimeoutExtension is a time.Duration that prolongs the timeouts of pings.
+	TimeoutExtension atomic.Int64
 
 	config     Config
 	ctx        context.Context
