@@ -57,6 +57,23 @@ In the same series, `GOGC=150` on the nodes gave a median of 0.27 s. Their heaps
 | `hot_keys.json`, key scope, three seeds | 1.66 | 1.66 |
 | The same in store scope | 2.93 | 2.93 |
 
+## Result
+
+The p99 in seconds. The first two rows ran one after the other on each of five machines. "After" includes other changes to the nodes and the generator.
+
+| Seed | 5001 | 5002 | 5003 | 5004 | 5005 |
+|---|---|---|---|---|---|
+| Before | 1.56 | 1.18 | 4.45 | 3.95 | 3.89 |
+| After | 1.48 | 0.35 | 0.25 | 0.24 | 0.17 |
+| With the fix under [Checks](#checks), all on one of those machines | 0.44 | 0.47 | 0.44 | 0.40 | 0.62 |
+| The same, with one cluster on a second machine | 1.29 | 0.20 | 0.21 | 0.26 | 0.22 |
+
+Results now spread over the whole range instead of two modes. Some feedback remains: a run with a backlog costs the generator about a third more cores, as each answer replays a whole chain.
+
+A variant makes every event conditional, on a million jobs. Its p99 from commit to outcome fell from 18 and 22 s to 5.8 and 8.9 s on one machine, and was 3.1 to 3.9 s with the nodes on a second. The generator is saturated there, and answers take a quarter of its time. A device could skip the lazy events of its own chain, which was not tried.
+
+`depot.json` in key scope, for 300 s with the same seeds and machines, had a p99 of 0.71, 0.64, 0.68, 0.56 and 0.56 s before, and 0.71, 0.62, 0.68, 0.55 and 0.55 s after. Its poor-link writers had a median p99 of 2.7 and 2.8 s.
+
 ## Costs
 
 - On hot keys, a push no longer sees the lazy events, so replacements rose from 88 to 116 for 1,000 events. Latency did not change.
@@ -66,7 +83,9 @@ In the same series, `GOGC=150` on the nodes gave a median of 0.27 s. Their heaps
 
 ## Checks
 
-`spec/lazy.pml` was written before the code. With `ALL_SCOPES` it holds for all three shapes of chains (4 to 14 million states), and each of eight rules is needed. It showed that `queue.pml` had checked the rule for passing only through a widened scope, since at most two of its three events can be queued. The simulator catches four new planted bugs within 220 seeds. In 40,000 seeds, 11,195 had a lazy event and 2,838 a late publication, and every promise held. The released Go SDK passes `burst.json` and `hot_keys.json` against the new nodes, but its burst stays slow (11 s, one run on a busy machine).
+With `ALL_SCOPES`, `spec/lazy.pml` holds for three shapes of chains (4 to 14 million states), and each of eight rules is needed. It showed that `queue.pml` had checked the rule for passing only through a widened scope, since at most two of its three events can be queued. The simulator catches four new planted bugs within 220 seeds. In 40,000 seeds, 11,195 had a lazy event and 2,838 a late publication, and every promise held. The released Go SDK passes `burst.json` and `hot_keys.json` against the new nodes, but its burst stays slow (11 s, one run on a busy machine).
+
+**All of these missed a violation of P6**, which an independent review found (commit `ef510ee`). A chain has a conflict, a lazy event and a whole-store event, and another device's event has the lazy one's key. The leader proposed the lazy and the whole-store event in one pass, and no longer counted the latter when it reached the dependent. The model proposes one event at a time, so the rule held there and the code differed from it. `testdata/lazy_order` has the case.
 
 ## What did not work
 
