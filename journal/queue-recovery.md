@@ -67,3 +67,5 @@ Medians of seeds 11 to 13, unless noted. Each was a few lines, and is not in the
 A p99 of 1.5 s over 325 s allows 3.25 s of late events. In the model, healthy load uses about 1.6 s, a silent leader 0.7 s, a slow one 1.3 s and a slow node 0.6 s. The workload has seven faults. Favoring fast links further only reduces the first term. The rest arises before the eviction, and was not traced on real processes.
 
 The one full run with both changes is no measure of the target: the load average passed 110, and the generator lagged by up to 2.5 s, starting between two faults. It had no violation, but a p99 of 37 s, and about 20,000 events waited for 80 s. The model collapses alike if the devices need 120 µs per event: Node 800 with a fault every 15 s has a fast p99 of 41.7 s without the backlog rule and 42.2 s with it (seeds 41 to 47, 40 s). At 200 µs, a median of 14 and 10 writers had no outcome in that time. Neither change helps when all devices are short of CPU.
+
+[The next entry](queue-tail.md) traces these cases on real processes, and replaces both the backlog rule and the averages.
