@@ -100,3 +100,7 @@ Two clusters on separate machines then ran for a minute with three of four cores
 A run with 96 nodes had queues of 0.2 to 1.5 s on all links. The logs had 18,667 changes of route and 2,583 connections that ended by a ping's timeout, and each of those restarted subscriptions. Only links to neighbors had a round trip to scale their timeouts with. All timeouts now grow with the upper quartile of the neighbors' delays.
 
 The simulator rejected two versions. In the first, an isolated node kept its long timeouts and claimed to be current after 4 s. In the second, a dead node counted as live for so long that the others restarted before its exclusion (3 of 14,000 seeds).
+
+## An early handover for processors and disks
+
+Commit 358632f moved the leaderships after 1.5 s of a CPU quota instead of 2.6 s. Store scope got worse: its worst window was 3.6 s in one run on a busy machine, and 3.3 and 5.0 s with a similar rule on quiet ones, against 1.4 to 3.0 s in twelve runs without it. In the first run the devices left only after 3.4 s, so the queue was disturbed twice. It is reverted.

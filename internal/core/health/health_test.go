@@ -94,32 +94,14 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 	}
 }
 
-func TestLeadershipsLeaveBeforeTheDevices(t *testing.T) {
-	for name, degrade := range map[string]func(*testNode){
-		"queue": func(n *testNode) { n.sendDelay = 150 * ms },
-		"quota": func(n *testNode) { n.quotaPause = 90 * ms },
-		"disk":  func(n *testNode) { n.diskDelay = 100 * ms },
-	} {
-		c := startCluster(1, 3, nil)
-		n := c.nodes[0]
-		for degrade(n); !n.monitor.Verdict().AvoidsLeadership; c.run(10 * ms) {
-			require.Less(t, c.now, time.Minute, name)
-		}
-		require.Greater(t, c.runUntilState(n, health.Evicted, 3*time.Second), 100*ms, name)
-		require.Equal(t, health.Evicted, n.getState(), name)
-	}
-}
-
-func TestThreeSlowWritesCauseNoHandover(t *testing.T) {
+func TestLeadershipsLeaveAQueueBeforeTheDevices(t *testing.T) {
 	c := startCluster(1, 3, nil)
 	n := c.nodes[0]
-	for index := range 150 {
-		if n.diskDelay = 2 * ms; index%50 < 7 {
-			n.diskDelay = 300 * ms
-		}
-		c.run(10 * ms)
-		require.False(t, n.monitor.Verdict().AvoidsLeadership)
+	for n.sendDelay = 150 * ms; !n.monitor.Verdict().AvoidsLeadership; c.run(10 * ms) {
+		require.Less(t, c.now, time.Minute)
 	}
+	require.Greater(t, c.runUntilState(n, health.Evicted, time.Second), 100*ms)
+	require.Equal(t, health.Evicted, n.getState())
 }
 
 func TestOnlyANodeWithVerySlowLinksRefusesRequests(t *testing.T) {

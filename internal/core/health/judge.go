@@ -85,8 +85,6 @@ func (m *Monitor) updateScores() (hasStall bool) {
 		// A handover waits in the growing queue, and the devices that move wait for the handover, so it starts first.
 		isStalled = isStalled || (best.score >= slowScore/2 &&
 			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/queueFactor < threshold }))
-		// Beside idle peers a handover costs little, so it also starts early if most samples are slow.
-		isStalled = isStalled || (best.score >= slowScore/2 && threshold == m.config.MinOutlierDelay && best.recent.getMedian() >= threshold/2)
 		// An earlier resource with a similar score is the cause. A brief outlier replaces no finding.
 		isCause := best.score >= 2*highestScore && best.score > slowScore/2
 		if isStalled || (best.delay >= threshold && isCause) {

@@ -30,12 +30,6 @@ func (w *peakWindow) addSample(sample time.Duration) {
 
 func (w *peakWindow) getPeak() time.Duration { return slices.Max(w.samples[:]) }
 
-func (w *peakWindow) getMedian() time.Duration {
-	sorted := w.samples
-	slices.Sort(sorted[:])
-	return sorted[peakTickCount/2]
-}
-
 // getSustained returns the lower of the last two samples.
 func (w *peakWindow) getSustained() time.Duration {
 	return min(w.samples[(w.sampleCount-1)%peakTickCount], w.samples[(w.sampleCount-2)%peakTickCount])

@@ -50,7 +50,7 @@ type Detour struct {
 // Verdict is what a node should do, and why.
 type Verdict struct {
 	State State
-	// AvoidsLeadership is also set in the state Healthy if the evidence suffices for a handover, but not yet for moving devices.
+	// AvoidsLeadership is also set in the state Healthy while the disk is stalled or the network has a queue.
 	AvoidsLeadership bool
 	// Finding is the latest evidence, if AvoidsLeadership is set.
 	Finding Finding
