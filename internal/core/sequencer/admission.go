@@ -20,8 +20,9 @@ type scheduler struct {
 	chains *chainTable
 
 	searchTime time.Time // of the last search for blocking chains
-	// The latest backlog lasted from backlogStartTime to backlogTime.
-	backlogStartTime, backlogTime time.Time
+	// See recordBacklog.
+	backlogTime    time.Time
+	maxBacklogWait time.Duration
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and

@@ -30,8 +30,8 @@ const (
 	toleratedMissCount = 2
 	// A store has a backlog while WindowSize is unproposed, and backlogQueuedShare of that is queued.
 	backlogQueuedShare = 0.7
-	// A backlog may be permanent, so slow links wait for only backlogWait of each backlogPeriod.
-	backlogWait, backlogPeriod = 4 * time.Second, 5 * time.Second
+	// A backlog may be permanent, so a slow link waits for only backlogWait plus backlogWaitFactor times the others' wait.
+	backlogWait, backlogWaitFactor = 4 * time.Second, 1.5
 )
 
 // estimateDelay returns the present time for c to answer an offer. An unanswered offer
@@ -81,21 +81,15 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	return max(limit, threshold)
 }
 
-// recordBacklog precedes isDrainingBacklog.
+// recordBacklog keeps slow chains out for the next threshold. A store commits at most one
+// window per round, so with their round trips it would hardly exceed the rate of new events.
 func (s *scheduler) recordBacklog(now time.Time) {
 	if s.chains.unproposedSize < s.config.WindowSize || float64(s.queue.size) < backlogQueuedShare*float64(s.config.WindowSize) {
 		return
 	}
-	if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
-		s.backlogStartTime = now
+	if typical := s.queue.items[len(s.queue.items)/2]; typical.turn == nil {
+		s.backlogTime, s.maxBacklogWait = now, backlogWait+scaleDuration(now.Sub(typical.pushTime), backlogWaitFactor)
 	}
-	s.backlogTime = now
-}
-
-// isDrainingBacklog reports whether slow chains must stay out. A store commits at most one
-// window per round, so with their round trips it would hardly exceed the rate of new events.
-func (s *scheduler) isDrainingBacklog(now time.Time, threshold time.Duration) bool {
-	return now.Sub(s.backlogTime) < threshold && now.Sub(s.backlogStartTime)%backlogPeriod < backlogWait
 }
 
 // isWithinDelayLimit reports whether the store may wait for c now.
@@ -104,7 +98,7 @@ func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
 	limit := c.getDelayLimit(now, threshold, s.config)
-	if s.isDrainingBacklog(now, threshold) {
+	if now.Sub(s.backlogTime) < threshold && now.Sub(c.items[c.queuedCount].pushTime) < s.maxBacklogWait {
 		limit = min(limit, scaleDuration(threshold, minUnitFactor))
 	}
 	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit

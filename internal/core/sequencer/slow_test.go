@@ -39,7 +39,11 @@ func TestFaultyDeviceGetsBoundedShare(t *testing.T) {
 }
 
 func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
-	for _, backlogDuration := range []time.Duration{2 * time.Second, time.Hour} {
+	for _, test := range []struct{ backlogDuration, eventAge, expectedWait time.Duration }{
+		{2 * time.Second, 0, 2 * time.Second},
+		{time.Hour, 0, backlogWait},
+		{time.Hour, 10 * time.Second, backlogWait + 5*time.Second},
+	} {
 		s := newTestStore()
 		s.runLine(t, "configure window-size=1")
 		s.runLine(t, "add-fast-links")
@@ -50,14 +54,16 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 		s.sequencer.config.WindowSize, s.sequencer.config.ChainWindowSize = 2*s.sequencer.queue.size, 1
 		s.runLine(t, "push client=slow rtt=160 events=(slow)")
 		slow, start := s.sequencer.chains.byOrigin[s.getOrigin("slow")], s.now
-		// The bound counts from the start of the backlog, in which all events may be old.
-		slow.items[0].pushTime = start.Add(-10 * time.Second)
+		for _, pushed := range s.sequencer.chains.unproposed {
+			pushed.pushTime = start.Add(-test.eventAge)
+		}
 		for step := 1; slow.queuedCount == 0 && s.now.Sub(start) < time.Minute; step++ {
 			s.runLine(t, "sleep ms=20")
 			name := []string{"b", "a"}[step%2]
 			fast := s.sequencer.chains.byOrigin[s.getOrigin(name)]
-			for len(fast.items) < 4 && s.now.Sub(start) < backlogDuration {
+			for len(fast.items) < 4 && s.now.Sub(start) < test.backlogDuration {
 				s.runLine(t, fmt.Sprintf("push client=%s events=(e%d) index=%[2]d", name, fast.getNextIndex()))
+				fast.items[len(fast.items)-1].pushTime = s.now.Add(-test.eventAge)
 			}
 			if len(fast.offers) > 0 {
 				s.runLine(t, fmt.Sprintf("replay client=%s", name))
@@ -66,8 +72,8 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 				s.runLine(t, "replay client=slow")
 			}
 		}
-		expected := start.Add(min(backlogDuration, backlogWait))
-		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "backlog of %v", backlogDuration)
+		expected := start.Add(test.expectedWait)
+		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "%+v", test)
 	}
 }
 
