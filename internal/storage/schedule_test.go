@@ -156,3 +156,14 @@ func TestImportLeavesTheMemoryOfAStoreInUse(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, uint64(1), outcome.Seq)
 }
+
+func TestIdleSourceKeepsItsUnindexedEvents(t *testing.T) {
+	db := openDB(t, kv.NewMemory(), Options{})
+	key := buildCounterKey(1)
+	block := buildBlock(eventlog.StartCursor("store"), key).Compress()
+	applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"store", eventlog.Commit{Block: block}}}})
+	db.active.find(testGroup, "store").discardIdleSources()
+	outcome, _, err := findOutcome(db, testGroup, "store", key)
+	require.NoError(t, err)
+	require.Equal(t, uint64(1), outcome.Seq)
+}
