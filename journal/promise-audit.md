@@ -442,3 +442,54 @@ With the corrected probe, the longest delay (450 ms each way) and twelve probes 
 | And 4 | 2 of 34 | 0 |
 
 So five writers that all keep using such a node can still wait 30 s, because their turns are exclusive and last seconds. The script as it is passed with 40 of 40 seeds, and the longest probe took 13.7 s.
+
+## After lazy publication, the scheduler and sealing from memory
+
+A check of the changes since `bd5892c`, by a model that wrote none of them, on a shared machine at load averages of 10 to 110. The same model wrote the three fixes, so nobody else has checked those.
+
+### Findings
+
+1. **Lazy publication broke P6.** A chain holds a conflicting event, a lazy one with the key x, and a whole-store event. Another device's event on x then publishes the lazy one after the whole-store event, and is replayed on that order. The leader required another replay only if the whole-store event was still unproposed, but a chain's events are proposed in one pass. `lazy.pml` has the right rule, because it invalidates at each proposal. Comparing the two found it; the simulator and four audit runs had passed with it. Test: `testdata/lazy_order`.
+2. **Stalled reads could stop compactions and maintenance.** Both now pause in the lane, whose 128 slots the reads of 16 unavailable stores can hold. They test their urgency only between pauses, so writes could have stalled behind reads. Only a unit test showed the wait. A pause now ends after 500 ms.
+3. **A busy node kept out a device that reaches no replica.** It repeated nine redirects in ten, while the device's dial timeout grew. In the planner's model, with 1,000 seeds, the wait was 25 s at the median and 6 minutes at p99 if the dials hang, and 6 s and 2.5 minutes if they are refused. Both SDKs now clear `accepts_move` after three redirects that opened no socket, and connect within 10 s in that model. Counting every failure would have brought back the relaying for overloaded replicas.
+4. No test of `internal/storage` failed if `discardIdleSources` dropped unindexed events, which would break P3. The code was right, and now has one. None fails without the check for a removed store in `writeRuns` either; by reading, that would only leave keys in an old generation. Removing the check for an obsolete rewrite, or the checkpoint before a truncation, does fail a test.
+
+### Random interleavings
+
+`TestRandomInterleavingsKeepPromises` connects the real sequencer to two to four real state machines and an HTTP writer, with about ten events, and checks each proposal against the exact order that its replay saw. A seed takes under a millisecond. It finds bug 1 within 400 to 13,000 seeds, and five of six planted bugs of the queue within 250. It missed `ignore_speculative_member` in 3,000, which the simulator catches. It has no clones, failing reducers or leader changes.
+
+With the fix, 2 million seeds passed. So did 500,000 of an earlier version without catch-ups, in which two thirds of the devices ran the state machine of commit 4a471a4 through a temporary adapter.
+
+The audit's new store and device found `trust_lazy_order` in 2 of 2 runs of 30 s, `keep_dependency_unpublished` in 1 of 2, and `ignore_skipped_outcomes` in 1 of 1.
+
+### Changed tests
+
+The verdicts come from the diffs.
+
+| Test | Verdict |
+|---|---|
+| The history on disk | As strict. Every field is encoded, the checker reads all steps, and a failed read or write aborts the run. |
+| Shared effects of queued events, and shared snapshot parts | As strict. An effect is reused only for the same event object and payload, and a part only for the same bytes and ID. Each device still records its own order. |
+| The simulator's snapshots | Stricter, since devices now push during the download. The minute between two snapshots follows the SDK. |
+| The simulator's load, 250 fixed seeds, five planted bugs | Stricter |
+| The audit's HTTP probes | Narrower, with the same 30 s: they no longer include reading an old backlog through a faulty link, which nothing promises. Other readers keep the random page sizes. |
+| `TestFaultyNetworkCausesNoGapAndNoRepeatedAppend` | The same assertions, on IDs without counters. Independent appends have no promised order, and this keeps the check of the relay's order. |
+| `TestDetourFollowsACutLink` | "A brief cut leaves no detour" became its opposite, with the rule. The detour must still end within 4 s. |
+| `demotion`, `slow_links`, `turn_timeouts` | They follow the new rules. A stale replay still proves nothing, and the bounds on waits are shorter. |
+| Removal after a cancelled move | Stricter |
+| The tests of the lane and its controller | They moved to `scheduler` and `pacing`. Those of held pushes and the flush budget went with their mechanisms. |
+| `TestIntervalStaysShortWhereBatchingCannotHelp` | Looser: 2 ms instead of 1, with the constant. It is no fault test. |
+
+### Runs
+
+`power_loss` ran as a kill. The audit's released devices in the keyed store were patched to name keys.
+
+| Commit | Run | Size | Result |
+|---|---|---|---|
+| `0df6480` | Audit, seeds 801 to 804: an upgrade with released devices, network faults, all faults on 5 nodes, outages | 306,190 events | No violation |
+| `0df6480` | `chaos.json`, key scope with snapshots (805) and store scope (806) | 12.6 and 13.4 million checks | No violation |
+| `df44ea0` | Extended audit with released devices, seeds 811, 814 and 815 | 173,303 events | No violation |
+| `df44ea0`, `7fa786a` | `chaos.json` with the released SDK, key scope (812) and store scope (823) | 13.6 and 13.3 million checks | No violation |
+| `7fa786a` | `chaos.json` against released nodes, key scope (822) | 13.3 million checks | No violation |
+| `7fa786a` | `degraded_node.json`, key scope (821), 100,000 preloaded events | 204 million checks | No violation |
+| `7fa786a` | Extended audit, upgrade of 5 nodes with released devices (824) | 243,566 events | No violation |
