@@ -127,6 +127,13 @@ After the link's average had become a geometric mean, 5 of 49,680 seeds with slo
 a fast one's average, which then rose by at most a third in each round trip. A new connection that is eight times slower is now measured
 again, and none of the five waits for 25 s.
 
+In seed 2404076 at 764b818, all four initial nodes lost their disks in turn, three of them while the fourth was down. None remembered its first disk, so they
+confirmed its empty one as original, and it exited with "created twice" at the first envelope of a joined node. A node that has lost its disk and knows of
+a commit now confirms no new ID. Denying the ID instead would mark a node as lost that had only missed the cluster's first second.
+
+**Open.** One of 40,141 seeds with moves, restarts and slow links at df44ea0 still exceeded the 60 s: the operator's 36 s, two handovers
+4 s apart, and a link of 1.5 s that had no outcome in the 12 s after its last push.
+
 ## False alarms
 These failures were the simulator's mistakes.
 

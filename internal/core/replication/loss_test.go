@@ -207,3 +207,29 @@ func TestClusterIsCreatedOnlyOnceEveryNodeKnowsEveryDisk(t *testing.T) {
 	unmountDisks(c.Nodes[:2]...)
 	requireStopped(t, c, 1, 2)
 }
+
+func TestNodesThatLostTheirDisksInTurnConfirmNoNewCluster(t *testing.T) {
+	c := startCluster(t, 4, 3, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	last, joined := c.GetNode(3), c.GetNode(4)
+	exchangeEnvelopes := func() {
+		last.Host.SendControl(joined.ID, []byte("request"))
+		joined.Host.SendControl(last.ID, []byte("response"))
+		last.Wake()
+		joined.Wake()
+		c.Run(time.Second)
+	}
+	exchangeEnvelopes()
+	last.Crash(true)
+	c.Run(exclusionTime)
+	for _, n := range c.Nodes[:2] {
+		restartWithDisk(n, kv.NewMemory())
+		waitForConvergence(t, c, 0)
+	}
+	last.Engine = kv.NewMemory()
+	last.Start()
+	waitForConvergence(t, c, 0)
+	// The joined node knows the first disk. ErrSecondCluster would fail the test.
+	exchangeEnvelopes()
+	require.Len(t, getGroupStatus(last, 0).Voters, 3)
+}

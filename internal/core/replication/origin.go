@@ -160,6 +160,8 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	case origin != originUndecided || o.next.Origin == originUpgraded:
 		// A cluster that is older than its records has no new initial node.
 		diskID = unknownDiskID
+	case o.next.Origin == originAdded && o.host.knowsOfCommits():
+		// The cluster exists, and this node has lost its record of the peer's first disk.
 	case knownID == 0 && len(o.initialNodes) > 0:
 		// A node that has joined records no undecided disk, because checkPeer takes its word as proof.
 		diskID = envelope.DiskId
@@ -167,6 +169,13 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	if diskID != knownID {
 		o.next.PeerDiskIDs[from], o.isChanged = diskID, true
 	}
+}
+
+// knowsOfCommits reports whether any group has committed an entry since its creation.
+func (h *Host) knowsOfCommits() bool {
+	hasCommit := func(members membership) bool { return members.entry.Index > initialEntry.Index }
+	return slices.ContainsFunc(h.replicas.values, func(r *replica) bool { return hasCommit(r.getNewestMembership()) }) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(h.remnants)), func(known *remnant) bool { return hasCommit(known.members) })
 }
 
 // recordConfirmation notes what the sender of envelope knows of an undecided disk.
