@@ -92,7 +92,7 @@ The first design assumed that an open connection without deliveries needs a new 
 
 ## The rest of the log
 
-After a snapshot a device is 30,000 to 100,000 events behind, and a poor link up to 210,000. Nodes transcoded only up to 131,072 events, and only below 1 MiB/s. Now the limits are 262,144, and 4 MiB/s from the part of the same budget that slower links leave. That gained 0.6 to 1.4 s for each device in the trace above, and nothing in the storm below (p50 2.92 against 2.98 s).
+After a snapshot a device is 30,000 to 100,000 events behind, and a poor link up to 210,000. Nodes transcoded only up to 131,072 events, and only below 1 MiB/s. Now the limits are 262,144, and 4 MiB/s from the part of the same budget that slower links leave. That gained 0.6 to 1.4 s for each device in the trace above, and nothing in the storm below (p50 2.92 against 2.98 s). With the changes elsewhere of the same period, ten devices on poor links went from p50 163 and p99 211 s to 124 and 150 s on one seed; the first design had 205 and 294 s. Before it, the slowest device with ten times the log needed 29.9 s in store scope.
 
 A refresh at a sixteenth of the size instead of an eighth would gain up to 1.4 s with the large view, by arithmetic. It would double the worker's processor time and the nodes' disk use, so it was not done.
 
