@@ -131,6 +131,10 @@ In seed 2404076 at 764b818, all four initial nodes lost their disks in turn, thr
 confirmed its empty one as original, and it exited with "created twice" at the first envelope of a joined node. A node that has lost its disk and knows of
 a commit now confirms no new ID. Denying the ID instead would mark a node as lost that had only missed the cluster's first second.
 
+Seed 103072459 was the only failure of 102,000 at 764b818. An isolated leader that was short of CPU judged itself slow and began a handover. The closing
+term ignored the loss of its majority and kept its subscribers for 2 s more, so the node claimed to be current for over 4 s. I first suspected the
+timeouts that grow under overload. Such a handover now ends with the contact.
+
 **Open.** One of 40,141 seeds with moves, restarts and slow links at df44ea0 still exceeded the 60 s: the operator's 36 s, two handovers
 4 s apart, and a link of 1.5 s that had no outcome in the 12 s after its last push.
 

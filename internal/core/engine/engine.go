@@ -215,7 +215,11 @@ func (e *Engine) Flush(now time.Time) Output {
 	if deadline.IsDue(e.contactCheckTime, now) {
 		e.contactCheckTime = now.Add(contactCheckInterval)
 		for _, partition := range e.Leader.ListPartitions() {
-			e.Leader.SetServing(partition, e.Host.HasMajorityContact(partition))
+			hasContact := e.Host.HasMajorityContact(partition)
+			e.Leader.SetServing(partition, hasContact)
+			if leadership := e.Host.Leadership(partition); !hasContact && leadership.Leader == e.config.NodeID {
+				e.Leader.AbortHandover(partition, leadership.Term)
+			}
 		}
 	}
 	e.flushHealth(now)

@@ -103,6 +103,14 @@ func (l *Leader) CloseTerm(now time.Time, partitionID uint64) {
 	}
 }
 
+// AbortHandover ends term at once if it is closing. Its leader has lost contact with
+// a majority, so its relays must not report being current until closingTimeout.
+func (l *Leader) AbortHandover(partitionID, term uint64) {
+	if led := l.partitions[partitionID]; led != nil && led.term == term && led.isClosing() {
+		l.endTerm(partitionID)
+	}
+}
+
 func (l *Leader) endTerm(partitionID uint64) {
 	ended := l.partitions[partitionID]
 	if ended == nil {

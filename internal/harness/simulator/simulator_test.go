@@ -148,6 +148,25 @@ func TestDestinationThatLostItsDiskDuringAMoveReportsTheReplica(t *testing.T) {
 	require.Contains(t, destination.state.DescribeReplicas().Groups, replication.GroupStatus{Group: 0, State: replication.StateCatchingUp})
 }
 
+func TestHandoverDoesNotDelayAnIsolatedLeadersReportOfStaleness(t *testing.T) {
+	w := newWorld(1, nil)
+	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
+	w.setUp()
+	w.runFor(2 * time.Second)
+	store := w.stores[0]
+	leader := w.findLeader(store)
+	subscribed := leader.acquireFeed(store)
+	w.runFor(time.Second)
+	w.isolateNode(leader, time.Minute)
+	event := eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: "uncommitted", Type: typeNote, Data: []byte("1")})
+	leader.submit(peerwire.NewAppendRequest(store.id, sequencer.AppendRequest{Records: event.Bytes}), func(*peerwire.Response, error) {})
+	w.runFor(400 * time.Millisecond)
+	require.NoError(t, leader.state.Host.TransferLeadership(store.partition, 0))
+	require.False(t, subscribed.input.IsStale)
+	w.runFor(2500 * time.Millisecond)
+	require.True(t, subscribed.input.IsStale)
+}
+
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(0); b.Loop(); seed++ {
 		Run(seed, nil)
