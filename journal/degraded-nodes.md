@@ -45,7 +45,7 @@ With 10% of the leader's packets lost, two clusters evicted it only after 9 and 
 
 ## Three runs in each scope
 
-At 3592095, on machines with no other work. [The manual](../docs/performance.md#a-dead-or-degraded-node) has the table. The kill's 370 ms and store scope's 8.6 s above were the shared machine: they became 173 to 239 ms and 2.1 to 2.5 s.
+At 3592095, on machines with no other work. `docs/performance.md` at bd5892c has the table. The kill's 370 ms and store scope's 8.6 s above were the shared machine: they became 173 to 239 ms and 2.1 to 2.5 s.
 
 - The bandwidth cap is the weakest case. On one machine it missed in three of six runs, while acknowledgements paused for at most 1.6 s. The untested guess is that `Move` waits behind the full link.
 - One cluster on separate machines had windows of 8.4, 8.5, 5.2 and 1.6 s while its leader was silent. It was late without a fault too, so one of the two remaining machines may have been degraded. Its logs were not kept.
@@ -104,3 +104,11 @@ The simulator rejected two versions. In the first, an isolated node kept its lon
 ## An early handover for processors and disks
 
 Commit 358632f moved the leaderships after 1.5 s of a CPU quota instead of 2.6 s. Store scope got worse: its worst window was 3.6 s in one run on a busy machine, and 3.3 and 5.0 s with a similar rule on quiet ones, against 1.4 to 3.0 s in twelve runs without it. In the first run the devices left only after 3.4 s, so the queue was disturbed twice. It is reverted.
+
+## Nine runs after these changes
+
+At 764b818, with seeds 201 to 203 on one machine and 211 to 216 on separate ones. [The manual](../docs/performance.md#a-dead-or-degraded-node) has the table. Only the faulty nodes were evicted.
+
+- The bandwidth cap is still the weakest case, with 1.66 s once in key scope. It hit a follower with 171 devices, about twice what the link carries. An earlier trace of that case had the verdict after 1.0 s, and `Move` arriving 0.4 to 0.9 s later. So for a follower, `Move` does wait behind the full link. A device that notices by itself that its node lags would need neither; that was not built.
+- The delay got worse in key scope, from 0.46 to 0.78 s. It was not traced. The guess is the early handover, after which the devices on the slow node subscribe again before they move.
+- In store scope, 100 disk operations a second evicted the node in only one run of three, after 25 s. The worst windows were 1.3 to 1.4 s either way.
