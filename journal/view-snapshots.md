@@ -107,6 +107,10 @@ With the first design, snapshots doubled the catch-up p50 of one regional store 
 | Dense parts, an open connection, shared decoding | 7.7, 17.9 s; 644 ms | 2.2, 16.1 s |
 | Also a prepared heap, and any snapshot below the backlog | 3.1, 19.4 s; 74 ms | 2.1, 15.6 s |
 
+## Publishing beside live events
+
+With the worker inside the generator, a depot's excess p99 on fast links rose from 23 to 40 ms. With a core of its own it rose by 12 and by 2 ms in two pairs, so a part of the cost is the nodes'. The largest node also took 270 to 490 MiB more. The likely cause, not traced: one node decodes and hashes each refresh's 103 MB in a burst.
+
 ## Kills
 
 For 3 minutes at 6,000 events/s, `SIGKILL` hit a node 23 times, the worker 47 times and eight devices 71 times, 28 of those during a download. The worker alternated at random between the SDKs, so each continued the other's snapshots. Every device ended with the view of a full replay, and each of 2,168 commits was in the log once and had one outcome.
