@@ -135,6 +135,15 @@ Seed 103072459 was the only failure of 102,000 at 764b818. An isolated leader th
 term ignored the loss of its majority and kept its subscribers for 2 s more, so the node claimed to be current for over 4 s. I first suspected the
 timeouts that grow under overload. Such a handover now ends with the contact.
 
+| Commit | Seeds | First seed | Failures |
+|---|---|---|---|
+| bd5892c | 40,000 | 100,000,000 | 0 |
+| c55bd5f | 102,000 | 101,000,000 | 0 |
+| df44ea0 | 50,000 | 102,000,000 | 0 |
+| 764b818 | 102,000 | 103,000,000 | 1, the handover above |
+| 7857b9c, after the last fix | 102,000 | 104,000,000 | 0 |
+| 656f910 | 102,000 | 105,000,000 | 0 |
+
 **Open.** One of 40,141 seeds with moves, restarts and slow links at df44ea0 still exceeded the 60 s: the operator's 36 s, two handovers
 4 s apart, and a link of 1.5 s that had no outcome in the 12 s after its last push.
 
