@@ -45,9 +45,9 @@ The figures are the three depots' p50, and then their p99:
 | 3 | Messages from devices | 4 | 68, 104, 82 | 274, 556, 306 |
 
 - A commit passes about six iterations, so spacing all of them added a third of the interval. Now only the devices' messages wait,
-  unless the loop is busy. That still halves the iterations and the writes to peers. The factor is 5.
+  unless the loop is busy or [the node overloaded](full-fleet.md). That still halves the iterations and the writes to peers. The factor is 5.
 - Dividing the cores between the two nodes was a wrong guess: a burst of flushes then keeps a node from reading its sockets.
-- The tail was the garbage collector, with 0.6 s of marking in every 7 s. [The cost of an event](event-cost.md) has that fix.
+- The tail was the garbage collector, with 0.6 s of marking in every 7 s. [The cost of an event](cost-per-event.md) has that fix.
 
 The real difference is past capacity. In two runs of 100 s, a node evicted itself and its devices filled the others to their connection limit:
 

@@ -1,0 +1,71 @@
+# The fleet at full size
+
+All machines are virtual with four cores, and their links are tunnels that use those cores. Each figure is from one run.
+[The scheduler](scheduler.md) has the slice that came first, and [an earlier entry](storm-on-separate-machines.md) the first release's runs.
+
+## The wrong guess
+Three machines carried a sixteenth of the fleet with 0.8 idle cores each, and 1.5 times that at a p99 of 1 s. I concluded that 48 would carry the fleet.
+
+| For each machine | Slice | 48 machines |
+|---|---|---|
+| Peers of its tunnel | 8 | About 140 |
+| Writes to devices a second | 50,000 | 17,000 to 19,000 |
+| Queueing delay to peers | 2 to 14 ms | 39 ms on the idlest machine, 100 to 500 on the busiest third |
+| The tunnel's process | 0.75 cores | 0.7 |
+| Idle cores | 0.6 to 1.3 | 0.08 to 1.2 |
+
+The tunnel takes 0.7 cores in both, so a write costs it about 2.6 times as much. I assume that it sends the packets for one peer together, and has
+none to join with many peers; I did not measure that. A slice also has no slow machines, and equal shares of the depots, where 48 machines held 0 to 7 replicas of them each.
+**A slice predicts the fleet only if its generators are as many as the fleet's, or at least dozens.**
+
+The arithmetic for 48 machines: crews take 79,500 × 7 / 48 = 11,600 writes a second and heartbeats 2,300, whatever the interval. At 200 ms,
+branches add about 2,400 and the 75,000 devices of depots and regional stores 7,800. That is 24,000 where the tunnel queued at 18,000. The 100 ms target needs an
+interval of at most 50 ms, and so 43,000.
+
+## First run on 192 cores: a collapse
+At 036bde9, two thirds of the devices were not live after 80 s, and the generators dialled 150,000 times a second.
+
+| Amplifier | Evidence | Change |
+|---|---|---|
+| Imports made partitions hot, and moved their replicas | Machines had 12,000 to 33,900 connections, the limit. I had just lowered the balancer's tolerance from 1.5 to 1.3 | It is 1.5 again, and a replica moves only after five minutes of load |
+| After one failed redirect, a device stayed on any node | A node had 10,664 feeds instead of 5,900, and machines made up to 11,000 peer writes a second | A busy node repeats the redirect for nine in ten |
+| Devices took delay for dead links | A margin of 250 ms, against commits of 0.3 to 2 s | Heartbeats announce a margin of eight intervals |
+| The gate admitted 2,000 connections a second for each node | | Its rate falls with the cube of the interval beyond 80 ms |
+| Each peer's message caused an iteration | 5,570 a second at an interval of 177 ms | An overloaded node spaces all iterations |
+| Slow links counted as cut | 18,000 changes of detours, and 514 failed relay links on one node, each resetting its subscriptions | Timeouts between nodes grow while many links are slow |
+
+The generators also connect only after all preloads now. These changes were run together, so none has a figure of its own.
+
+## Second run on 192 cores: overload without collapse
+At 358632f, 90% of the devices stayed live, with 52 changes of detours and 1,800 peer writes a second. But the crews' p99 stayed at 9 to 10 s,
+and one generator had 323,000 pending events after 180 s, so I stopped the run. A lightly loaded node's profile: flushes 20% (sends 11%), the loop 13%,
+disk tasks 7%, Go's scheduler 7%, garbage collection 7%, catch-up 6% (transcoding 5%), new connections 6%, peers 5%.
+The nodes were 1.4 of a machine's 3.5 busy cores, so halving them would not remove the tunnel's queue.
+
+## 384 cores
+The same commit, one node on each of 96 machines, 114 generators. The kill hit the first depot's leader. The power loss hit a machine chosen beforehand,
+not the most connected. An earlier start failed because two nodes found their port still in use, and a new cluster waits for all its nodes.
+
+| For each machine, mean | Before the storm | In it, at 220 s | At 580 s |
+|---|---|---|---|
+| The node's cores; idle cores | 1.0; 1.5 | 1.25; 1.06 | 1.14; 1.2 |
+| Writes a second | 16,500 | 14,100 | 20,800 |
+| Interval; on the worst node | 13 ms; 53 | 50; 116 | 34; 111 |
+| Commit latency; on the worst node | 18 ms; 92 | 126; 426 | 68; 504 |
+| Crews' excess p99 on the median generator | 159 ms | | 652 |
+
+103 generators passed with 22 billion checks. One machine was lost. Ten with a depot had no report 150 s after the load: each also ran 13,000 other
+devices, and those that I examined had lost 0.3 to 0.5 cores to their host and lagged by up to 17 s. Some depots that passed lagged too, which is their p99 of 132 s.
+
+Open:
+- A depot's generator needs a machine of its own.
+- The storm's median was 55 s, but its p99 306 s. Single nodes still had 400 readers at 420 s.
+- Poor-link writers had a p99 of 14 to 15 s in crews and branches, against 1.7 s in `storm.json`. Some nodes were at their limit of 16,928 connections throughout,
+  so a returning device may need several attempts. That is a guess.
+- One node's profile at 450 s had 21% in compactions, and nodes gave up their leaderships for network delay 121 times.
+- A replica that moves leaves its devices behind, relayed. Congestion that only devices see does not lengthen the interval.
+
+## `storm.json` on 192 cores
+Key scope at c84d3e7 and store scope at 036bde9 passed. The slice had predicted 55 to 68 s for 99% and a depot p99 of 200 ms; the full size took 111 s and 604 ms.
+In key scope, transcoding was 11% of a node, and the budget's fast start stalled links in the first seconds. 036bde9 changed both, and store scope then had a
+first window of 852 ms for crews instead of 1,880. Key scope was not repeated.
