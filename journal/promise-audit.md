@@ -464,7 +464,7 @@ The audit's new store and device found `trust_lazy_order` in 2 of 2 runs of 30 s
 
 ### Changed tests
 
-The verdicts come from the diffs.
+The verdicts come from the diffs, unless a run is named.
 
 | Test | Verdict |
 |---|---|
@@ -472,10 +472,15 @@ The verdicts come from the diffs.
 | Shared effects of queued events, and shared snapshot parts | As strict. An effect is reused only for the same event object and payload, and a part only for the same bytes and ID. Each device still records its own order. |
 | The simulator's snapshots | Stricter, since devices now push during the download. The minute between two snapshots follows the SDK. |
 | The simulator's load, 250 fixed seeds, five planted bugs | Stricter |
-| The audit's HTTP probes | Narrower, with the same 30 s: they no longer include reading an old backlog through a faulty link, which nothing promises. Other readers keep the random page sizes. |
+| The audit's HTTP probes | Looser, with the same 30 s: they no longer read an old backlog, or small pages, through a faulty link. No promise covers that time, and no safety check changed. Other readers keep the random page sizes. |
 | `TestFaultyNetworkCausesNoGapAndNoRepeatedAppend` | The same assertions, on IDs without counters. Independent appends have no promised order, and this keeps the check of the relay's order. |
-| `TestDetourFollowsACutLink` | "A brief cut leaves no detour" became its opposite, with the rule. The detour must still end within 4 s. |
+| `TestDetourFollowsACutLink` | "A brief cut leaves no detour" became its opposite, with the rule. So a brief cut's detour has no bound of 400 ms any more; the later one must still end within 4 s. |
 | `demotion`, `slow_links`, `turn_timeouts` | They follow the new rules. A stale replay still proves nothing, and the bounds on waits are shorter. |
+| `TestRaftRepeatsATransfer` | As strict. It tested a call that is gone, and two contract tests cover the new one. Without the campaign request, `TestHandoverCrossesASlowLinkOnce` fails (run). |
+| `IGNORE_PASSING` | As strict. `queue.pml` keeps the rule, and `lazy.pml` fails without it (run). |
+| `keys`, `atomic_group` | As strict. A widened event moves to the end of the queue, and still needs its second replay. The rest are revisions and higher values of `min_seq`. |
+| `disconnect no-grace-period`, and a fixed `TimeoutMargin` | The same assertions in a narrower configuration. `adoption` covers the grace period. |
+| `TestSlowLinkWaitsForBacklogWithinBound` | It follows a looser rule: 4 s plus 1.5 times the others' wait, instead of a constant. It still fixes the wait from both sides. |
 | Removal after a cancelled move | Stricter |
 | The tests of the lane and its controller | They moved to `scheduler` and `pacing`. Those of held pushes and the flush budget went with their mechanisms. |
 | `TestIntervalStaysShortWhereBatchingCannotHelp` | Looser: 2 ms instead of 1, with the constant. It is no fault test. |
@@ -493,3 +498,9 @@ The verdicts come from the diffs.
 | `7fa786a` | `chaos.json` against released nodes, key scope (822) | 13.3 million checks | No violation |
 | `7fa786a` | `degraded_node.json`, key scope (821), 100,000 preloaded events | 204 million checks | No violation |
 | `7fa786a` | Extended audit, upgrade of 5 nodes with released devices (824) | 243,566 events | No violation |
+| `656f910`, the final code | Extended audit, seeds 851 to 854: an upgrade with released devices, network faults, all faults on 5 nodes, outages | 491,754 events, 4,316 device processes, 35 snapshots | No violation; the longest probe took 9.1 s |
+| `656f910` | Another upgrade (859). Those before took no snapshot, because an old node had ended the worker; the audit now restarts it. | 103,516 events, 6 snapshots | No violation |
+| `656f910` | `chaos.json`: key scope with snapshots (855), store scope (856), and both with the released SDK (857, 858) | 12.7 to 13.8 million checks each | No violation |
+| `656f910` | Random interleavings | 400,000 new seeds | No violation |
+
+Not checked: real power loss, packet loss, separate machines, memory under overload, and the TypeScript SDK under faults, whose changes were only read in part. The split of `Node`, the heap's tuning and the harness's statistics were not read.
