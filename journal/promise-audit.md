@@ -475,7 +475,7 @@ The verdicts come from the diffs, unless a run is named.
 | The audit's HTTP probes | Looser, with the same 30 s: they no longer read an old backlog, or small pages, through a faulty link. No promise covers that time, and no safety check changed. Other readers keep the random page sizes. |
 | `TestFaultyNetworkCausesNoGapAndNoRepeatedAppend` | The same assertions, on IDs without counters. Independent appends have no promised order, and this keeps the check of the relay's order. |
 | `TestDetourFollowsACutLink` | "A brief cut leaves no detour" became its opposite, with the rule. So a brief cut's detour has no bound of 400 ms any more; the later one must still end within 4 s. |
-| `demotion`, `slow_links`, `turn_timeouts` | They follow the new rules. A stale replay still proves nothing, and the bounds on waits are shorter. |
+| `demotion`, `slow_links`, `turn_timeouts` | They follow the new rules. A stale replay still proves nothing, and the bounds on waits are shorter. `slow_links` no longer reaches the limit after 32 s. `TestFaultyDeviceGetsBoundedShare` fails without it (run), and a new test fixes its time. |
 | `TestRaftRepeatsATransfer` | As strict. It tested a call that is gone, and two contract tests cover the new one. Without the campaign request, `TestHandoverCrossesASlowLinkOnce` fails (run). |
 | `IGNORE_PASSING` | As strict. `queue.pml` keeps the rule, and `lazy.pml` fails without it (run). |
 | `keys`, `atomic_group` | As strict. A widened event moves to the end of the queue, and still needs its second replay. The rest are revisions and higher values of `min_seq`. |

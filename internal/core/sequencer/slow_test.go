@@ -146,3 +146,11 @@ func TestManyWaitingEventsShortenTheWait(t *testing.T) {
 		require.Equal(t, isAdmitted, slow.getDelayLimit(now, threshold, &config) >= roundTrip, "%d events", eventCount)
 	}
 }
+
+func TestAnyDelayIsAdmittedAfterTheLongestWait(t *testing.T) {
+	config, start := DefaultConfig(), time.Unix(1000, 0)
+	// The link's average is low, so only the longest wait admits a delay of MaxTimeout.
+	c := &chain{link: &link{roundTrip: 50 * time.Millisecond}, items: []*item{{pushTime: start}}}
+	require.Less(t, c.getDelayLimit(start.Add(31*time.Second), config.SlowRoundTrip, &config), config.MaxTimeout)
+	require.Equal(t, config.MaxTimeout, c.getDelayLimit(start.Add(32*time.Second), config.SlowRoundTrip, &config))
+}
