@@ -112,3 +112,8 @@ Not built:
 - **Only events with an empty scope are lazy.** That is simpler, but does nothing for an app whose events all have keys.
 - **A dependent waits until the lazy event is proposed.** Its chain would again pass one conflict per round.
 - **Events that need no replay hold no position.** Others would overtake those with a busy key, and each would then cost a round.
+
+## On the final code
+At d3f3efb, five other machines of 8 cores had a p99 of 0.52 to 3.7 s with seeds 7001 to 7005. Alternating on them, the median of 15 runs was 2.2 s,
+against 1.5 s in 10 runs of ef510ee, and the generator lagged by 50 to 520 ms in both. Leaving reads out of the scheduler's packet count changed nothing (1.7 s against 1.9).
+An interval of at most 10 ms gave 1.4 s. With 6 cores for the nodes and 10 for the generator, the same seeds had 0.16 to 0.23 s, so neither change was kept.

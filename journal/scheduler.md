@@ -102,3 +102,8 @@ The last commit with these is 539b6f3.
 
 Not built: steering small stores' devices to their leader. It would save two hops and two of three feeds, about 13% of a node by the
 profile, but connections would follow the leaderships, which move for other reasons and differ by up to a quarter between nodes.
+
+## What it costs
+A tenth of `storm.json` on one machine got worse for live events: the depot's worst window was 141, 79 and 98 ms at d3f3efb, against 51, 51 and 55 for the
+first release in alternating runs. Its median catch-up fell from 21 to 16 s. I have not traced it. The suspects are the weight of the loop's delay, and the
+preventive interval, which now delays the depot for the regional stores' packets.
