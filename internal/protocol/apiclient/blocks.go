@@ -65,13 +65,8 @@ func splitBlocks(body io.Reader) iter.Seq2[eventlog.Block, error] {
 
 // trimBlock returns the part of a verified block that lies between cursor and untilSeq.
 func trimBlock(block eventlog.Block, cursor eventlog.Cursor, untilSeq uint64) (_ eventlog.Block, err error) {
-	if block.Start != cursor {
-		if block, err = block.SliceAfter(cursor.Seq); err != nil {
-			return eventlog.Block{}, err
-		}
-	}
-	if block.Start != cursor || block.End.Seq == cursor.Seq {
-		return eventlog.Block{}, fmt.Errorf("block does not continue cursor %s: %w", cursor, eventlog.ErrCorrupt)
+	if block, err = block.ResumeAt(cursor); err != nil {
+		return eventlog.Block{}, err
 	}
 	return block.SliceUntil(untilSeq)
 }

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -50,7 +51,7 @@ func (c *Client) ReadPage(ctx context.Context, storeID string, query apiwire.Que
 	query.HasEventCursors = true
 	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "events"), parameters: query.Encode(), holdDuration: query.Wait}
 	var page apiwire.Page
-	request.checkResult = requireCursor(&page.Cursor)
+	request.checkResult = func() error { return cmp.Or(requireCursor(&page.Cursor)(), checkPageContinuity(query, &page)) }
 	if err := c.fetchJSON(ctx, request, &page); err != nil {
 		return apiwire.Page{}, fmt.Errorf("read page of store %q: %w", storeID, err)
 	}
@@ -75,6 +76,10 @@ func (r *resumableRead) open(ctx context.Context, current *attempt, path string)
 	if cursorError != nil || headError != nil {
 		response.Body.Close()
 		return nil, fmt.Errorf("response to GET %s%s lacks a node's headers %s and %s", current.baseURL, path, apiwire.StartCursorHeader, apiwire.HeadSeqHeader)
+	}
+	if startSeq, isKnown := getStartSeq(r.query); isKnown && start.Seq != startSeq || r.query.Cursor != nil && start != *r.query.Cursor {
+		response.Body.Close()
+		return nil, fmt.Errorf("response to GET %s%s starts at cursor %s (seq %d), not at the requested position after seq %d", current.baseURL, path, start, start.Seq, startSeq)
 	}
 	r.query, r.headSeq, r.isOpen = r.query.ResumeAt(start), max(r.headSeq, headSeq), true
 	if r.query.IsUntilHead {
@@ -136,6 +141,9 @@ func (s *eventStream) follow(ctx context.Context, current *attempt, path string)
 			return fmt.Errorf("%s has no contact with a majority of the replicas", current.baseURL)
 		case message.Kind == apiwire.KindProgress && message.Cursor == *s.query.Cursor:
 			continue
+		}
+		if err := checkMessageContinuity(s.query, &message); err != nil {
+			return fmt.Errorf("stream from %s: %w", current.baseURL, err)
 		}
 		current.hasProgressed = true
 		if !s.deliver(message) {

@@ -126,6 +126,20 @@ func (b Block) SliceAfter(seq uint64) (Block, error) {
 	return b, nil
 }
 
+// ResumeAt returns the uncompressed part of b that follows cursor. It fails unless b
+// continues the log at exactly that position with at least one event.
+func (b Block) ResumeAt(cursor Cursor) (rest Block, err error) {
+	if rest = b; b.Start.Seq <= cursor.Seq && cursor.Seq < b.End.Seq && (b.IsCompressed || b.Start != cursor) {
+		if rest, err = b.SliceAfter(cursor.Seq); err != nil {
+			return Block{}, err
+		}
+	}
+	if rest.Start != cursor || rest.End.Seq <= cursor.Seq {
+		return Block{}, fmt.Errorf("block from seq %d to %d does not continue cursor %s at seq %d: %w", b.Start.Seq, b.End.Seq, cursor, cursor.Seq, ErrCorrupt)
+	}
+	return rest, nil
+}
+
 // SliceUntil returns the part of b up to event seq, which must not be before b.Start.
 // The result is uncompressed, unless it is all of b.
 func (b Block) SliceUntil(seq uint64) (Block, error) {

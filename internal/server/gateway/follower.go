@@ -21,8 +21,8 @@ type Batch struct {
 }
 
 // Follower reads a store's confirmed events through the feed that its devices
-// use. It holds only a cursor, however slowly it is read, and is not safe for
-// concurrent use.
+// use. It holds only a cursor, however slowly it is read, and only Advance moves that.
+// It is not safe for concurrent use.
 type Follower struct {
 	feed                *feed
 	cursor              eventlog.Cursor
@@ -52,10 +52,16 @@ func (f *Follower) Close() {
 	f.feed.gateway.releaseFeed(f.feed)
 }
 
-// Next waits for events or a change of status. It calls admit with each block of events,
-// as it is stored, before it allocates memory for it. After an error the cursor is
-// unchanged, so Next may be called again if ctx has ended or admit has failed.
-func (f *Follower) Next(ctx context.Context, admit func(eventlog.Block) error) (Batch, error) {
+// Advance moves the follower past batch, the latest result of Peek. The caller must be
+// certain to deliver that batch.
+func (f *Follower) Advance(batch Batch) {
+	f.cursor, f.isCaughtUp, f.isStale = batch.Block.End, batch.IsCaughtUp, batch.IsStale
+}
+
+// Peek waits for events or a change of status since the last Advance. It calls admit with
+// each block of events, as it is stored, before it allocates memory for it. It has no
+// effect on the follower, so it may be repeated after any failure.
+func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (Batch, error) {
 	for {
 		f.feed.mutex.Lock()
 		state, err := f.feed.state, f.feed.err
@@ -71,15 +77,14 @@ func (f *Follower) Next(ctx context.Context, admit func(eventlog.Block) error) (
 		}
 		if action == delivery.ActionWait {
 			block = eventlog.Block{Start: f.cursor, End: f.cursor}
-		} else if err == nil && (block.IsCompressed || block.Start != f.cursor) {
-			block, err = block.SliceAfter(f.cursor.Seq)
+		} else if err == nil {
+			block, err = block.ResumeAt(f.cursor)
 		}
 		if err != nil {
 			return Batch{}, err
 		}
 		isCaughtUp := isReady && !isStale && block.End.Seq >= headSeq
 		if block.EventCount() > 0 || isCaughtUp != f.isCaughtUp || isStale != f.isStale {
-			f.cursor, f.isCaughtUp, f.isStale = block.End, isCaughtUp, isStale
 			return Batch{Block: block, HeadSeq: max(headSeq, block.End.Seq), IsCaughtUp: isCaughtUp, IsStale: isStale}, nil
 		}
 		select {

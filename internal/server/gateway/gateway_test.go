@@ -338,10 +338,11 @@ func TestFollower(t *testing.T) {
 	defer follower.Close()
 	admitAll := func(eventlog.Block) error { return nil }
 	readBatch := func() Batch {
-		batch, err := follower.Next(f.ctx, admitAll)
+		batch, err := follower.Peek(f.ctx, admitAll)
 		require.NoError(t, err)
 		require.Equal(t, cursor, batch.Block.Start)
 		cursor = cursor.Advance(batch.Block.Data, batch.Block.EventCount())
+		follower.Advance(batch)
 		return batch
 	}
 	for _, isReset := range []bool{false, true, false} {
@@ -352,7 +353,7 @@ func TestFollower(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, time.Millisecond)
 	defer cancel()
-	_, err = follower.Next(ctx, admitAll)
+	_, err = follower.Peek(ctx, admitAll)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	f.backend.getListener().OnStatus(backend.ErrUnavailable)
@@ -361,6 +362,6 @@ func TestFollower(t *testing.T) {
 	require.True(t, readBatch().IsCaughtUp)
 
 	f.gateway.Close()
-	_, err = follower.Next(f.ctx, admitAll)
+	_, err = follower.Peek(f.ctx, admitAll)
 	require.ErrorIs(t, err, backend.ErrUnavailable)
 }

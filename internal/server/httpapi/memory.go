@@ -51,7 +51,8 @@ func reserveBuffer(reservation *memory.Reservation, size int) error {
 }
 
 // prepareBody calls prepare again whenever it fails for lack of e.responseMemory, once that
-// has the refused size. A failed call must retain no buffer, so a waiting reader costs none.
+// has the refused size. A failed call must move no position, or the next one would skip data,
+// and must retain no buffer, so that a waiting reader costs none.
 func (e *exchange) prepareBody(ctx context.Context, prepare func() error) error {
 	for {
 		err := prepare()

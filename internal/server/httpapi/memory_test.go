@@ -154,3 +154,30 @@ func TestSmallImportsReserveOnlyTheirSize(t *testing.T) {
 	f.requireOtherStoreWorks("other")
 	require.Zero(t, f.sumMetrics(`lineal_memory_refusals_total{use="request_bodies"}`))
 }
+
+func TestLiveStreamSkipsNothingWhileItWaitsForMemory(t *testing.T) {
+	const largeEventCount, batchSize = 28, 40
+	f := startSmallFixture(t)
+	require.NoError(t, f.importEvents(0, generateLargeEvents(largeEventCount)))
+	stream := f.open(http.MethodGet, "/v1/stores/crew/stream?from=head&signals=true", "")
+	defer stream.Body.Close()
+	closeAll := f.openStalledRequests(4*largeEventCount, func(int) string { return formatRead("events") })
+	f.waitForMetric(responseRefusalsMetric, func(count int) bool { return count >= 2*largeEventCount })
+
+	// Each batch is small enough for the shared text, and too large for the unreserved buffer.
+	for events := range slices.Chunk(generateEvents(largeEventCount + 3*batchSize)[largeEventCount:], batchSize) {
+		_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "c", BaseSeq: events[0].Seq - 1, Events: events})
+		require.NoError(t, err)
+	}
+	closeAll()
+	require.Equal(t, http.StatusOK, f.push("c", largeEventCount+3*batchSize, "last").status)
+	reader := apiwire.NewStreamReader(stream.Body)
+	for expectedSeq := uint64(largeEventCount + 1); expectedSeq <= largeEventCount+3*batchSize+1; {
+		message, err := reader.ReadMessage()
+		require.NoError(t, err)
+		if message.Kind == apiwire.KindEvent {
+			require.Equal(t, expectedSeq, message.Event.Seq)
+			expectedSeq++
+		}
+	}
+}

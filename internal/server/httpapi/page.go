@@ -134,8 +134,8 @@ func (p *pageBuilder) readPlainBlock(ctx context.Context, read blockReader) (eve
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
 	block, err := p.readPlainBlock(ctx, p.log.ReadForDecoding)
-	if err == nil && block.Start != p.cursor {
-		block, err = block.SliceAfter(p.cursor.Seq)
+	if err == nil {
+		block, err = block.ResumeAt(p.cursor)
 	}
 	if err != nil {
 		return err
@@ -157,6 +157,9 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 	block, err := p.readPlainBlock(ctx, p.log.ReadBefore)
 	if err == nil {
 		block, err = block.SliceUntil(p.cursor.Seq)
+	}
+	if err == nil && block.End != p.cursor {
+		err = fmt.Errorf("block that ends at seq %d does not precede cursor %s: %w", block.End.Seq, p.cursor, eventlog.ErrCorrupt)
 	}
 	if err != nil {
 		return err
@@ -192,7 +195,7 @@ func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline 
 	defer cancel()
 	for page.isWaiting() {
 		page.reservation.Release()
-		batch, err := follower.Next(waitContext, func(block eventlog.Block) error {
+		batch, err := follower.Peek(waitContext, func(block eventlog.Block) error {
 			// After a refusal, the next attempt finds block among the existing events.
 			page.head = eventlog.Cursor{Seq: max(page.head.Seq, block.End.Seq)}
 			return page.admitBlock(block)
@@ -210,6 +213,7 @@ func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline 
 		if err := page.addBlock(batch.Block); err != nil {
 			return err
 		}
+		follower.Advance(batch)
 	}
 	return nil
 }

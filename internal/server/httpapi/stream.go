@@ -30,6 +30,12 @@ type eventStream struct {
 	status apiwire.Kind
 }
 
+// encodedEvents is the text of a batch, and the cursors of the eventStream after it.
+type encodedEvents struct {
+	text               []byte
+	cursor, sentCursor eventlog.Cursor
+}
+
 func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 	if token := current.request.Header.Get("Last-Event-ID"); token != "" {
 		cursor, err := eventlog.ParseCursor(token)
@@ -120,15 +126,14 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 	stopKeepAlives := callPeriodically(apiwire.KeepAliveInterval, func() {
 		_ = current.flushText([]byte(": keep-alive\n\n")) // A failed write cancels ctx.
 	})
-	var text, signals []byte
-	err := current.prepareBody(ctx, func() error {
-		batch, err := s.follower.Next(ctx, s.admitBlock)
-		if err == nil {
-			text, err = s.prepareText(batch.Block)
+	var batch gateway.Batch
+	var encoded encodedEvents
+	err := current.prepareBody(ctx, func() (err error) {
+		if batch, err = s.follower.Peek(ctx, s.admitBlock); err == nil {
+			encoded, err = s.prepareText(batch.Block)
 		}
-		if err == nil {
-			signals = s.encodeSignals(batch)
-		}
+		// Neither a waiting stream nor a slow one has reserved memory for the records.
+		batch.Block.Data = nil
 		return err
 	})
 	stopKeepAlives()
@@ -139,7 +144,13 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	return current.flushText(text, signals)
+	if batch.Block.Start != s.cursor {
+		return fmt.Errorf("batch starts at seq %d, but the stream is at seq %d: %w", batch.Block.Start.Seq, s.cursor.Seq, eventlog.ErrCorrupt)
+	}
+	// From here on, a failure ends the stream.
+	s.follower.Advance(batch)
+	s.cursor, s.sentCursor = encoded.cursor, encoded.sentCursor
+	return current.flushText(encoded.text, s.encodeSignals(batch))
 }
 
 // admitBlock reserves the memory for decompressing and encoding block.
@@ -155,54 +166,52 @@ func (s *eventStream) canShareText(block eventlog.Block) bool {
 	return s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End.Seq-1)
 }
 
-// prepareText returns the events of block in reserved memory. Unless it fails, it moves the cursors.
-func (s *eventStream) prepareText(block eventlog.Block) (text []byte, err error) {
+// prepareText returns the events of block in reserved memory.
+func (s *eventStream) prepareText(block eventlog.Block) (encoded encodedEvents, err error) {
 	server, reservation := s.exchange.server, &s.exchange.responseMemory
 	key, isShared := rangeKey{s.storeID, block.Start, block.End}, s.canShareText(block)
-	cursor, sentCursor := block.End, block.End
+	encoded = encodedEvents{cursor: block.End, sentCursor: block.End}
 	if isShared && apiwire.EstimateTextSize(block) > unreservedSize {
 		s.sharedText = server.memory.responseBodies.FindBuffer(key)
 	}
 	switch {
 	case s.sharedText != nil:
 		reservation.Release()
-		s.cursor, s.sentCursor = cursor, sentCursor
-		return s.sharedText.Data, nil
+		encoded.text = s.sharedText.Data
+		return encoded, nil
 	case isShared:
-		text, err = server.streamTexts.getText(s.storeID, block, func() (text []byte, err error) {
-			text, _, _, err = s.encodeEvents(block)
-			return text, err
+		encoded.text, err = server.streamTexts.getText(s.storeID, block, func() ([]byte, error) {
+			own, err := s.encodeEvents(block)
+			return own.text, err
 		})
 	default:
-		text, cursor, sentCursor, err = s.encodeEvents(block)
+		encoded, err = s.encodeEvents(block)
 	}
 	// Line breaks in payloads can multiply the estimated size.
-	if err = cmp.Or(err, reserveBuffer(reservation, cap(text))); err != nil {
-		return nil, err
+	if err = cmp.Or(err, reserveBuffer(reservation, cap(encoded.text))); err != nil {
+		return encodedEvents{}, err
 	}
-	if isShared && cap(text) > unreservedSize {
-		s.sharedText = reservation.ShareBuffer(key, text)
-		text = s.sharedText.Data
+	if isShared && cap(encoded.text) > unreservedSize {
+		s.sharedText = reservation.ShareBuffer(key, encoded.text)
+		encoded.text = s.sharedText.Data
 	}
-	reservation.Resize(min(reservation.Size(), cap(text)))
-	s.cursor, s.sentCursor = cursor, sentCursor
-	return text, nil
+	reservation.Resize(min(reservation.Size(), cap(encoded.text)))
+	return encoded, nil
 }
 
-// encodeEvents also returns the next values of s.cursor and s.sentCursor.
-func (s *eventStream) encodeEvents(block eventlog.Block) (text []byte, cursor, sentCursor eventlog.Cursor, err error) {
+func (s *eventStream) encodeEvents(block eventlog.Block) (encoded encodedEvents, err error) {
 	if s.Filter.IsEmpty() {
-		text = make([]byte, 0, apiwire.EstimateTextSize(block))
+		encoded.text = make([]byte, 0, apiwire.EstimateTextSize(block))
 	}
-	sentCursor = s.sentCursor
-	cursor, err = s.scanForward(block, func(scan *blockScan) bool {
+	encoded.sentCursor = s.sentCursor
+	encoded.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
 		if event := &scan.Record.Event; s.Filter.Matches(event) {
-			sentCursor = scan.getCursor()
-			text = apiwire.AppendStreamEvent(text, event, sentCursor)
+			encoded.sentCursor = scan.getCursor()
+			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, encoded.sentCursor)
 		}
 		return true
 	})
-	return text, cursor, sentCursor, err
+	return encoded, err
 }
 
 // encodeSignals returns what follows the events of batch.
