@@ -123,6 +123,7 @@ func TestImportedBlockIsStoredAsItIs(t *testing.T) {
 	releaseStores(t, db)
 	blocks, err := db.ReadBlocks(testGroup, "store", 3, 1)
 	require.NoError(t, err)
+	block.IsSealed = true
 	require.Equal(t, []eventlog.Block{block}, blocks)
 }
 

@@ -115,7 +115,7 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 		}
 	}
 	block := current.Block
-	block.Data = bytes.Clone(block.Data)
+	block.Data, block.IsSealed = bytes.Clone(block.Data), current.isSealed
 	l.blocks = append(l.blocks, block)
 	return !l.isFull, nil
 }

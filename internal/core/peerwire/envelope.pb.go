@@ -596,8 +596,10 @@ type Reply struct {
 	IsStoreDeleted bool                   `protobuf:"varint,3,opt,name=is_store_deleted,json=isStoreDeleted,proto3" json:"is_store_deleted,omitempty"`
 	Blocks         []*wire.Block          `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Result         []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each of blocks, whether it is sealed. Nodes up to 0.2.0 omit it.
+	IsSealed      []bool `protobuf:"varint,6,rep,packed,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -665,6 +667,13 @@ func (x *Reply) GetResult() []byte {
 	return nil
 }
 
+func (x *Reply) GetIsSealed() []bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return nil
+}
+
 var File_lineal_peer_v1_envelope_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
@@ -717,13 +726,14 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\bmax_size\x18\x03 \x01(\x04R\amaxSize\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bargument\x18\x02 \x01(\fR\bargument\"\x99\x01\n" +
+	"\bargument\x18\x02 \x01(\fR\bargument\"\xb6\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12(\n" +
 	"\x10is_store_deleted\x18\x03 \x01(\bR\x0eisStoreDeleted\x12(\n" +
 	"\x06blocks\x18\x04 \x03(\v2\x10.lineal.v1.BlockR\x06blocks\x12\x16\n" +
-	"\x06result\x18\x05 \x01(\fR\x06resultB2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
+	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1b\n" +
+	"\tis_sealed\x18\x06 \x03(\bR\bisSealedB2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
 
 var (
 	file_lineal_peer_v1_envelope_proto_rawDescOnce sync.Once

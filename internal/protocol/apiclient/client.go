@@ -14,6 +14,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -123,6 +124,8 @@ func (c *Client) fetchJSON(ctx context.Context, request call, result any) error 
 		if err != nil {
 			return err
 		}
+		// json.Unmarshal would keep the members of an attempt that failed its check.
+		reflect.ValueOf(result).Elem().SetZero()
 		if err = json.Unmarshal(body, result); err == nil && request.checkResult != nil {
 			err = request.checkResult()
 		}

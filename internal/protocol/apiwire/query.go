@@ -19,8 +19,8 @@ const (
 	MaxFilterValueCount = 64
 	// MaxWait bounds Query.Wait.
 	MaxWait = time.Minute
-	// tokenParameter is read by the authenticator, for every endpoint.
-	tokenParameter = "access_token"
+	// TokenParameter is read by the authenticator, for every endpoint.
+	TokenParameter = "access_token"
 )
 
 // The query parameters of each endpoint.
@@ -240,7 +240,7 @@ func (p *parameterParser) parseNames(name string) []string {
 // refuseUnknown keeps a misspelled start position or filter from selecting the whole log.
 func (p *parameterParser) refuseUnknown(knownNames []string) {
 	for _, name := range slices.Sorted(maps.Keys(p.values)) {
-		if name != tokenParameter && !slices.Contains(knownNames, name) {
+		if name != TokenParameter && !slices.Contains(knownNames, name) {
 			p.recordError(newInvalidError("unknown parameter %.64q; this endpoint takes %s", name, cmp.Or(strings.Join(knownNames, ", "), "none")))
 		}
 	}

@@ -68,7 +68,10 @@ type Block struct {
 	// Data is the concatenated records, as one zstd frame if IsCompressed.
 	Data         []byte
 	IsCompressed bool
-	PlainSize    int
+	// IsSealed marks a read of a compressed block whose range is final, and the same on every
+	// replica. Parts of a log's tail can be compressed too, but are merged later.
+	IsSealed  bool
+	PlainSize int
 }
 
 // NewBlock returns an uncompressed block of eventCount records that follow start.
@@ -97,7 +100,7 @@ func (b Block) DecompressInto(buffer []byte) (Block, error) {
 		if err != nil {
 			return Block{}, fmt.Errorf("block after seq %d: %w", b.Start.Seq, err)
 		}
-		b.Data, b.IsCompressed = records, false
+		b.Data, b.IsCompressed, b.IsSealed = records, false, false
 	}
 	if end := b.Start.Advance(b.Data, b.EventCount()); end != b.End {
 		return Block{}, fmt.Errorf("block after seq %d has hash %016x, expected %016x: %w", b.Start.Seq, end.Hash, b.End.Hash, ErrCorrupt)

@@ -104,11 +104,11 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 		return err
 	}
 	defer buffer.Release()
-	if !block.IsCompressed || read.IsLocal {
+	if !block.IsSealed || read.IsLocal {
 		return current.writeBlock(block)
 	}
 	// A relative reference keeps a proxy's path prefix.
-	current.response.Header().Set("Location", "blocks/"+block.End.String())
+	current.response.Header().Set("Location", "blocks/"+block.End.String()+formatAddressingQuery(current.request))
 	current.response.WriteHeader(http.StatusTemporaryRedirect)
 	return nil
 }
@@ -130,13 +130,20 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 	var body []byte
 	err = current.prepareBody(ctx, func() error {
 		block, err := s.clusterLog.ReadBefore(ctx, current.storeID, end.Seq)
+		if err == nil && !block.IsSealed {
+			// The redirect may be from a node that has read another replica.
+			err = s.clusterLog.RunInLane(ctx, current.storeID, func() (size int, err error) {
+				block, err = s.config.Replica.FindSealedBlock(ctx, current.storeID, end.Seq)
+				return len(block.Data), err
+			})
+		}
 		if err != nil {
 			return err
 		}
-		if !block.IsCompressed || block.End != end {
+		if !block.IsSealed || block.End != end {
 			return &apiwire.Error{
 				Status: http.StatusNotFound, Code: apiwire.CodeNotFound,
-				Message: fmt.Sprintf("no sealed block of store %q ends at seq %d on this node", current.storeID, end.Seq),
+				Message: fmt.Sprintf("no sealed block of store %q ends at seq %d", current.storeID, end.Seq),
 			}
 		}
 		if err = reserveBuffer(&current.responseMemory, len(block.Data)); err == nil {

@@ -49,9 +49,11 @@ const (
 	codeDisconnected = "disconnected"
 )
 
-// Replica reads the applied state of this node's own replicas, without asking a
-// leader. Its errors wrap backend.ErrNoReplica if the node has none of the store.
+// Replica reads the applied state of replicas, without asking a leader. The errors of
+// local reads wrap backend.ErrNoReplica if the node has none of the store.
 type Replica interface {
+	// FindSealedBlock returns the block that holds event seq if any replica has sealed it, and otherwise the zero Block.
+	FindSealedBlock(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error)
 	ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
 	// ReadLocalBlocks is like backend.Backend.ReadBlocks.
 	ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)

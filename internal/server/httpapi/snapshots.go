@@ -214,6 +214,10 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 }
 
 func (s *Server) serveMarks(ctx context.Context, current *exchange) error {
+	// A replica lists no marks for a deleted store.
+	if _, err := s.clusterLog.readHead(ctx, current.storeID); err != nil {
+		return err
+	}
 	seqs, err := s.config.Snapshots.ListMarks(ctx, current.storeID)
 	if err == nil {
 		WriteJSON(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)})

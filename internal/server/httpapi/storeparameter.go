@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 const storeParameter = "store_id"
@@ -26,4 +28,21 @@ func ExpandStoreParameter(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(response, request)
 	})
+}
+
+// formatAddressingQuery returns the part of the original query that a relative redirect must
+// keep, with its "?", or "": the store ID if the path has the placeholder, and the token.
+func formatAddressingQuery(request *http.Request) string {
+	_, rawQuery, _ := strings.Cut(request.RequestURI, "?")
+	original, _ := url.ParseQuery(rawQuery) // The endpoint has accepted it.
+	kept := url.Values{}
+	for _, name := range []string{storeParameter, apiwire.TokenParameter} {
+		if original.Has(name) {
+			kept[name] = original[name]
+		}
+	}
+	if len(kept) == 0 {
+		return ""
+	}
+	return "?" + kept.Encode()
 }

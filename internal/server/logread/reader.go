@@ -76,7 +76,7 @@ func (r *Reader) ResizeCache(cacheSize int) {
 }
 
 // ReadAfter returns the block that holds event afterSeq+1, which must be known to
-// be confirmed. The block is compressed if it is sealed, and may start earlier.
+// be confirmed. The block may be compressed, and may start earlier.
 func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
 	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, false)
 }
@@ -232,7 +232,8 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 		return eventlog.Block{}, fmt.Errorf("the first of %d blocks does not hold the event: %w", len(blocks), eventlog.ErrCorrupt)
 	}
 	for index, block := range blocks {
-		if block.IsCompressed {
+		// The parts of a tail would overlap the blocks that replace them.
+		if block.IsSealed {
 			r.cache.add(storeID, block, index > 0)
 		}
 	}

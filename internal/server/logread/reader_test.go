@@ -52,6 +52,7 @@ func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, ma
 		block := eventlog.NewBlock(s.cursors[start], slices.Concat(records...), len(records))
 		if len(records) == blockEventCount {
 			block = block.Compress()
+			block.IsSealed = true
 		}
 		blocks = append(blocks, block)
 	}

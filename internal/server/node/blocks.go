@@ -82,10 +82,31 @@ func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, storeID s
 		ReadBlocks: &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)},
 	}})
 	var blocks []eventlog.Block
-	for _, block := range reply.GetBlocks() {
-		blocks = append(blocks, block.Decode())
+	for index, message := range reply.GetBlocks() {
+		block := message.Decode()
+		block.IsSealed = index < len(reply.GetIsSealed()) && reply.GetIsSealed()[index]
+		blocks = append(blocks, block)
 	}
 	return blocks, err
+}
+
+// FindSealedBlock implements httpapi.Replica. Each replica seals a block in its own time, so it asks all.
+func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
+	partition := b.placement.Load().FindPartition(storeID)
+	for _, nodeID := range append([]uint64{b.config.NodeID}, b.calls.listRemoteReplicas(partition)...) {
+		var blocks []eventlog.Block
+		var err error
+		if nodeID == b.config.NodeID {
+			blocks, err = b.replicas.readBlocks(storeID, seq-1, 0)
+		} else {
+			blocks, err = b.readRemoteBlocks(ctx, nodeID, storeID, seq-1, 0)
+		}
+		if len(blocks) > 0 && blocks[0].IsSealed {
+			return blocks[0], nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return eventlog.Block{}, failures
 }
 
 // ReadLocalHead returns the applied head of this node's own replica.

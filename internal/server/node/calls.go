@@ -15,7 +15,6 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -86,7 +85,7 @@ type peerCalls struct {
 	*environment
 	callTable
 	transport   *peer.Transport // set before the first call
-	serveBlocks func(*peerwire.ReadBlocks) ([]*wire.Block, error)
+	serveBlocks func(*peerwire.ReadBlocks, *peerwire.Reply) error
 	procedures  map[string]func(ctx context.Context, argument []byte) ([]byte, error)
 	servedCalls errgroup.Group
 }
@@ -147,7 +146,7 @@ func (c *peerCalls) serveCall(from uint64, call *peerwire.Call) {
 	reply := &peerwire.Reply{Id: call.GetId()}
 	var err error
 	if read := call.GetReadBlocks(); read != nil {
-		reply.Blocks, err = c.serveBlocks(read)
+		err = c.serveBlocks(read, reply)
 	} else if serve := c.procedures[call.GetProcedure().GetName()]; serve != nil {
 		reply.Result, err = serve(c.ctx, call.GetProcedure().GetArgument())
 	} else {

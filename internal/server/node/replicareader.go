@@ -36,13 +36,12 @@ func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int)
 	return blocks, err
 }
 
-func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks) ([]*wire.Block, error) {
+func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Reply) error {
 	blocks, err := r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
-	var messages []*wire.Block
 	for _, block := range blocks {
-		messages = append(messages, wire.EncodeBlock(block))
+		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlock(block)), append(reply.IsSealed, block.IsSealed)
 	}
-	return messages, err
+	return err
 }
 
 func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
