@@ -27,7 +27,7 @@ func newAPIClient(t *testing.T, urls []string) *apiclient.Client {
 // countConfirmed returns reduceSlots with a counter of the confirmed events.
 func countConfirmed(eventCount *atomic.Int64) client.Reducer {
 	return func(transaction client.Transaction, event *client.Event) error {
-		if event.Seq > 0 {
+		if client.IsConfirmedCall(transaction, event) {
 			eventCount.Add(1)
 		}
 		return reduceSlots(transaction, event)

@@ -31,7 +31,8 @@ type (
 	// Transaction is a View with Set(key, value) and Delete(key).
 	Transaction = syncstate.Transaction
 	// Reducer applies one event to the view. It must be deterministic and have no
-	// other effects, because its runs on unconfirmed events are rolled back.
+	// other effects, because its runs on unconfirmed events are rolled back. A
+	// replay that decides an outcome passes them with the Seq that they are to get.
 	Reducer = syncstate.Reducer
 	// RebaseFunc decides what becomes of a pending event on top of a view. It runs
 	// whenever earlier events change, and only its last result counts.

@@ -38,6 +38,15 @@ func TestRandomInterleavingsKeepPromises(t *testing.T) {
 	require.NotZero(t, config.Counters.EvictionCount)
 }
 
+// TestDecisionsSeeEveryFieldAsTheLogHasIt repeats the interleavings with a reducer that hashes all that it is given.
+func TestDecisionsSeeEveryFieldAsTheLogHasIt(t *testing.T) {
+	for offset := range *interleavingSeedCount {
+		r := newInterleaving(t, *firstInterleavingSeed+offset, DefaultConfig())
+		r.hashesFields = true
+		r.runSteps()
+	}
+}
+
 type interleaving struct {
 	t           *testing.T
 	seed        uint64
@@ -52,8 +61,10 @@ type interleaving struct {
 	// Connections and events share the IDs. Devices commit until maxID.
 	lastID, maxID uint64
 	turn          string
-	// proposed and confirmed hold the records of the log.
+	// proposed and confirmed hold the results of appendToHistory for the log.
 	proposed, confirmed []byte
+	proposedSeq         uint64
+	hashesFields        bool
 	replays             map[replayProof]bool
 }
 
@@ -82,7 +93,7 @@ func newInterleaving(t *testing.T, seed uint64, config Config) *interleaving {
 	}
 	for index := range 2 + r.random.IntN(3) {
 		d := &interleavedDevice{clientID: string(rune('a' + index))}
-		d.Machine = syncstate.New(syncstate.Config{StoreID: "store", ClientID: d.clientID, Reduce: appendToHistory, Rebase: r.rebaseEvent}, syncstate.State{})
+		d.Machine = syncstate.New(syncstate.Config{StoreID: "store", ClientID: d.clientID, Reduce: r.reduceEvent, Rebase: r.rebaseEvent}, syncstate.State{})
 		r.devices = append(r.devices, d)
 		r.reconnectDevice(d)
 	}
@@ -132,9 +143,16 @@ func (r *interleaving) generateEvent(clientID, eventType string) eventlog.Event 
 	return eventlog.Event{ClientID: clientID, ID: fmt.Sprint(index, clientID, r.lastID), Type: eventType, Data: []byte("0"), ConflictKeys: r.scopes[index]}
 }
 
-func appendToHistory(transaction syncstate.Transaction, event *eventlog.Event) error {
+func (r *interleaving) appendToHistory(history []byte, event eventlog.Event) []byte {
+	if r.hashesFields {
+		event.Data = fmt.Appendf(nil, "%x", xxh3.HashString(fmt.Sprintf("%#v", event)))
+	}
+	return slices.Concat(history, eventlog.NewRecord(&event).Bytes)
+}
+
+func (r *interleaving) reduceEvent(transaction syncstate.Transaction, event *eventlog.Event) error {
 	history, _ := transaction.Get("history")
-	transaction.Set("history", slices.Concat(history, eventlog.NewRecord(event).Bytes))
+	transaction.Set("history", r.appendToHistory(history, *event))
 	return nil
 }
 
@@ -264,8 +282,12 @@ func (r *interleaving) confirmCommit(*interleavedDevice) {
 	commit := r.outstanding[0]
 	r.addTrace("confirm %d", commit.Block.End.Seq)
 	require.NoError(r.t, r.log.ApplyCommit(commit))
-	r.outstanding, r.confirmed = r.outstanding[1:], append(r.confirmed, commit.Block.Data...)
-	r.blocks = append(r.blocks, commit.Block)
+	records, err := commit.Block.AppendRecords(nil, 0)
+	require.NoError(r.t, err)
+	for _, record := range records {
+		r.confirmed = r.appendToHistory(r.confirmed, record.Event)
+	}
+	r.outstanding, r.blocks = r.outstanding[1:], append(r.blocks, commit.Block)
 	r.sequencer.Confirm()
 	r.flushSequencer()
 }
@@ -311,6 +333,9 @@ func (r *interleaving) checkProposal(record *eventlog.Record) {
 		r.failSeed(fmt.Sprintf("P6: event %s was not replayed on %q", record.ID, proof.history))
 	}
 	if !record.IsTombstone() {
-		r.proposed = append(r.proposed, record.Bytes...)
+		r.proposedSeq++
+		event := record.Event
+		event.Seq = r.proposedSeq
+		r.proposed = r.appendToHistory(r.proposed, event)
 	}
 }

@@ -289,12 +289,12 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
-		if m.holdGroup(now, members, results) {
+		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) {
 			break
 		}
 		for index, member := range members {
 			c.addVersion(member, &results[index])
-			if scope := member.sent.record.ConflictKeys; (hasQueueInScratch || isSpeculative) && !scope.Equal(member.original.ConflictKeys) {
+			if scope := member.getSentScope(); (hasQueueInScratch || isSpeculative) && !scope.Equal(member.original.ConflictKeys) {
 				push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(scope)
 			}
 		}
@@ -303,7 +303,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	if push.IsSpeculative && !m.scratch.hasFailure {
 		// The leader need not publish the exempt versions, which keeps everyone's replays short.
 		for index, message := range push.Versions {
-			scope := pushed[index].original.ConflictKeys.Union(pushed[index].sent.record.ConflictKeys)
+			scope := pushed[index].getSentScope()
 			message.IsIndependent = len(scope) > 0 && !m.dependsOnQueue(scope)
 		}
 	}

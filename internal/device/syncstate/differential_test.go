@@ -122,7 +122,7 @@ func (g *generator) drawSeq() uint64 { return g.random.Uint64N(g.machine.Status(
 func (g *generator) commitEvents(link *simulatedLink) {
 	words := make([]string, drawElement(g, 1, 1, 1, 2, 2, 4))
 	for index := range words {
-		eventType := drawElement(g, "claim", "claim", "release", "release", "strict", "stamp", "rekey", "handover", "note")
+		eventType := drawElement(g, "claim", "claim", "release", "release", "strict", "stamp", "rekey", "handover", "note", "number")
 		key := drawElement(g, "a", "é", "\uff21", "\U0001f600", "__proto__")
 		data := `"` + key + `"`
 		if g.random.IntN(20) == 0 {

@@ -29,7 +29,15 @@ func (m *Machine) hasSuccessor(event *eventlog.Event) bool {
 // replayGroup returns a version for each of members. If any is dropped or refused, all
 // are, and target stays unchanged.
 func (m *Machine) replayGroup(target *layer, members group) []version {
+	return m.replayGroupAt(target, members, 0)
+}
+
+// replayGroupAt is replayGroup with a predicted Seq for the first of members, unless firstSeq is 0.
+// The first version is widened if the Seq of a member can have affected the group's result.
+func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) []version {
 	versions, startWrite, size := make([]version, len(members)), target.getNextWrite(), 0
+	isWidened := false
+	defer func() { versions[0].isWidened = isWidened }()
 	dropGroup := func(kind OutcomeKind, reason string) []version {
 		target.rollBack(startWrite)
 		for index, member := range members {
@@ -39,7 +47,18 @@ func (m *Machine) replayGroup(target *layer, members group) []version {
 		return versions
 	}
 	for index, member := range members {
-		result := m.replayEvent(target, &member.original)
+		seq := firstSeq
+		if seq != 0 {
+			seq += uint64(index)
+		}
+		result := m.replayEvent(target, &member.original, seq)
+		scope := member.original.ConflictKeys
+		if result.dropKind == "" {
+			scope = scope.Union(result.record.ConflictKeys)
+		}
+		isWidened = isWidened || result.seqUse == seqAffectsFailure || slices.ContainsFunc(versions[:index], func(earlier version) bool {
+			return earlier.seqUse > seqIgnored && scope.DependsOn(earlier.record.ConflictKeys)
+		})
 		if result.dropKind != "" {
 			return dropGroup(result.dropKind, result.dropReason)
 		}
@@ -60,7 +79,11 @@ func (g group) appendVersions(messages []*wire.Version) []*wire.Version {
 		if index < len(g)-1 {
 			message.Index |= wire.SuccessorFlag
 		}
-		if original := member.original.ConflictKeys; !original.Equal(member.sent.record.ConflictKeys) {
+		original := member.original.ConflictKeys
+		if member.sent.isWidened {
+			original = nil
+		}
+		if !original.Equal(member.sent.record.ConflictKeys) {
 			message.OriginalScope = wire.EncodeScope(original)
 		}
 		messages = append(messages, message)

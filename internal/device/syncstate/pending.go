@@ -26,6 +26,14 @@ type pendingEvent struct {
 	localRecord *eventlog.Record
 }
 
+// getSentScope returns the scope that the server checks for the sent version.
+func (p *pendingEvent) getSentScope() eventlog.Scope {
+	if p.sent.isWidened {
+		return nil
+	}
+	return p.original.ConflictKeys.Union(p.sent.record.ConflictKeys)
+}
+
 // pendingList holds the pending events in commit order.
 type pendingList struct {
 	// hasHadGroup is false until an event gets a successor, which saves a lookup for each confirmed event.

@@ -10,7 +10,7 @@ import (
 func (m *Machine) ReduceInto(view *keyvalue.Table, records []eventlog.Record) ([]keyvalue.Entry, error) {
 	target := &layer{stored: view, mergedCount: len(records)}
 	for index := range records {
-		if err := m.reduceForeign(target, &records[index].Event); err != nil {
+		if err := m.reduceForeign(target, &records[index].Event, records[index].Seq); err != nil {
 			return nil, &ReducerError{Seq: records[index].Seq, Err: err}
 		}
 	}

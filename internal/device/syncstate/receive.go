@@ -157,7 +157,7 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 	defer m.local.invalidateWrites(endWrite)
 	for index := range records {
 		event := &records[index].Event
-		if err := m.reduceForeign(m.confirmed, event); err != nil {
+		if err := m.reduceForeign(m.confirmed, event, event.Seq); err != nil {
 			m.confirmed.rollBack(endWrite)
 			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}
 		}
@@ -168,9 +168,10 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 	return len(records), nil
 }
 
-// reduceForeign applies an event that this device can no longer change.
-func (m *Machine) reduceForeign(target *layer, event *eventlog.Event) error {
-	err := target.reduce(m.config.Reduce, event)
+// reduceForeign applies an event that this device can no longer change. Only the reducer
+// sees seq, because a mark must not match a predicted one.
+func (m *Machine) reduceForeign(target *layer, event *eventlog.Event, seq uint64) error {
+	err := target.reduce(m.config.Reduce, withSeq(event, seq))
 	if err != nil && m.config.SkipEvent != nil && m.config.SkipEvent(event, err) {
 		return nil
 	}

@@ -23,6 +23,9 @@ type version struct {
 	endWrite   int // the next write of the view that it was applied to
 	// isIgnored reports that the reducer read the view and then changed nothing.
 	isIgnored bool
+	seqUse    seqUse
+	// isWidened gives the version the whole store as its scope; see prediction.go.
+	isWidened bool
 }
 
 func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) version {
@@ -31,7 +34,8 @@ func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) ve
 }
 
 // replayEvent rebases original on target and applies the result to it. A drop has no record yet.
-func (m *Machine) replayEvent(target *layer, original *eventlog.Record) version {
+// seq is the predicted Seq, or 0.
+func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint64) version {
 	decision, err := m.callRebase(target, original.Event)
 	if decision.IsDropped {
 		return version{dropKind: Dropped, dropReason: decision.Reason}
@@ -46,11 +50,16 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record) version 
 	if err == nil {
 		startWrite := target.getNextWrite()
 		// An event that its author cannot reduce would stop every device.
-		err = target.reduce(m.config.Reduce, &result.record.Event)
+		event, scope := withSeq(&result.record.Event, seq), original.ConflictKeys
+		if seq != 0 && !scope.IsWholeStore() && !scope.Union(event.ConflictKeys).IsEmpty() {
+			result.seqUse, err = m.probeSeq(target, event)
+		} else {
+			err = target.reduce(m.config.Reduce, event)
+		}
 		result.isIgnored = target.hasRead && target.getNextWrite() == startWrite
 	}
 	if err != nil {
-		return version{dropKind: Refused, dropReason: err.Error()}
+		return version{dropKind: Refused, dropReason: err.Error(), seqUse: result.seqUse}
 	}
 	return result
 }
@@ -125,11 +134,12 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 			}
 			continue
 		}
-		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event); err != nil {
+		seq := m.scratch.predictSeq(m.cursor)
+		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event, seq); err != nil {
 			r.failures = append(r.failures, queueFailure{&entry.Event, err, r.hasOutdatedVersion})
 			continue
 		}
-		m.scratch.endStep(entry.Record)
+		m.scratch.endStep(entry.Record, seq)
 	}
 	r.applyThrough(m.pending.nextPosition)
 	m.scratch.hasFailure = len(r.failures) > 0
@@ -151,7 +161,7 @@ func (r *chainReplay) checkDependencies(own *pendingEvent) {
 	}
 	for _, failure := range r.failures {
 		failed := failure.event
-		if own.chainIndex >= r.firstIndex && own.original.ConflictKeys.Union(own.sent.record.ConflictKeys).DependsOn(failed.ConflictKeys) {
+		if own.chainIndex >= r.firstIndex && own.getSentScope().DependsOn(failed.ConflictKeys) {
 			r.err = fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)
 			if failure.isCircular {
 				r.err = fmt.Errorf("%w: %w", errCircularWait, r.err)
@@ -189,13 +199,14 @@ func (r *chainReplay) applyKeptVersion(record *eventlog.Record) {
 		return
 	}
 	m.scratch.repeatCount++
-	if err := m.scratch.beginStep().reduce(m.config.Reduce, &record.Event); err != nil {
+	seq := m.scratch.predictSeq(m.cursor)
+	if err := m.scratch.beginStep().reduce(m.config.Reduce, withSeq(&record.Event, seq)); err != nil {
 		// The version is outdated, or was replayed on queued events that this view lacks.
 		r.hasOutdatedVersion = true
 		r.failures = append(r.failures, queueFailure{&record.Event, err, false})
 		return
 	}
-	m.scratch.endStep(record)
+	m.scratch.endStep(record, seq)
 }
 
 func (r *chainReplay) replaySentGroup(members group) {
@@ -206,7 +217,7 @@ func (r *chainReplay) replaySentGroup(members group) {
 	m.scratch.repeatCount += len(members)
 	results := m.replaySteps(members)
 	hasChanged := !slices.EqualFunc(members, results, func(member *pendingEvent, result version) bool {
-		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes)
+		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes) && member.sent.isWidened == result.isWidened
 	})
 	if hasChanged {
 		r.hasOutdatedVersion, r.changedGroups = true, append(r.changedGroups, members)
@@ -221,9 +232,11 @@ func (r *chainReplay) replaySentGroup(members group) {
 
 // replaySteps replays members as the next steps of m.scratch.
 func (m *Machine) replaySteps(members group) []version {
-	results := m.replayGroup(m.scratch.beginStep(), members)
+	results := m.replayGroupAt(m.scratch.beginStep(), members, m.scratch.predictSeq(m.cursor))
+	m.widenVersions(members, results)
 	for index := range results {
-		m.scratch.addStep(step{&results[index].record, true, results[index].endWrite})
+		result := &results[index]
+		m.scratch.addStep(step{&result.record, true, result.endWrite, m.scratch.predictSeq(m.cursor), result.seqUse})
 	}
 	return results
 }

@@ -21,6 +21,9 @@ func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Even
 	}
 	trail, _ := transaction.Get("trail")
 	ids := append(strings.FieldsFunc(string(trail), func(character rune) bool { return character == '+' }), event.ID)
+	if event.Type == "number" {
+		ids[len(ids)-1] += fmt.Sprintf("~%d", event.Seq)
+	}
 	transaction.Set("trail", []byte(strings.Join(ids[max(0, len(ids)-6):], "+")))
 	key := getDataKey(event)
 	switch _, isSet := transaction.Get(key); {
@@ -28,7 +31,7 @@ func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Even
 		transaction.Set(key, []byte(event.ClientID))
 	case event.Type == "release":
 		transaction.Delete(key)
-	case event.Type == "fail" || (event.Type == "strict" && isSet):
+	case event.Type == "fail" || (event.Type == "strict" && isSet) || (event.Type == "early" && event.Seq > 8):
 		return errConstraint
 	}
 	return nil

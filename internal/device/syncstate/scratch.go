@@ -26,6 +26,9 @@ type step struct {
 	// isReplayed reports that the rebase function produced it on the steps before it.
 	isReplayed bool
 	endWrite   int
+	// seq is the predicted Seq of record or, for a tombstone, of the event before it.
+	seq    uint64
+	seqUse seqUse
 }
 
 // rewind starts a replay on the confirmed view.
@@ -54,21 +57,36 @@ func (s *scratchView) skipGroup(members group) bool {
 
 // beginStep rolls back the steps that the current replay has not passed.
 func (s *scratchView) beginStep() *layer {
-	start := s.firstWrite
-	if s.nextIndex > 0 {
-		start = s.steps.items[s.nextIndex-1].endWrite
-	}
-	s.rollBack(start)
+	s.rollBack(s.findStartWrite(s.nextIndex))
 	s.steps.truncate(s.nextIndex)
 	return &s.layer
 }
 
-// endStep follows the reducer's run on a record that was not replayed.
-func (s *scratchView) endStep(record *eventlog.Record) {
-	s.addStep(step{record, false, s.getNextWrite()})
+func (s *scratchView) findStartWrite(stepIndex int) int {
+	if stepIndex == 0 {
+		return s.firstWrite
+	}
+	return s.steps.items[stepIndex-1].endWrite
 }
 
+// predictSeq returns the Seq of the next step's event.
+func (s *scratchView) predictSeq(cursor eventlog.Cursor) uint64 {
+	if s.nextIndex == 0 {
+		return cursor.Seq + 1
+	}
+	return s.steps.items[s.nextIndex-1].seq + 1
+}
+
+// endStep follows the reducer's run on a record that was not replayed.
+func (s *scratchView) endStep(record *eventlog.Record, seq uint64) {
+	s.addStep(step{record: record, endWrite: s.getNextWrite(), seq: seq})
+}
+
+// addStep takes a step with the result of predictSeq.
 func (s *scratchView) addStep(added step) {
+	if added.record.IsTombstone() {
+		added.seq--
+	}
 	s.steps.push(added)
 	s.nextIndex++
 }

@@ -29,8 +29,9 @@ type Transaction interface {
 }
 
 // Reducer applies one event to the view. It must be deterministic and have no
-// other effects: it also runs on pending and tentative events, whose Seq is 0,
-// and those runs are rolled back. An error discards its writes for that event.
+// other effects: it also runs on unconfirmed events, and those runs are rolled
+// back. Their Seq is 0 in the app's view, and predicted in a replay for the
+// server. An error discards its writes for that event.
 type Reducer func(transaction Transaction, event *eventlog.Event) error
 
 // RebaseFunc decides what becomes of a pending event on top of view. It runs

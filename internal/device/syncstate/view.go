@@ -105,6 +105,18 @@ func (l *layer) write(key string, value []byte) {
 
 func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
 
+// listWrites returns the key of each write from number start on, with its latest value.
+func (l *layer) listWrites(start int) []keyvalue.Entry {
+	records := l.undo.items[start-l.firstWrite:]
+	writes := make([]keyvalue.Entry, len(records))
+	for index, record := range records {
+		writes[index] = keyvalue.Entry{Key: record.key, Value: l.values[record.key].value}
+	}
+	// A reducer may write in the random order of a map.
+	slices.SortFunc(writes, func(a, b keyvalue.Entry) int { return strings.Compare(a.Key, b.Key) })
+	return writes
+}
+
 func (l *layer) clear() {
 	if len(l.undo.items) > maxRetainedWriteCount {
 		l.values, l.undo = nil, deque[undoRecord]{}

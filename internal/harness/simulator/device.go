@@ -107,8 +107,9 @@ func (d *device) start() {
 }
 
 func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
-	d.checkPermitted(event)
-	if d.world.scenario.isReducerStrict && event.Seq == 0 && d.world.scenario.rebase(transaction, event) != event {
+	isConfirmed := event.Seq != 0 && !syncstate.IsPredictedView(transaction)
+	d.checkPermitted(event, isConfirmed)
+	if d.world.scenario.isReducerStrict && !isConfirmed && d.world.scenario.rebase(transaction, event) != event {
 		d.world.cover("device: reducer fails on a queued event")
 		return errStaleCondition
 	}

@@ -62,9 +62,9 @@ func (c *connection) recordForbiddenVersions(message *wire.ClientMessage) {
 }
 
 // checkPermitted requires that no other client sees an event, even a tentative one, that no token has permitted.
-func (d *device) checkPermitted(event *eventlog.Event) {
+func (d *device) checkPermitted(event *eventlog.Event, isConfirmed bool) {
 	rights := d.world.rights[event.ClientID]
-	if rights.forbiddenShare == 1 && event.Type == rights.restrictedType && (event.Seq != 0 || event.ClientID != d.clientID) {
+	if rights.forbiddenShare == 1 && event.Type == rights.restrictedType && (isConfirmed || event.ClientID != d.clientID) {
 		d.world.fail(checker.Rights, d.store, d.name, "the reducer got event %s of type %q, which client %s may not write", event.ID, event.Type, event.ClientID)
 	}
 }

@@ -11,7 +11,7 @@ export type Untyped = Record<string, Json>;
 /** One entry of a store's log, as a union over the event types. It is frozen, with its payload. */
 export type LogEvent<Events = Untyped> = {
   [Type in keyof Events & string]: {
-    /** The sequence number, or 0 until the event is confirmed. */
+    /** The sequence number, or 0 until the event is confirmed. In a replay that decides an outcome, the reducer gets a prediction. */
     readonly seq: number;
     readonly clientId: string;
     readonly id: string;

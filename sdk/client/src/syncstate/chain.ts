@@ -13,6 +13,7 @@ import type {
 } from "../generated/lineal/v1/sync_pb.js";
 import { type ReplayResult, readGroup, replayGroup, SUCCESSOR_FLAG } from "./group.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
+import { Prediction } from "./prediction.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign } from "./replay.js";
 import type { ScratchView } from "./scratch.js";
@@ -198,7 +199,12 @@ export class Chain {
     const { term, revision, entries } = isLogOffer ? { term: 0n, revision: 0n, entries: [] } : queue;
     if (offer.term !== term || revision < offer.minRevision || cursorSeq < offer.minSeq) return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
-    const versions = this.#replayChain(entries, Math.max(Number(offer.firstIndex), this.#acknowledgedIndex), hasUnsent);
+    const versions = this.#replayChain(
+      cursorSeq,
+      entries,
+      Math.max(Number(offer.firstIndex), this.#acknowledgedIndex),
+      hasUnsent,
+    );
     if (isLogOffer && scratch.hasFailure) {
       // The replay lacks a kept version, so it proves nothing.
       this.end();
@@ -263,7 +269,8 @@ export class Chain {
     // Replaying on the queue before the first push makes it likely that the version
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
-    if (!hasQueueInScratch) this.#replayChain(isSpeculative ? this.#context.queue.entries : [], Infinity, true);
+    if (!hasQueueInScratch)
+      this.#replayChain(cursorSeq, isSpeculative ? this.#context.queue.entries : [], Infinity, true);
     const { hasFailure, stepCount, repeatCount } = this.#context.scratch;
     isSpeculative ||= hasFailure;
     const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
@@ -274,6 +281,7 @@ export class Chain {
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);
       if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
+      if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {
         // With nothing in flight, a new chain lets the server forget idle devices.
         this.#number++;
@@ -285,8 +293,9 @@ export class Chain {
         pending.chainIndex = this.#nextIndex++;
         this.#eventCount++;
         this.#inFlightCount++;
-        if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, version.record.conflictKeys))
-          isSpeculative ||= this.#dependsOnQueue(version.record.conflictKeys);
+        const scope = version.isWidened ? null : version.record.conflictKeys;
+        if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, scope))
+          isSpeculative ||= this.#dependsOnQueue(scope);
       }
       versions.push(...encodeGroup(group));
     }
@@ -297,8 +306,7 @@ export class Chain {
   /** The leader need not publish the marked versions, which keeps everyone's replays short. */
   #markIndependentVersions(pushed: readonly PendingEvent[], versions: readonly VersionMessage[]): void {
     for (const [index, message] of versions.entries()) {
-      const { original, sent } = pushed[index] as PendingEvent;
-      const scopes = [original.conflictKeys, (sent as Version).record.conflictKeys];
+      const scopes = listSentScopes(pushed[index] as PendingEvent);
       message.isIndependent = !scopes.every(isScopeEmpty) && !scopes.some((scope) => this.#dependsOnQueue(scope));
     }
   }
@@ -328,7 +336,12 @@ export class Chain {
    * If it is another author's and behind an outdated sent version, that author may be waiting for this
    * chain too. A replay covers the whole chain, so the chain ends and a new one replaces the version.
    */
-  #replayChain(entries: readonly QueueEntry[], firstIndex: number, isComplete: boolean): VersionMessage[] | undefined {
+  #replayChain(
+    cursorSeq: number,
+    entries: readonly QueueEntry[],
+    firstIndex: number,
+    isComplete: boolean,
+  ): VersionMessage[] | undefined {
     const { app, scratch, pending: list } = this.#context;
     const sentEvents = this.#listSentEvents();
     let appliedCount = 0;
@@ -340,10 +353,11 @@ export class Chain {
     let blockingFailure: (typeof failures)[number] | undefined;
     const applyRecord = (record: LogRecord, isOwn: boolean) => {
       if (isOwn) scratch.repeatCount++;
+      const prediction = new Prediction(scratch.predictSeq());
       try {
-        if (isOwn) scratch.beginStep().reduce(app.reduce, record);
-        else reduceForeign(app, scratch.beginStep(), record);
-        scratch.endStep(record, false);
+        if (isOwn) scratch.beginStep().reduce(app.reduce, record, prediction);
+        else reduceForeign(app, scratch.beginStep(), record, prediction);
+        scratch.endStep(record, false, prediction);
       } catch (cause) {
         hasKeptVersionFailure ||= isOwn;
         failures.push({ record, cause, isCircular: !isOwn && (hasKeptVersionFailure || previousVersions.size > 0) });
@@ -361,9 +375,7 @@ export class Chain {
         if (scratch.skipGroup(group)) continue;
         scratch.repeatCount += group.length;
         const results = this.#replaySteps(group);
-        const hasChanged = results.some(
-          ({ pending, version }) => !areBytesEqual(version.record.bytes, (pending.sent as Version).record.bytes),
-        );
+        const hasChanged = results.some(({ pending, version }) => !areVersionsEqual(version, pending.sent as Version));
         if (hasChanged) changedGroups.push(group);
         for (const { pending, version } of results) {
           if (hasChanged) previousVersions.set(pending, pending.sent as Version);
@@ -371,7 +383,7 @@ export class Chain {
         }
       }
     };
-    scratch.rewind();
+    scratch.rewind(cursorSeq);
     for (const { record } of entries) {
       // After a failure, the later entries of the last group still need their check.
       if (appliedCount === sentEvents.length && failures.length === 0 && !isComplete) break;
@@ -383,7 +395,7 @@ export class Chain {
         // Otherwise the entry is from another chain, and is superseded or makes this chain restart.
         applyThrough(own.position);
         if (own.chainIndex < firstIndex) continue;
-        const scopes = [own.original.conflictKeys, own.sent.record.conflictKeys];
+        const scopes = listSentScopes(own);
         const dependencies = failures.filter((failure) =>
           scopes.some((scope) => dependsOnScope(scope, failure.record.conflictKeys)),
         );
@@ -409,9 +421,17 @@ export class Chain {
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
     const { app, scratch } = this.#context;
-    const results = replayGroup(app, scratch.beginStep(), group);
-    for (const { version, endWrite } of results) scratch.endStep(version.record, true, endWrite);
-    return results;
+    const results = replayGroup(app, scratch.beginStep(), group, scratch.predictSeq());
+    // A group stays widened in its chain, because the server never narrows a scope.
+    const needsWidening = ({ pending: { original, sent }, version }: ReplayResult) =>
+      version.isWidened ||
+      sent?.isWidened ||
+      (version.record.conflictKeys !== null &&
+        [original, version.record].some(({ conflictKeys }) => scratch.dependsOnPrediction(conflictKeys)));
+    const isWidened = group.every(({ original }) => original.conflictKeys !== null) && results.some(needsWidening);
+    for (const { version, prediction, endWrite } of results)
+      scratch.endStep(version.record, true, prediction, endWrite);
+    return results.map((result) => ({ ...result, version: { ...result.version, isWidened } }));
   }
 
   /** Reports whether scope depends on a queued event of another author. */
@@ -429,14 +449,24 @@ export class Chain {
   }
 }
 
+/** Returns the scopes that the server checks for the sent version. The first is sent as the original's. */
+function listSentScopes({ original, sent }: PendingEvent): [Scope, Scope] {
+  const { record, isWidened } = sent as Version;
+  return [isWidened ? null : original.conflictKeys, record.conflictKeys];
+}
+
+function areVersionsEqual(first: Version, second: Version): boolean {
+  return areBytesEqual(first.record.bytes, second.record.bytes) && first.isWidened === second.isWidened;
+}
+
 function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
-  return group.map(({ original, sent, chainIndex }, offset) => {
-    const { record } = sent as Version;
-    const scope = original.conflictKeys;
+  return group.map((pending, offset) => {
+    const { record } = pending.sent as Version;
+    const [scope] = listSentScopes(pending);
     const originalScope = areValuesEqual(scope, record.conflictKeys)
       ? undefined
       : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
-    const index = BigInt(chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
+    const index = BigInt(pending.chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
     return { index, record: record.bytes, originalScope, isIndependent: false, refusal: "" };
   });
 }

@@ -1,9 +1,11 @@
 // An atomic group is a run of pending events with one outcome. Any other event is a group of one.
 import { getMessage } from "../errors.js";
 import { type RecordBatch, sliceBatch } from "../eventlog/batch.js";
+import { dependsOnScope } from "../eventlog/scope.js";
 import { validateGroup } from "../eventlog/validate.js";
 import type { Layer } from "./layer.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
+import { Prediction } from "./prediction.js";
 import { type AppFunctions, createTombstone, replayEvent } from "./replay.js";
 
 /** Is set in the index of a version if the next version belongs to the same group. */
@@ -14,6 +16,7 @@ export interface ReplayResult {
   readonly version: Version;
   /** The target's next write after this version. */
   readonly endWrite: number;
+  readonly prediction?: Prediction | undefined;
 }
 
 /** Returns the event at startIndex and the unresolved rest of its group. */
@@ -23,23 +26,44 @@ export function readGroup(events: readonly PendingEvent[], startIndex: number): 
   return events.slice(startIndex, endIndex);
 }
 
-/** Replays group on target. If any event is dropped or refused, all are, and target stays unchanged. */
-export function replayGroup(app: AppFunctions, target: Layer, group: readonly PendingEvent[]): ReplayResult[] {
+/**
+ * Replays group on target. If any event is dropped or refused, all are, and target stays unchanged.
+ * firstSeq is the predicted seq of the first event. A version is widened if such a seq can have affected the result.
+ */
+export function replayGroup(
+  app: AppFunctions,
+  target: Layer,
+  group: readonly PendingEvent[],
+  firstSeq?: number,
+): ReplayResult[] {
   const startWrite = target.nextWrite;
+  let isWidened = false;
   const dropGroup = (kind: "dropped" | "refused", reason: string) => {
     target.rollBack(startWrite);
     return group.map((pending) => ({
       pending,
-      version: createTombstone(pending.original, kind, reason),
+      version: { ...createTombstone(pending.original, kind, reason), isWidened },
       endWrite: startWrite,
     }));
   };
   const results: ReplayResult[] = [];
   let size = 0;
   for (const pending of group) {
-    const version = replayEvent(app, target, pending.original);
+    const prediction = firstSeq === undefined ? undefined : new Prediction(firstSeq + results.length);
+    const version = replayEvent(app, target, pending.original, prediction);
+    const dependsOnSeq = (earlier: ReplayResult) =>
+      earlier.prediction?.wasRead &&
+      [pending.original, version.record].some(({ conflictKeys }) =>
+        dependsOnScope(conflictKeys, earlier.version.record.conflictKeys),
+      );
+    isWidened ||= version.isWidened || results.some(dependsOnSeq);
     if (version.drop) return dropGroup(version.drop.kind, version.drop.reason);
-    results.push({ pending, version, endWrite: target.nextWrite });
+    results.push({
+      pending,
+      version: isWidened ? { ...version, isWidened } : version,
+      endWrite: target.nextWrite,
+      prediction,
+    });
     size += version.record.bytes.length;
   }
   try {

@@ -1,6 +1,7 @@
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
 import { checkKey, hasPrefix, sortKeys } from "./keys.js";
+import type { Prediction } from "./prediction.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 import { normalizeValue } from "./values.js";
 
@@ -86,13 +87,13 @@ export class Layer implements Transaction {
   }
 
   /** Applies record, or leaves the layer unchanged and throws what the reducer threw. */
-  reduce(reducer: Reducer | undefined, record: LogRecord): void {
+  reduce(reducer: Reducer | undefined, record: LogRecord, prediction?: Prediction): void {
     this.hasRead = false;
     if (!reducer || record.isTombstone) return;
     const startWrite = this.nextWrite;
     this.#isReducing = true;
     try {
-      if ((reducer(this, record.event) as unknown) instanceof Promise) {
+      if ((reducer(this, prediction?.createEvent(record) ?? record.event) as unknown) instanceof Promise) {
         throw new TypeError("reduce returned a promise, but must be synchronous");
       }
     } catch (error) {

@@ -29,6 +29,8 @@ export interface Version {
   readonly record: LogRecord;
   /** Whether the reducer read the view and then changed nothing. */
   readonly isIgnored?: boolean;
+  /** Gives the version the whole store as its scope; see prediction.ts. */
+  readonly isWidened?: boolean;
   /** Is set for a tombstone. */
   readonly drop?: { readonly kind: "dropped" | "refused"; readonly reason: string };
 }

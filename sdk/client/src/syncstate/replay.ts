@@ -1,19 +1,23 @@
 import type { StoreOptions } from "../api.js";
 import { getMessage } from "../errors.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
+import { isScopeEmpty } from "../eventlog/scope.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
 import type { Version } from "./pending.js";
+import { doesSeqAffectFailure, type Prediction } from "./prediction.js";
 
 /** The app's pure functions. */
 export type AppFunctions = Pick<StoreOptions, "reduce" | "rebase" | "skipEvent">;
 
 /** Rebases original on target and applies the result to it. */
-export function replayEvent(app: AppFunctions, target: Layer, original: LogRecord): Version {
+export function replayEvent(app: AppFunctions, target: Layer, original: LogRecord, prediction?: Prediction): Version {
+  const startWrite = target.nextWrite;
+  let record = original;
+  let version: Version;
   try {
     const decision = app.rebase?.(target, original.event) ?? { kind: "keep" };
-    let record = original;
     if (decision.kind === "drop") return createTombstone(original, "dropped", String(decision.reason));
     if (decision.kind === "replace") {
       record = createValidRecord(
@@ -24,13 +28,18 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
     } else if (decision.kind !== "keep") {
       throw new TypeError("rebase must return keep(), replace(event) or drop(reason) synchronously");
     }
-    const startWrite = target.nextWrite;
     // An event that its author cannot reduce would stop every device.
-    target.reduce(app.reduce, record);
-    return { record, isIgnored: target.hasRead && target.nextWrite === startWrite };
+    target.reduce(app.reduce, record, prediction);
+    version = { record, isIgnored: target.hasRead && target.nextWrite === startWrite };
   } catch (error) {
-    return createTombstone(original, "refused", getMessage(error));
+    version = createTombstone(original, "refused", getMessage(error));
   }
+  const hasKeys = original.conflictKeys !== null && ![original.conflictKeys, record.conflictKeys].every(isScopeEmpty);
+  if (!prediction?.wasRead || !hasKeys) return version;
+  target.rollBack(startWrite);
+  const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction.seq, version.drop !== undefined);
+  if (!version.drop) target.reduce(app.reduce, record, prediction);
+  return { ...version, isWidened };
 }
 
 /** Lets `{ ...event, data }` and `{ ...event, dataJson }` mean what their author intends. */
@@ -50,10 +59,11 @@ export function createTombstone(
 }
 
 /** Applies an event that this device can no longer change. It throws unless skipEvent accepts the failure. */
-export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord): void {
+export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord, prediction?: Prediction): void {
   try {
-    target.reduce(app.reduce, record);
+    target.reduce(app.reduce, record, prediction);
   } catch (error) {
+    // A mark must not match a predicted seq.
     if (!app.skipEvent?.(record.event, error)) throw error;
   }
 }

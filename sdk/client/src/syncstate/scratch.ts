@@ -1,7 +1,9 @@
 import { areBytesEqual } from "../eventlog/bytes.js";
 import type { LogRecord } from "../eventlog/record.js";
+import { dependsOnScope, type Scope } from "../eventlog/scope.js";
 import { Layer } from "./layer.js";
 import type { PendingEvent } from "./pending.js";
+import type { Prediction } from "./prediction.js";
 
 /** One applied version. */
 interface Step {
@@ -9,6 +11,10 @@ interface Step {
   /** Whether the rebase function produced it on the steps before it. */
   readonly isReplayed: boolean;
   readonly endWrite: number;
+  /** The predicted seq of record or, for a tombstone, of the event before it. */
+  readonly seq: number;
+  /** Whether the reducer has read seq. */
+  readonly isSeqRead: boolean;
 }
 
 /**
@@ -20,6 +26,8 @@ export class ScratchView {
   hasFailure = false;
   /** The number of sent events that the current replay had to apply again. */
   repeatCount = 0;
+  /** The seq of the confirmed view. */
+  #baseSeq = 0;
   readonly #layer: Layer;
   readonly #steps: Step[] = [];
   /** The number of steps that the current replay has passed. */
@@ -33,8 +41,9 @@ export class ScratchView {
     return this.#nextIndex;
   }
 
-  /** Starts a replay on the confirmed view. */
-  rewind(): void {
+  /** Starts a replay on the confirmed view, which is at baseSeq. */
+  rewind(baseSeq: number): void {
+    this.#baseSeq = baseSeq;
     this.#nextIndex = this.repeatCount = 0;
   }
 
@@ -61,8 +70,19 @@ export class ScratchView {
     return this.#layer;
   }
 
-  endStep(record: LogRecord, isReplayed: boolean, endWrite = this.#layer.nextWrite): void {
-    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite });
+  /** Returns the seq of the next step's event. */
+  predictSeq(): number {
+    return (this.#steps[this.#nextIndex - 1]?.seq ?? this.#baseSeq) + 1;
+  }
+
+  endStep(record: LogRecord, isReplayed: boolean, prediction?: Prediction, endWrite = this.#layer.nextWrite): void {
+    const seq = this.predictSeq() - (record.isTombstone ? 1 : 0);
+    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite, seq, isSeqRead: prediction?.wasRead ?? false });
+  }
+
+  /** Reports whether scope depends on a step whose seq the reducer has read. It follows beginStep. */
+  dependsOnPrediction(scope: Scope): boolean {
+    return this.#steps.some((step) => step.isSeqRead && dependsOnScope(scope, step.record.conflictKeys));
   }
 
   /** Follows the confirmed view, which has just applied record. */

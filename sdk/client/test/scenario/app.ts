@@ -3,7 +3,10 @@ import { createRecord, type LogRecord } from "../../src/eventlog/record.js";
 import type { Scope } from "../../src/eventlog/scope.js";
 import { drop, keep, type RebaseFunction, type Reducer, replace } from "../../src/index.js";
 
-export const reduce: Reducer = (transaction, { id, type, data, clientId }) => {
+export const reduce: Reducer = (transaction, event) => {
+  const { type, data, clientId } = event;
+  const id = type === "number" ? `${event.id}~${event.seq}` : event.id;
+  if (type === "early" && event.seq > 8) throw new Error("constraint failed");
   if (type === "handover" && !transaction.get(String(data))) return;
   const trail = (transaction.get("trail") as string | undefined)?.split("+") ?? [];
   transaction.set("trail", [...trail, id].slice(-6).join("+"));

@@ -1,0 +1,8 @@
+package client
+
+import "github.com/wistera/lineal/internal/device/syncstate"
+
+// IsConfirmedCall reports whether a call of the Reducer applies event to the confirmed view.
+func IsConfirmedCall(transaction Transaction, event *Event) bool {
+	return event.Seq > 0 && !syncstate.IsPredictedView(transaction.(*reducerCall).transaction)
+}

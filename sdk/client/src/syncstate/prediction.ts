@@ -1,0 +1,57 @@
+// A replay for the server numbers the unconfirmed events from the cursor on, in the order in which it applies them.
+// For an event with the whole store as its scope, that prediction is exact: the server accepts only a replay on all
+// earlier events in their final order. For an event with keys, the log may put other events in between. If a predicted
+// seq can have affected such a version, the version is widened: it is pushed with the whole store as its scope, and
+// keeps its keys in the log.
+import type { LogRecord } from "../eventlog/record.js";
+import type { LogEvent, Reducer } from "../types.js";
+import type { Layer } from "./layer.js";
+
+/** Exceeds every real seq, and is a multiple of 1 to 22, of 65,536 and of a million. */
+const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
+
+/** The seq that one unconfirmed event is to get. */
+export class Prediction {
+  /** Whether the reducer has read seq. */
+  wasRead = false;
+
+  constructor(readonly seq: number) {}
+
+  /** Returns the event of record, with this seq. */
+  createEvent(record: LogRecord): LogEvent {
+    const { clientId, id, type, data, dataJson, conflictKeys } = record.event;
+    const prediction = this;
+    return Object.freeze({
+      get seq() {
+        prediction.wasRead = true;
+        return prediction.seq;
+      },
+      clientId,
+      id,
+      type,
+      data,
+      dataJson,
+      conflictKeys,
+    });
+  }
+}
+
+/** Reports whether the reducer's result on record differs from isFailure for a later seq. It leaves target unchanged. */
+export function doesSeqAffectFailure(
+  reducer: Reducer | undefined,
+  target: Layer,
+  record: LogRecord,
+  seq: number,
+  isFailure: boolean,
+): boolean {
+  const startWrite = target.nextWrite;
+  return [seq + 1, DISTANT_SEQ].some((laterSeq) => {
+    try {
+      target.reduce(reducer, record, new Prediction(laterSeq));
+      target.rollBack(startWrite);
+      return isFailure;
+    } catch {
+      return !isFailure;
+    }
+  });
+}
