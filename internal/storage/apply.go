@@ -245,10 +245,11 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 	buffer, isDue := a.db.getBuffer(store.space.group), false
 	buffer.addStore(store)
 	store.writeTime = a.now
+	store.head.TombstoneCount += uint64(len(commit.Tombstones))
 	for index := range events {
 		switch event := &events[index]; {
 		case event.seq == 0:
-			store.index.writeTombstone(a.batch, event)
+			store.index.writeTombstone(a.batch, event, store.head.TombstoneCount)
 			isDue = true
 		case event.hasCounter:
 			store.index.addPending(event)
@@ -260,7 +261,6 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 	if isDue {
 		a.dueGroups = append(a.dueGroups, store.space.group)
 	}
-	store.head.TombstoneCount += uint64(len(commit.Tombstones))
 	if block := &commit.Block; block.EventCount() > 0 {
 		store.appendBlock(block, uint64(a.db.options.BlockSize))
 		buffer.size += block.PlainSize

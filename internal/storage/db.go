@@ -27,9 +27,9 @@ import (
 )
 
 // FormatVersion is the version of the keys and values that this package writes.
-const FormatVersion = 3
+const FormatVersion = 4
 
-// minFormatVersion lacks only tables, so its data needs no migration.
+// The versions from minFormatVersion lack only tables and optional fields, so their data needs no migration.
 const minFormatVersion = 2
 
 // ErrUnsupportedVersion marks data that another version of the program wrote.
@@ -178,7 +178,7 @@ func (db *DB) checkFormat() error {
 	switch version, _ := binary.Uvarint(value); {
 	case version == FormatVersion:
 		return nil
-	case value == nil || version == minFormatVersion:
+	case value == nil || version >= minFormatVersion && version < FormatVersion:
 		return db.writeSynced(key, binary.AppendUvarint(nil, FormatVersion))
 	default:
 		return fmt.Errorf("data has format version %d, expected %d to %d: %w", version, minFormatVersion, FormatVersion, ErrUnsupportedVersion)

@@ -98,7 +98,7 @@ func TestOpaqueIDsOfFormatVersion2(t *testing.T) {
 		require.NoError(t, db.Verify(t.Context(), testGroup))
 	}
 	chunks := readChunks(t, db)
-	require.EqualValues(t, FormatVersion, chunks[0][0])
+	require.EqualValues(t, maxChunkVersion, chunks[0][0])
 	db = openDB(t, kv.NewMemory(), smallOptions)
 	installChunks(t, db, chunks)
 	requireOpaqueOutcomes(t, db, random, head.Seq)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -123,9 +124,13 @@ func (m *memoryIndex) readNumber(key []byte) (number uint64, isFound bool, err e
 	return number, true, err
 }
 
+// decodeNumber returns 0 for a tombstone.
 func decodeNumber(value []byte) (uint64, error) {
 	decoder := decoder{data: value}
 	number := decoder.readUint()
+	if number == 0 && len(decoder.data) > 0 {
+		decoder.readUint()
+	}
 	return number, decoder.finish("index value")
 }
 
@@ -188,8 +193,19 @@ func (m *memoryIndex) resolveSources(events []indexedEvent) (err error) {
 	return nil
 }
 
-func (m *memoryIndex) writeTombstone(batch *batch, event *indexedEvent) {
-	batch.set(m.buildOutcomeKey(event.key), appendUints(nil, event.seq))
+// tombstonePrefix starts the value of a tombstone. The store's Head.TombstoneCount after its
+// commit follows, unless an earlier version wrote it or it has arrived in a snapshot.
+const tombstonePrefix = "\x00"
+
+// decodeTombstone returns the tombstoneCount that writeTombstone stored, or 0.
+func decodeTombstone(value []byte) (tombstoneCount uint64, isTombstone bool) {
+	rest, isTombstone := bytes.CutPrefix(value, []byte(tombstonePrefix))
+	tombstoneCount, _ = binary.Uvarint(rest)
+	return tombstoneCount, isTombstone
+}
+
+func (m *memoryIndex) writeTombstone(batch *batch, event *indexedEvent, tombstoneCount uint64) {
+	batch.set(m.buildOutcomeKey(event.key), appendUints([]byte(tombstonePrefix), tombstoneCount))
 	if event.hasCounter {
 		m.raiseWatermark(batch, event.source, event.counter)
 	}

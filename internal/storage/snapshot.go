@@ -13,6 +13,9 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
+// maxChunkVersion is the format version of the chunks of a state with an ID trie.
+const maxChunkVersion = 3
+
 // chunkHeader starts each chunk of a snapshot. Pairs of a key, without its space's
 // prefix, and a value follow, and then the chunk's checksum.
 type chunkHeader struct {
@@ -82,7 +85,7 @@ func (s *Snapshot) Next() ([]byte, error) {
 		return nil, io.EOF
 	}
 	// A node of the older version can install every state without an ID trie. With one, it would miss duplicates.
-	prefix, version := s.reader.space.buildKey(tableID), uint64(FormatVersion)
+	prefix, version := s.reader.space.buildKey(tableID), uint64(maxChunkVersion)
 	if key, _, err := s.view.GetLast(prefix, prefixEnd(prefix)); err != nil {
 		return nil, s.wrapError(err)
 	} else if key == nil {
@@ -95,6 +98,9 @@ func (s *Snapshot) Next() ([]byte, error) {
 		if len(chunk)-headerSize >= s.chunkSize {
 			nextKey = bytes.Clone(key)
 			return false, nil
+		}
+		if _, isTombstone := decodeTombstone(value); isTombstone && key[spacePrefixSize] == tableOutcome {
+			value = value[:len(tombstonePrefix)] // A node of version 3 would take the rest for damage.
 		}
 		chunk = appendBytes(appendBytes(chunk, key[spacePrefixSize:]), value)
 		return true, nil
@@ -138,19 +144,21 @@ func (s *Snapshot) ReadBlocks(storeID string, afterSeq uint64, maxSize int) ([]e
 // ScanTombstones passes each dropped event of a store to visit, in ascending order,
 // and stops at the first error. visit must not use the DB or the snapshot.
 func (s *Snapshot) ScanTombstones(storeID string, visit func(eventlog.EventKey) error) error {
-	_, err := s.ScanTombstonesAfter(storeID, eventlog.EventKey{}, math.MaxInt, visit)
+	_, err := s.ScanTombstonesAfter(storeID, math.MaxUint64, eventlog.EventKey{}, math.MaxInt, visit)
 	return err
 }
 
 // ScanTombstonesAfter is ScanTombstones for at most maxKeyCount index keys, tombstones
-// or not, that follow after. It returns the next call's after, or nil at the end.
-func (s *Snapshot) ScanTombstonesAfter(storeID string, after eventlog.EventKey, maxKeyCount int, visit func(eventlog.EventKey) error) (last *eventlog.EventKey, err error) {
+// or not, that follow after. It returns the next call's after, or nil at the end. It skips
+// the tombstones that this replica has applied since Head.TombstoneCount was tombstoneCount.
+func (s *Snapshot) ScanTombstonesAfter(storeID string, tombstoneCount uint64, after eventlog.EventKey, maxKeyCount int, visit func(eventlog.EventKey) error) (last *eventlog.EventKey, err error) {
 	space := s.reader.space
 	start, end := prefixEnd(space.buildKey(tableOutcome, storeID, after.ClientID, after.ID)), prefixEnd(space.buildKey(tableOutcome, storeID))
 	err = scanValues(s.view, start, end, func(key, value []byte) (bool, error) {
 		maxKeyCount--
-		isTombstone, isLast := bytes.Equal(value, []byte{0}), maxKeyCount <= 0
-		if !isTombstone && !isLast {
+		storedCount, isTombstone := decodeTombstone(value)
+		isIncluded, isLast := isTombstone && storedCount <= tombstoneCount, maxKeyCount <= 0
+		if !isIncluded && !isLast {
 			return true, nil
 		}
 		names, err := parseNames(key, 3)
@@ -161,7 +169,7 @@ func (s *Snapshot) ScanTombstonesAfter(storeID string, after eventlog.EventKey, 
 		if isLast {
 			last = &current
 		}
-		if isTombstone {
+		if isIncluded {
 			err = visit(current)
 		}
 		return !isLast, err
@@ -225,8 +233,8 @@ func decodeChunk(chunk []byte, space space, batch *batch) (header chunkHeader, c
 		return header, 0, false, fmt.Errorf("chunk of %d bytes has a wrong checksum: %w", len(chunk), eventlog.ErrCorrupt)
 	}
 	decoder := decoder{data: payload}
-	if version := decoder.readUint(); version < minFormatVersion || version > FormatVersion {
-		return header, 0, false, fmt.Errorf("chunk has format version %d, expected %d: %w", version, FormatVersion, ErrUnsupportedVersion)
+	if version := decoder.readUint(); version < minFormatVersion || version > maxChunkVersion {
+		return header, 0, false, fmt.Errorf("chunk has format version %d, expected %d: %w", version, maxChunkVersion, ErrUnsupportedVersion)
 	}
 	header = chunkHeader{EntryID{decoder.readUint(), decoder.readUint()}, decoder.readUint()}
 	for key := space.buildPrefix(0); len(decoder.data) > 0 && !isLast; {

@@ -22,7 +22,8 @@ type Value struct {
 type Head struct {
 	eventlog.Cursor
 	// IsDeleted is permanent. A deleted store has no events.
-	IsDeleted      bool
+	IsDeleted bool
+	// TombstoneCount counts the writes of tombstones; see eventlog.TombstoneTally.
 	TombstoneCount uint64
 	// LogSize is the uncompressed size of all records in bytes.
 	LogSize uint64

@@ -111,13 +111,15 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 		return fmt.Errorf("log continues after head %d: %w", head.Seq, eventlog.ErrCorrupt)
 	}
 	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted}
-	err = firstSnapshot.ScanTombstones(storeID, func(eventlog.EventKey) error {
-		actual.TombstoneCount++
+	var tombstones eventlog.TombstoneTally
+	err = firstSnapshot.ScanTombstones(storeID, func(key eventlog.EventKey) error {
+		tombstones.AddKey(key)
 		return ctx.Err()
 	})
 	if err != nil {
 		return err
 	}
+	actual.TombstoneCount = min(max(head.TombstoneCount, tombstones.KeyCount), tombstones.GetMaxWriteCount())
 	ids, err := firstSnapshot.reader.readIDIndex(storeID)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -9,6 +10,15 @@ import (
 // duplicates that the log has as they were pushed. Any other duplicate restarts c, because the
 // items after it were replayed on a version or an order that the log does not have.
 func (t *chainTable) resolveDuplicates(c *chain, items []*item) (rest []*item) {
+	for start, offset := 0, 0; offset < len(items); offset++ {
+		if !items[offset].hasSuccessor {
+			t.completeDroppedGroup(c, items[start:offset+1])
+			start = offset + 1
+		}
+	}
+	if c.isEnded {
+		return nil
+	}
 	exactCount := t.countExactDuplicates(c, items)
 	var (
 		duplicates   []*wire.Duplicate
@@ -40,6 +50,36 @@ func (t *chainTable) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 	}
 	c.firstIndex += uint64(exactCount)
 	return items[exactCount:]
+}
+
+// completeDroppedGroup proposes the missing tombstones of an atomic group that has some. A backup
+// of version 0.2.0 can hold such a part, and the author would commit the other members alone.
+func (t *chainTable) completeDroppedGroup(c *chain, group []*item) {
+	if len(group) == 1 {
+		return
+	}
+	var missing []eventlog.EventKey
+	isDropped, refusal := false, ""
+	for _, member := range group {
+		switch outcome, isFound, err := t.index.findOutcome(member.record.Key()); {
+		case err != nil || isFound && !outcome.IsDropped():
+			return
+		case !isFound:
+			missing = append(missing, member.record.Key())
+		case outcome.IsRefused:
+			isDropped, refusal = true, wire.EarlierRefusal
+		default:
+			isDropped = true
+		}
+	}
+	for index := 0; isDropped && index < len(missing); index++ {
+		key := missing[index]
+		if _, isRepeated := t.log.proposed[key]; !isRepeated {
+			t.supersedeItem(c.activeTime, key)
+			record, _ := eventlog.DecodeRecord(eventlog.AppendTombstone(nil, key)) // The key is from a valid record.
+			t.proposeItem(&item{record: record, refusal: refusal}, noChain)
+		}
+	}
 }
 
 // countExactDuplicates counts the leading items, in whole atomic groups, that follow their

@@ -22,6 +22,27 @@ const MaxMarkCount = 10_000
 // NewRefusalKey returns the annotation that makes the tombstone of key a refusal.
 func NewRefusalKey(key EventKey) EventKey { return EventKey{key.ClientID + refusalSuffix, key.ID} }
 
+// ParseRefusalKey is the inverse of NewRefusalKey.
+func ParseRefusalKey(annotation EventKey) (key EventKey, isRefusal bool) {
+	clientID, isRefusal := strings.CutSuffix(annotation.ClientID, refusalSuffix)
+	return EventKey{clientID, annotation.ID}, isRefusal
+}
+
+// TombstoneTally counts the stored tombstones of a store, whose head counts their writes.
+type TombstoneTally struct{ KeyCount, refusalCount uint64 }
+
+// AddKey counts one tombstone or annotation.
+func (t *TombstoneTally) AddKey(key EventKey) {
+	t.KeyCount++
+	if _, isRefusal := ParseRefusalKey(key); isRefusal {
+		t.refusalCount++
+	}
+}
+
+// GetMaxWriteCount returns the highest count in the head that the keys explain. Version 0.2.0
+// could restore a refusal's annotation without its tombstone, and a retry writes it again.
+func (t *TombstoneTally) GetMaxWriteCount() uint64 { return t.KeyCount + t.refusalCount }
+
 // NewMarkKey returns the annotation that lets a device pass event seq if its reducer fails on it.
 func NewMarkKey(seq uint64) EventKey { return EventKey{MarkClientID, strconv.FormatUint(seq, 10)} }
 
@@ -40,7 +61,8 @@ func ValidateTombstoneKey(key EventKey) error {
 		_, err := ParseMarkID(key.ID)
 		return err
 	}
-	tombstone := Event{ClientID: strings.TrimSuffix(key.ClientID, refusalSuffix), ID: key.ID}
+	key, _ = ParseRefusalKey(key)
+	tombstone := Event{ClientID: key.ClientID, ID: key.ID}
 	return tombstone.ValidateIdentity()
 }
 

@@ -110,16 +110,19 @@ func claimDirectory(directory string) error {
 
 // copyPartition starts again when a store is deleted while it is read, so that the
 // file holds none of its events. A store is deleted only once, so the loop ends.
+//
+// It also starts again, once, if a replica was rebuilt meanwhile and so included later
+// tombstones. A node of version 0.2.0 always includes them, and a restore completes them.
 func (c *creation) copyPartition(ctx context.Context, partition int) (file File, err error) {
 	file.Name = fmt.Sprintf(fileNameFormat, partition)
 	var path string
 	if c.directory != "" {
 		path = filepath.Join(c.directory, file.Name)
 	}
-	for {
+	for isExact := true; ; isExact = isExact && !errors.Is(err, errLaterTombstones) {
 		writer := newFileWriter(path)
-		file.Totals, err = verifyPages(ctx, c.fetchPages(ctx, partition), c.Options, writer.writePage)
-		if closeError := writer.close(); !errors.Is(err, errStoreDeleted) {
+		file.Totals, err = verifyPages(ctx, c.fetchPages(ctx, partition), chainChecker{isExact: isExact}, c.Options, writer.writePage)
+		if closeError := writer.close(); !errors.Is(err, errStoreDeleted) && !errors.Is(err, errLaterTombstones) {
 			file.SizeBytes, file.SHA256 = writer.size, hex.EncodeToString(writer.hasher.Sum(nil))
 			return file, errors.Join(err, closeError)
 		}

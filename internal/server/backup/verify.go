@@ -23,6 +23,9 @@ const pageLookahead = 4
 // errStoreDeleted means that a store was deleted between two of its fragments.
 var errStoreDeleted = errors.New("store is deleted between its fragments")
 
+// errLaterTombstones means that a replica could not tell which tombstones followed a store's head.
+var errLaterTombstones = errors.New("store has tombstones that are later than its head")
+
 // Options configures a backup, a verification or a restore.
 type Options struct {
 	// Parallelism is the number of partition files that are handled at a time. It must be positive.
@@ -48,7 +51,7 @@ func (o Options) runTasks(ctx context.Context, taskCount int, run func(ctx conte
 func Verify(ctx context.Context, directory string, manifest *Manifest, options Options) error {
 	return options.runTasks(ctx, len(manifest.Files), func(ctx context.Context, index int) error {
 		file := manifest.Files[index]
-		totals, err := verifyPages(ctx, readPages(directory, file), options, func(*backupwire.Page) error { return nil })
+		totals, err := verifyPages(ctx, readPages(directory, file), chainChecker{}, options, func(*backupwire.Page) error { return nil })
 		if totals.SizeBytes = file.SizeBytes; err == nil && totals != file.Totals {
 			err = fmt.Errorf("content is %+v, expected %+v: %w", totals, file.Totals, eventlog.ErrCorrupt)
 		}
@@ -67,8 +70,7 @@ type checkedPage struct {
 }
 
 // verifyPages passes the pages of one partition to consume, if they form complete stores.
-func verifyPages(ctx context.Context, pages iter.Seq2[*backupwire.Page, error], options Options, consume func(*backupwire.Page) error) (Totals, error) {
-	var checker chainChecker
+func verifyPages(ctx context.Context, pages iter.Seq2[*backupwire.Page, error], checker chainChecker, options Options, consume func(*backupwire.Page) error) (Totals, error) {
 	for page, err := range parallel.Map(ctx, pages, pageLookahead, checkBlocks) {
 		previousCount := checker.totals.EventCount
 		for index := 0; err == nil && index < len(page.starts); index++ {
@@ -126,12 +128,14 @@ func checkFragment(fragment *backupwire.Fragment) (start eventlog.Cursor, err er
 
 // chainChecker follows the fragments of one partition.
 type chainChecker struct {
-	totals Totals
+	// isExact refuses tombstones that are later than their store's head.
+	isExact bool
+	totals  Totals
 	// The other fields describe the latest store. isOpen means that it has more fragments.
-	storeID        string
-	isOpen         bool
-	cursor         eventlog.Cursor
-	tombstoneCount uint64
+	storeID    string
+	isOpen     bool
+	cursor     eventlog.Cursor
+	tombstones eventlog.TombstoneTally
 }
 
 func (c *chainChecker) addFragment(fragment *backupwire.Fragment, start eventlog.Cursor) error {
@@ -145,17 +149,22 @@ func (c *chainChecker) addFragment(fragment *backupwire.Fragment, start eventlog
 		c.totals.DeletedStoreCount++
 		return nil
 	case !c.isOpen:
-		c.storeID, c.cursor, c.tombstoneCount = storeID, eventlog.StartCursor(storeID), 0
+		c.storeID, c.cursor, c.tombstones = storeID, eventlog.StartCursor(storeID), eventlog.TombstoneTally{}
 		c.totals.StoreCount++
 	}
 	if start != c.cursor {
 		return fmt.Errorf("fragment starts at %+v, expected %+v: %w", start, c.cursor, eventlog.ErrCorrupt)
 	}
-	tombstoneCount := uint64(len(fragment.GetTombstones()))
-	c.totals.add(Totals{EventCount: fragment.GetEndSeq() - start.Seq, TombstoneCount: tombstoneCount})
-	c.cursor, c.isOpen, c.tombstoneCount = fragment.End(), fragment.GetHasMore(), c.tombstoneCount+tombstoneCount
-	if !c.isOpen && c.tombstoneCount < fragment.GetMinTombstoneCount() {
-		return fmt.Errorf("found %d tombstones, expected at least %d: %w", c.tombstoneCount, fragment.GetMinTombstoneCount(), eventlog.ErrCorrupt)
+	for _, key := range fragment.GetTombstones() {
+		c.tombstones.AddKey(key.Decode())
+	}
+	c.totals.add(Totals{EventCount: fragment.GetEndSeq() - start.Seq, TombstoneCount: uint64(len(fragment.GetTombstones()))})
+	c.cursor, c.isOpen = fragment.End(), fragment.GetHasMore()
+	switch expectedCount := fragment.GetMinTombstoneCount(); {
+	case !c.isOpen && c.tombstones.GetMaxWriteCount() < expectedCount:
+		return fmt.Errorf("found %d tombstones, expected at least %d: %w", c.tombstones.KeyCount, expectedCount, eventlog.ErrCorrupt)
+	case c.isExact && c.tombstones.KeyCount > expectedCount:
+		return errLaterTombstones
 	}
 	return nil
 }

@@ -167,23 +167,46 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	if err := r.clusterLog.Verify(ctx, storeID, end, head); err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
-		if err := r.restoreTombstones(ctx, storeID, keys); err != nil {
+	for encoded := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
+		if err := r.restoreTombstones(ctx, storeID, encoded, end.Seq); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// restoreTombstones appends those of keys that the store lacks. It modifies keys.
-func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, keys []*backupwire.EventKey) error {
+// decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0
+// backed up some of the keys that were written after it had fixed the head. So a refusal gets its
+// tombstone, and the mark of a later event is left out, because another event will take that seq.
+func decodeTombstones(encoded []*backupwire.EventKey, headSeq uint64) (keys []eventlog.EventKey, _ error) {
+	for _, message := range encoded {
+		key := message.Decode()
+		if err := eventlog.ValidateTombstoneKey(key); err != nil {
+			return nil, err
+		}
+		if key.ClientID == eventlog.MarkClientID {
+			if seq, _ := eventlog.ParseMarkID(key.ID); seq > headSeq {
+				continue
+			}
+		}
+		if refused, isRefusal := eventlog.ParseRefusalKey(key); isRefusal && !slices.Contains(keys, refused) {
+			keys = append(keys, refused)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// restoreTombstones appends those of the result of decodeTombstones that the store lacks.
+func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, encoded []*backupwire.EventKey, headSeq uint64) error {
+	keys, err := decodeTombstones(encoded, headSeq)
+	if err != nil {
+		return err
+	}
 	for len(keys) > 0 {
 		var records []byte
 		for _, key := range keys {
-			if err := eventlog.ValidateTombstoneKey(key.Decode()); err != nil {
-				return err
-			}
-			records = eventlog.AppendTombstone(records, key.Decode())
+			records = eventlog.AppendTombstone(records, key)
 		}
 		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
 		if err != nil || result.Status == sequencer.AppendCommitted {
@@ -193,13 +216,15 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, key
 			return r.describeRejection(ctx, storeID, 0, result)
 		}
 		for _, duplicate := range result.Duplicates {
-			if key := keys[duplicate.Index]; !duplicate.Outcome.IsDropped() {
+			// An annotation without a tombstone has not kept its event from committing.
+			key := keys[duplicate.Index]
+			if !duplicate.Outcome.IsDropped() && slices.ContainsFunc(encoded, func(listed *backupwire.EventKey) bool { return listed.Decode() == key }) {
 				return fmt.Errorf("event %q of client %q is dropped in the backup, but committed at seq %d: %w",
-					key.GetId(), key.GetClientId(), duplicate.Outcome.Seq, eventlog.ErrHistoryMismatch)
+					key.ID, key.ClientID, duplicate.Outcome.Seq, eventlog.ErrHistoryMismatch)
 			}
-			keys[duplicate.Index] = nil
+			keys[duplicate.Index] = eventlog.EventKey{}
 		}
-		keys = slices.DeleteFunc(keys, func(key *backupwire.EventKey) bool { return key == nil })
+		keys = slices.DeleteFunc(keys, func(key eventlog.EventKey) bool { return key == eventlog.EventKey{} })
 	}
 	return nil
 }

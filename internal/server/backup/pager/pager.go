@@ -1,8 +1,8 @@
 // Package pager cuts the state of a partition into the pages of a backup.
 //
 // Nothing is kept between pages, so each may come from another snapshot and another
-// replica. A store's head is fixed when its first fragment is read, and the events up
-// to it are immutable. Its tombstones are read afterwards, so none is missing.
+// replica. A store's head and tombstone count are fixed when its first fragment is read,
+// and later events and tombstones are left out, so the fragments form one state of the store.
 package pager
 
 import (
@@ -44,8 +44,9 @@ func ReadPage(snapshot *storage.Snapshot, position *backupwire.Position, targetS
 		if err != nil {
 			return nil, err
 		}
-		if head.Seq < progress.GetHeadSeq() && !head.IsDeleted {
-			return nil, fmt.Errorf("store %q has head %d, expected at least %d: %w", storeID, head.Seq, progress.GetHeadSeq(), eventlog.ErrHistoryMismatch)
+		if (head.Seq < progress.GetHeadSeq() || head.TombstoneCount < progress.GetTombstoneCount()) && !head.IsDeleted {
+			return nil, fmt.Errorf("store %q has head %d and %d tombstones, expected at least %d and %d: %w",
+				storeID, head.Seq, head.TombstoneCount, progress.GetHeadSeq(), progress.GetTombstoneCount(), eventlog.ErrHistoryMismatch)
 		}
 		if err := builder.addStore(storeID, head, proto.CloneOf(progress)); err != nil || builder.page.Next != nil {
 			return builder.page, err
@@ -137,7 +138,7 @@ func (b *pageBuilder) addTombstones(fragment *backupwire.Fragment, progress *bac
 	}
 	after := new(progress.GetScannedKey().Decode())
 	for after != nil && b.remainingSize > 0 {
-		after, err = b.snapshot.ScanTombstonesAfter(fragment.GetStoreId(), *after, scannedKeyCount, func(key eventlog.EventKey) error {
+		after, err = b.snapshot.ScanTombstonesAfter(fragment.GetStoreId(), progress.GetTombstoneCount(), *after, scannedKeyCount, func(key eventlog.EventKey) error {
 			fragment.Tombstones = append(fragment.Tombstones, backupwire.EncodeEventKey(key))
 			b.remainingSize -= backupwire.TombstoneCost
 			return nil

@@ -83,6 +83,7 @@ func TestPagesOfAChangingPartitionFormPrefixes(t *testing.T) {
 		require.Len(t, cursors, 300)
 		require.Equal(t, fixedHeads, cursors)
 		for storeID, head := range fixedHeads {
+			require.Len(t, tombstones[storeID], int(head.Seq), "store %q has tombstones that are later than its head", storeID)
 			for seq := range head.Seq {
 				require.True(t, tombstones[storeID][fmt.Sprint("dropped ", seq+1)], "store %q lacks tombstone %d", storeID, seq+1)
 			}
