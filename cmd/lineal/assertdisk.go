@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -12,6 +13,8 @@ import (
 const (
 	resumptionPollInterval = 500 * time.Millisecond
 	resumptionTimeout      = 30 * time.Second
+	// refusalDelay lets nodes that have just started compare their replicas.
+	refusalDelay = 5 * time.Second
 )
 
 type assertDiskCommand struct {
@@ -21,7 +24,7 @@ type assertDiskCommand struct {
 // Help extends the output of --help.
 func (*assertDiskCommand) Help() string {
 	return "A restarted node cannot tell its disk from an older copy, so it waits until it has compared its replicas with their peers. " +
-		"This command states that the disk of each running node holds everything that the node ever wrote. " +
+		"This command states that the disk of each running node holds everything that the node ever wrote, and that the nodes that do not answer are stopped. " +
 		"If that is false, as after a restore from a disk snapshot, acknowledged events can be lost."
 }
 
@@ -39,7 +42,7 @@ func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error 
 
 // resumeCluster returns once the groups have excluded the silent nodes, so that its effect outlasts restarts.
 func resumeCluster(ctx context.Context, admin *adminCommand) error {
-	for endTime := time.Now().Add(resumptionTimeout); ; time.Sleep(resumptionPollInterval) {
+	for startTime := time.Now(); ; time.Sleep(resumptionPollInterval) {
 		var status node.ClusterStatus
 		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
@@ -48,11 +51,14 @@ func resumeCluster(ctx context.Context, admin *adminCommand) error {
 		case len(status.UnavailablePartitions)+len(status.UnknownPartitions)+status.ResumableGroupCount+status.ExcludingGroupCount == 0:
 			_, err := fmt.Println("All partitions are available.")
 			return err
-		case time.Now().After(endTime):
+		case status.Refusal != nil && status.ResumableGroupCount+status.ExcludingGroupCount == 0 &&
+			len(status.UnavailablePartitions) <= status.Refusal.GroupCount && time.Since(startTime) > refusalDelay:
+			return errors.New(status.Refusal.String())
+		case time.Since(startTime) > resumptionTimeout:
 			return fmt.Errorf("after %v, %d partitions are unavailable and %d groups still count on a silent node; see lineal status",
 				resumptionTimeout, len(status.UnavailablePartitions), status.ExcludingGroupCount)
 		case status.ResumableGroupCount > 0:
-			// A group that resumes in the middle of a membership change can need a second step.
+			// A restart, or a membership change that was under way, can make a second step necessary.
 			if err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", nil, nil); err != nil {
 				return err
 			}

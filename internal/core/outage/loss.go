@@ -72,7 +72,7 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			HasCopy:     slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].LastIndex > 1 }),
 		}
 		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(answering) > 0 {
-			orders = s.addReset(orders, g, answering, nil)
+			orders = s.addReset(orders, g, answering)
 		}
 	}
 	return losses, orders
@@ -80,11 +80,19 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 
 // listLostNodes returns the voters without data, or nil if the others can continue by themselves.
 func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
-	lost := mergeIDs(filterIDs(g.voters, func(nodeID uint64) bool { return isGone(nodeID) || g.replicas[nodeID].HasLostData }))
+	isLost := func(nodeID uint64) bool { return isGone(nodeID) || g.replicas[nodeID].HasLostData }
+	lost := mergeIDs(filterIDs(g.voters, isLost))
 	if replication.CanCommitAlone(len(lost), len(g.voters)) || 2*len(filterIDs(g.voters, isGone)) >= len(g.voters) {
 		return lost
 	}
-	return nil
+	if len(g.voters) != 2 || len(lost) != 1 || len(g.learners) == 0 || len(filterIDs(g.learners, isLost)) < len(g.learners) {
+		return nil
+	}
+	// The lost voter and the learners may have continued without the other voter, unless that has run throughout.
+	if state := g.replicas[g.voters[1-slices.Index(g.voters, lost[0])]].State; state != replication.StateComparing && state != replication.StateStopped {
+		return nil
+	}
+	return mergeIDs(lost, g.learners)
 }
 
 func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
@@ -102,10 +110,9 @@ func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	return losses
 }
 
-// addReset continues g from the most complete log on answeringNodes. Those become its voters,
-// and then silentNodes, up to the replica count.
-func (s *Survey) addReset(orders []Order, g group, answeringNodes, silentNodes []uint64) []Order {
-	voters := append(g.sortByLog(answeringNodes), silentNodes...)
+// addReset continues g from the most complete log on answeringNodes. Those become its voters, up to the replica count.
+func (s *Survey) addReset(orders []Order, g group, answeringNodes []uint64) []Order {
+	voters := g.sortByLog(answeringNodes)
 	sourceID, source := voters[0], g.replicas[voters[0]]
 	reset := replication.Reset{
 		Group: g.id, Voters: mergeIDs(voters[:min(len(voters), s.Map.ReplicaCount)]),

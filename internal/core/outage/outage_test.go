@@ -29,32 +29,45 @@ func describeLog(lastIndex uint64, voters ...uint64) replication.GroupStatus {
 
 var missing = replication.GroupStatus{State: replication.StateMissing, HasLostData: true}
 
-func TestAssertionResetsOnlyAGroupWhoseCommitsAreAllOnAnsweringNodes(t *testing.T) {
-	inJointSwap, follower := describeLog(9, 1, 2, 3, 4), describeLog(9, 1, 2)
-	inJointSwap.JointVoters, follower.Leader = [][]uint64{{1, 2, 3}, {1, 2, 4}}, 1
-	inJointExclusion := describeLog(9, 1, 2, 3)
-	inJointExclusion.JointVoters = [][]uint64{{1, 2, 3}, {1, 2}}
+func TestAssertionSubstitutesOnlyInAGroupWhoseCommitsAreAllOnAnsweringNodes(t *testing.T) {
+	inJointSwap, voter := describeLog(9, 1, 2, 3, 4), describeLog(9, 1, 2)
+	inJointSwap.JointVoters, voter.Learners = [][]uint64{{1, 2, 3}, {1, 2, 4}}, []uint64{3}
+	follower, longerLearner, inJointExclusion := voter, voter, describeLog(9, 1, 2, 3)
+	follower.Leader, longerLearner.LastIndex, inJointExclusion.JointVoters = 1, 10, [][]uint64{{1, 2, 3}, {1, 2}}
 	for name, test := range map[string]struct {
-		replicas        reports
-		isResetExpected bool
+		replicas                                  reports
+		isSubstitutionExpected, isRefusalExpected bool
 	}{
-		"one of two voters and the excluded node": {reports{2: describeLog(9, 1, 2), 3: describeLog(5, 1, 2, 3)}, true},
-		"an unfinished exclusion":                 {reports{2: inJointExclusion, 3: describeLog(5, 1, 2, 3)}, true},
-		"one voter alone":                         {reports{2: describeLog(9, 1, 2)}, false},
-		"a voter that has a leader":               {reports{2: follower, 3: describeLog(5, 1, 2, 3)}, false},
-		"a wiped voter and the excluded node":     {reports{2: missing, 3: describeLog(5, 1, 2, 3)}, false},
-		"both voters, one wiped":                  {reports{1: missing, 2: describeLog(9, 1, 2)}, false},
-		"a majority of the voters":                {reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)}, false},
-		"a minority of the new voters":            {reports{2: inJointSwap, 3: inJointSwap}, false},
+		"one of two voters and the excluded node": {reports{2: voter, 3: describeLog(5, 1, 2, 3)}, true, false},
+		"a learner with uncommitted entries":      {reports{2: voter, 3: longerLearner}, true, false},
+		"an unfinished exclusion":                 {reports{2: inJointExclusion, 3: describeLog(5, 1, 2, 3)}, true, false},
+		"one voter alone":                         {reports{2: voter}, false, true},
+		"a voter that has a leader":               {reports{2: follower, 3: describeLog(5, 1, 2, 3)}, false, false},
+		"a wiped voter and the excluded node":     {reports{2: missing, 3: describeLog(5, 1, 2, 3)}, false, true},
+		"a voter and a wiped excluded node":       {reports{2: voter, 3: missing}, false, true},
+		"a voter and a removed replica":           {reports{2: describeLog(9, 1, 2), 3: describeLog(5, 1, 2, 3)}, false, true},
+		"both voters, one wiped":                  {reports{1: missing, 2: voter}, false, false},
+		"a majority of the voters":                {reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)}, false, false},
+		"a minority of the new voters":            {reports{2: inJointSwap, 3: inJointSwap}, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, orders := buildSurvey(t, test.replicas).PlanResumption()
-			if require.Equal(t, test.isResetExpected, len(orders) == 1); test.isResetExpected {
-				require.EqualValues(t, 2, orders[0].NodeID)
-				require.Equal(t, []uint64{1, 2, 3}, orders[0].Resets[0].Voters)
+			plan, expected := buildSurvey(t, test.replicas).PlanResumption(), map[uint64][]replication.Substitution{}
+			if test.isSubstitutionExpected {
+				expected[2] = []replication.Substitution{{Nodes: []uint64{2, 3}}}
 			}
+			require.Equal(t, expected, plan.Substitutions)
+			require.Equal(t, test.isRefusalExpected, plan.Refusal != nil)
 		})
 	}
+}
+
+func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
+	restarted := describeLog(9, 1, 2)
+	restarted.State, restarted.Learners, restarted.AwaitedNodes = replication.StateComparing, []uint64{3}, []uint64{3}
+	survey := buildSurvey(t, reports{1: missing, 2: restarted})
+	require.Equal(t, &outage.Refusal{GroupCount: 1, SilentNodes: []uint64{3}}, survey.PlanResumption().Refusal)
+	losses, _ := survey.FindLosses([]uint64{3})
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
 }
 
 func TestLossIsNotAcceptedWhileASilentNodeMayHaveACopy(t *testing.T) {

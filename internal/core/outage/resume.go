@@ -1,31 +1,92 @@
 package outage
 
-import "slices"
+import (
+	"fmt"
+	"slices"
 
-// PlanResumption counts the groups that wait for silent nodes and need not, if no answering node's
-// disk is an old copy. Host.AssertDiskIsCurrent releases those that have a majority of their voters.
-// The orders reset the others: half of their voters answer, and so hold every committed entry, and
-// the rest of a majority has returned from an exclusion that it cannot end without a leader.
-func (s *Survey) PlanResumption() (groupCount int, orders []Order) {
-	removedNodes := s.Map.ListRemovedNodes()
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// Resumption is the effect of the assertion that no answering node's disk is an old copy, and that no silent node runs.
+type Resumption struct {
+	// GroupCount counts the groups that wait for silent nodes and need not. Host.AssertDiskIsCurrent releases
+	// those that have a majority of their voters. The others also need one of Substitutions, by node.
+	GroupCount    int
+	Substitutions map[uint64][]replication.Substitution
+	// Refusal is nil unless other groups wait for silent nodes as well.
+	Refusal *Refusal
+}
+
+// Refusal describes the groups that an assertion cannot resume without the risk of a loss.
+type Refusal struct {
+	GroupCount  int      `json:"group_count"`
+	SilentNodes []uint64 `json:"silent_nodes"`
+}
+
+// String gives the reason and the ways out.
+func (r Refusal) String() string {
+	return fmt.Sprintf("%d groups cannot resume without the nodes %v, because too few of their running replicas are certain to hold every acknowledged event. "+
+		"Start those nodes. Only if they are gone for good, name them in: lineal admin accept-data-loss --gone", r.GroupCount, r.SilentNodes)
+}
+
+// PlanResumption returns what an assertion would do.
+func (s *Survey) PlanResumption() Resumption {
+	plan, refusal, removedNodes := Resumption{Substitutions: map[uint64][]replication.Substitution{}}, Refusal{}, s.Map.ListRemovedNodes()
 	for _, g := range s.listLeaderlessGroups() {
 		answering := filterIDs(g.members, s.hasAnswered)
-		silent := filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !slices.Contains(removedNodes, nodeID) })
-		if len(answering) == len(g.members) || 2*len(answering) <= min(len(g.members), s.Map.ReplicaCount) {
+		if len(answering) == len(g.members) {
 			continue
 		}
-		voterSets := g.replicas[g.sortByLog(answering)[0]].JointVoters
-		hasMajority, hasEveryCommit := true, true
-		for _, voters := range append(slices.Clip(voterSets), g.voters) {
-			intactCount := len(filterIDs(voters, func(nodeID uint64) bool { return g.replicas[nodeID].LastIndex > 0 && isIntact(g.replicas[nodeID]) }))
-			hasMajority, hasEveryCommit = hasMajority && 2*intactCount > len(voters), hasEveryCommit && 2*intactCount >= len(voters)
-		}
+		voterSets := g.listVoterSets()
+		hasMajority := 2*len(answering) > min(len(g.members), s.Map.ReplicaCount) &&
+			!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) <= len(voters) })
+		substitutes := filterIDs(mergeIDs(g.voters, g.learners), s.hasAnswered)
+		silent := filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !slices.Contains(removedNodes, nodeID) })
 		switch {
-		case !hasMajority && hasEveryCommit && len(filterIDs(g.voters, s.hasAnswered)) < len(g.voters):
-			groupCount, orders = groupCount+1, s.addReset(orders, g, answering, silent)
-		case hasMajority && slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].CanAssert }):
-			groupCount++
+		case hasMajority:
+			if slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].CanAssert }) {
+				plan.GroupCount++
+			}
+		case g.canSubstitute(substitutes, voterSets):
+			leaderID := g.sortByLog(g.filterIntact(g.voters))[0]
+			plan.Substitutions[leaderID] = append(plan.Substitutions[leaderID], replication.Substitution{Group: g.id, Nodes: substitutes})
+			plan.GroupCount++
+		case len(silent) > 0 && (len(filterIDs(g.voters, s.hasAnswered)) < len(g.voters) || g.awaitsAnyOf(silent)):
+			refusal, plan.Refusal = Refusal{refusal.GroupCount + 1, mergeIDs(refusal.SilentNodes, silent)}, &refusal
 		}
 	}
-	return groupCount, orders
+	return plan
+}
+
+// listVoterSets returns the voters and, during a joint configuration, also its two sets.
+func (g group) listVoterSets() [][]uint64 {
+	return append(slices.Clip(g.replicas[g.sortByLog(g.members)[0]].JointVoters), g.voters)
+}
+
+func (g group) filterIntact(nodeIDs []uint64) []uint64 {
+	return filterIDs(nodeIDs, func(nodeID uint64) bool { return g.replicas[nodeID].LastIndex > 0 && isIntact(g.replicas[nodeID]) })
+}
+
+// canSubstitute applies rule 1 of replication.Substitution. A learner that has lost its data does
+// not qualify, because it may have forgotten that it has substituted for the remaining voter.
+func (g group) canSubstitute(nodeIDs []uint64, voterSets [][]uint64) bool {
+	return len(g.filterIntact(nodeIDs)) == len(nodeIDs) && len(g.filterIntact(g.learners)) == len(g.learners) &&
+		2*len(nodeIDs) > len(g.voters)+len(g.learners) &&
+		!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) < len(voters) })
+}
+
+func (g group) awaitsAnyOf(nodeIDs []uint64) bool {
+	return slices.ContainsFunc(g.members, func(memberID uint64) bool {
+		return slices.ContainsFunc(g.replicas[memberID].AwaitedNodes, func(awaitedID uint64) bool { return slices.Contains(nodeIDs, awaitedID) })
+	})
+}
+
+// StartSubstitutions executes a part of a Resumption on its node. A group that has changed meanwhile is left to the next plan.
+func StartSubstitutions(host *replication.Host, orders []replication.Substitution) (startedCount int) {
+	for _, order := range orders {
+		if host.StartSubstitution(order) == nil {
+			startedCount++
+		}
+	}
+	return startedCount
 }

@@ -41,9 +41,9 @@ type group struct {
 	id uint64
 	// replicas holds the reports by node.
 	replicas map[uint64]replication.GroupStatus
-	// voters is the newest reported membership. members adds its learners and the nodes in the map.
-	voters, members []uint64
-	hasLeader       bool
+	// voters and learners are the newest reported membership. members adds the nodes in the map.
+	voters, learners, members []uint64
+	hasLeader                 bool
 }
 
 func (s *Survey) describeGroup(groupID uint64) group {
@@ -62,7 +62,7 @@ func (s *Survey) describeGroup(groupID uint64) group {
 			newest = replica
 		}
 	}
-	g.voters, g.members = newest.Voters, mergeIDs(newest.Voters, newest.Learners, assigned)
+	g.voters, g.learners, g.members = newest.Voters, newest.Learners, mergeIDs(newest.Voters, newest.Learners, assigned)
 	return g
 }
 

@@ -36,6 +36,7 @@ func (e *election) updateRole() {
 			r.beginLeadership()
 		}
 	case r.leaderID != 0:
+		r.substitution = nil
 		r.leaderPeer, r.leaderTime = r.host.peers.getPeer(r.leaderID.nodeID()), r.host.now
 	case hadLeader:
 		e.schedule()
@@ -160,7 +161,7 @@ func (e *election) stepDown() {
 // restartTerm makes a leader campaign again, which discards what it believed about its followers.
 func (e *election) restartTerm() {
 	r := e.replica
-	r.raft.adoptTerm(r.leader.term + 1)
+	r.raft.adoptTerm(r.raft.BasicStatus().GetTerm() + 1)
 	r.process()
 	// Behind a slow link, a handover may have succeeded unnoticed, and a vote would depose the new leader.
 	if !r.isClosed && r.canCampaign() && !r.host.avoidsLeadership {

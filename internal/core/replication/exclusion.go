@@ -135,7 +135,7 @@ func (r *replica) listBlockingNodes() (nodeIDs []uint64) {
 
 // canExclude is false beside a voter of an earlier version, which reports neither its disk nor silent nodes.
 func (r *replica) canExclude() bool {
-	return (r.isJoint() || len(r.members.voters)%2 == 1) && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
+	return (r.isJoint() || r.substitution != nil || len(r.members.voters)%2 == 1) && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
 		return f.isVoter && f.peer.isLive && f.peer.diskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED
 	})
 }

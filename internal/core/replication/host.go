@@ -156,7 +156,7 @@ func (h *Host) NodeID() uint64 { return h.nodeID }
 
 // Flush runs the timers that are due and returns the pending effects.
 func (h *Host) Flush(now time.Time) Output {
-	h.now = h.clock.Advance(now)
+	h.advanceClock(now)
 	if h.now >= h.scanTime {
 		h.runTimers()
 	}

@@ -158,6 +158,9 @@ func (h *Host) HasMajorityContact(group uint64) bool {
 }
 
 func (r *replica) hasMajorityContact() bool {
+	if r.substitution != nil {
+		return r.substitution.holdsForAll(func(f *follower) bool { return f.isResponsive })
+	}
 	return r.hasContactWithMajorityOf(r.log.confState.GetVoters()) && r.hasContactWithMajorityOf(r.log.confState.GetVotersOutgoing())
 }
 
@@ -203,14 +206,18 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 // advance acts on the progress of a leader's followers and of its own disk.
 func (l *leaderState) advance() {
 	r := l.replica
-	l.isReady = r.applied.Term == l.term && l.transferee == 0
+	l.isReady = r.applied.Term == l.term && l.transferee == 0 && r.substitution == nil
 	r.replicatedIndex = r.applied.Index
 	for _, f := range l.followers {
 		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
 	}
 	r.evictEntries(0)
 	l.finishReads()
-	r.reconfiguration.reconcileMembers()
+	if r.substitution != nil {
+		r.substitution.advance()
+	} else {
+		r.reconfiguration.reconcileMembers()
+	}
 }
 
 // resetFollower handles a change in the liveness of a node, which may have lost messages.
@@ -249,7 +256,7 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 		r.election.restartTerm()
 		return
 	}
-	if shouldHandOver && l.transferee == 0 {
+	if shouldHandOver && l.transferee == 0 && r.substitution == nil {
 		l.startTransfer(0)
 	}
 	if r.reconfiguration.findFollowerToExclude() != nil || r.reconfiguration.hasSurplusVoter() {

@@ -39,12 +39,12 @@ func (c *recovery) getDataState(nodeID uint64) replicationpb.DataState {
 	return answer.GetDataState()
 }
 
-// findQuorum returns the voters that are in one of states, or nil if they cannot have committed alone.
+// findQuorum returns the replicas that are in one of states, or nil if they cannot have committed alone.
 func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
 	voters := c.replica.getNewestMembership().voters
 	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) })
 	if !CanCommitAlone(len(found), len(voters)) {
-		return nil
+		return c.findSubstitutes(states...)
 	}
 	return found
 }
@@ -79,7 +79,10 @@ func (r *replica) mayBeVoter() bool {
 			return true
 		}
 	}
-	return r.getNewestMembership().hasVoter(r.id)
+	newest := r.getNewestMembership()
+	// One of two voters may have lost the only other record of a substitution.
+	return newest.hasVoter(r.id) ||
+		(len(newest.voters) == 2 && slices.ContainsFunc(listNodes(newest.voters), func(nodeID uint64) bool { return !r.recovery.isIntact(nodeID) }))
 }
 
 // markComplete records that no commit relies on data that the replica has lost. Its later acknowledgements wait for that write.

@@ -174,7 +174,7 @@ func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
 	status := getGroupStatus(survivor, 0)
 	last := storage.EntryID{Index: status.LastIndex, Term: status.LastTerm}
 	reset := replication.Reset{Voters: []uint64{1, 2, 3}, Highest: last}
-	require.ErrorIs(t, survivor.Host.ResetGroup(reset), replication.ErrStaleReset)
+	require.ErrorIs(t, survivor.Host.ResetGroup(reset), replication.ErrStaleOrder)
 	reset.Last = last
 	c.ResetHistory(0, keptCount)
 	require.NoError(t, survivor.Host.ResetGroup(reset))

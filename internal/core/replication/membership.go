@@ -85,6 +85,8 @@ func listNodes(replicaIDs []uint64) []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
+func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
+
 // decodeMembershipChange returns the change in an entry of type EntryConfChangeV2.
 func decodeMembershipChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
@@ -99,7 +101,7 @@ func decodeMembershipChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 func (r *replica) listPendingMembers() []uint64 {
 	var replicaIDs []uint64
 	for _, entry := range r.log.listEntriesAfter(r.members.entry.Index) {
-		if entry.GetType() != raftpb.EntryConfChangeV2 {
+		if !isMembershipChange(entry) {
 			continue
 		}
 		for _, change := range decodeMembershipChange(entry).GetChanges() {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/base/planted"
@@ -17,6 +19,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			r.raft.step(&raftpb.Message{Type: message.Type, From: new(uint64(r.leader.followers[0].id)), Term: message.Term, Index: message.Index})
 		}
 		return
+	}
+	if r.substitution != nil {
+		r.substitution.amendMessage(message)
 	}
 	p := r.host.peers.get(to.nodeID())
 	if p == nil || !p.isLive {
@@ -91,8 +96,16 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 	default:
 		isAccepted = false
 	}
-	if isAccepted {
-		r.raft.step(decodeRaftMessage(m))
+	if !isAccepted {
+		return
+	}
+	message := decodeRaftMessage(m)
+	if messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote {
+		r.ignoreUncommittedEntries(message)
+	}
+	r.raft.step(message)
+	if r.substitution != nil && (messageType == raftpb.MsgVoteResp || messageType == raftpb.MsgPreVoteResp) {
+		r.substitution.recordVote(p.nodeID, message)
 	}
 }
 
@@ -125,6 +138,10 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	if m.Term < r.hardState.GetTerm() {
 		return true
 	}
+	if index := r.findConflictWithCommit(m); index != 0 {
+		r.discard(fmt.Errorf("group %d has committed another entry at index %d than its leader holds: %w", r.group, index, errDiverged))
+		return false
+	}
 	r.leaderTime = r.host.now
 	r.replicatedIndex = m.ReplicatedIndex
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
@@ -138,4 +155,20 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	}
 	r.truncateIdleLog()
 	return true
+}
+
+// findConflictWithCommit returns the index of a committed entry that an append contradicts, or 0. Raft would not notice.
+// A substitution is abandoned after its first commit if one substitute fails and a power loss makes the others forget it.
+func (r *replica) findConflictWithCommit(m *replicationpb.RaftMessage) uint64 {
+	index, term := min(r.hardState.GetCommit(), m.Index+uint64(len(m.Entries))), m.LogTerm
+	if raftpb.MessageType(m.Type) != raftpb.MsgApp || index < m.Index {
+		return 0
+	}
+	if index > m.Index {
+		term = m.Entries[index-m.Index-1].Term
+	}
+	if ownTerm := r.log.findTerm(index); ownTerm == 0 || ownTerm == term {
+		return 0
+	}
+	return index
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
@@ -86,7 +87,7 @@ func (t *peerTable) watchPeer(nodeID uint64) *peer {
 // refused. Groups that the node leads start an election without waiting for the
 // timeout; if the node is alive, its other followers refuse that election.
 func (h *Host) ReportPeerClosed(now time.Time, nodeID uint64) {
-	h.now = h.clock.Advance(now)
+	h.advanceClock(now)
 	if p := h.peers.get(nodeID); p != nil && p.isLive {
 		p.holdTime = h.now + closeHoldTime
 		h.setPeerLive(p, false)
@@ -96,7 +97,7 @@ func (h *Host) ReportPeerClosed(now time.Time, nodeID uint64) {
 // ConfirmSilence tells the Host that third nodes cannot reach nodeID either. That rules
 // out a fault of one link, so half of Tuning.PeerTimeout suffices.
 func (h *Host) ConfirmSilence(now time.Time, nodeID uint64) {
-	h.now = h.clock.Advance(now)
+	h.advanceClock(now)
 	if p := h.peers.get(nodeID); p != nil && h.now-p.receiveTime >= h.tuning.PeerTimeout/2 {
 		h.setPeerLive(p, false)
 	}
@@ -114,6 +115,9 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 // handlePeerChange updates the replicas after p has restarted or its liveness has changed.
 func (h *Host) handlePeerChange(p *peer) {
 	for _, r := range h.replicas.values {
+		if r.substitution != nil && slices.Contains(listNodes(r.members.listReplicas()), p.nodeID) {
+			r.substitution.end()
+		}
 		if r.leader != nil {
 			r.leader.resetFollower(p.nodeID)
 		} else if r.leaderID.nodeID() == p.nodeID && !p.isLive {
@@ -151,7 +155,7 @@ func (t *peerTable) runTimers() {
 
 // Receive handles an envelope from another node, and may retain data. An error means that data is malformed.
 func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
-	h.now = h.clock.Advance(now)
+	h.advanceClock(now)
 	envelope := &replicationpb.Envelope{}
 	if err := envelope.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("decode envelope from node %d: %w", from, err)

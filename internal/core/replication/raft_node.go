@@ -23,6 +23,8 @@ func newRaftNode(id replicaID, log *raftLog, appliedIndex uint64, logger raft.Lo
 		MaxSizePerMsg: maxMessageSize, MaxCommittedSizePerReady: maxApplyingSize,
 		MaxInflightMsgs: maxInflightMessageCount, MaxInflightBytes: maxInflightSize,
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		// A substitution proposes a change before the first commit of its term. Its callers keep Raft's other conditions.
+		DisableConfChangeValidation: true,
 	})
 	if err != nil {
 		// NewRawNode reports invalid arguments by panicking.
@@ -69,6 +71,13 @@ func (n raftNode) adoptTerm(term uint64) {
 func (n raftNode) advanceCommit(index uint64) {
 	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(n.BasicStatus().GetTerm()), Commit: &index})
 	n.forgetLeader()
+}
+
+func (n raftNode) isLeader() bool { return n.BasicStatus().RaftState == raft.StateLeader }
+
+// respondFor grants a vote or a pre-vote, or acknowledges the log up to index, in the name of a voter.
+func (n raftNode) respondFor(voterID uint64, messageType raftpb.MessageType, term, index uint64) {
+	n.step(&raftpb.Message{Type: &messageType, From: &voterID, Term: &term, Index: &index})
 }
 
 // retryAppend makes a leader read its log again for a follower that is behind.

@@ -80,7 +80,7 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 		// The removed node may have been the last one to know that the group has moved.
 		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
 	}
-	nodeIDs = append(nodeIDs, c.listSuccessors()...)
+	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedWitnesses())
 	slices.Sort(nodeIDs)
 	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
 		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
@@ -131,7 +131,7 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.hints, r.reconfiguration.target)
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedWitnesses(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
@@ -159,8 +159,7 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 		reply.PendingMembers, reply.DataState = r.listPendingMembers(), r.dataState
 		reply.IsReset = r.hasData && r.recovery.resetIndex == r.hardState.GetCommit()
 		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
-		// While it lags in applying, it cannot be sure that it still is one.
-		if r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit() {
+		if r.isPossibleLeader() {
 			last = r.log.last
 		}
 	}
@@ -168,6 +167,11 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 	last = selectMoreComplete(last, known.members.entry)
 	reply.LastIndex, reply.LastTerm = last.Index, last.Term
 	return reply
+}
+
+// isPossibleLeader is false for a learner, unless it lags in applying and so cannot be sure that it still is one.
+func (r *replica) isPossibleLeader() bool {
+	return r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit()
 }
 
 func (t *peerTable) sendProbeReply(p *peer, reply *replicationpb.ProbeReply) {
@@ -318,5 +322,6 @@ func (h *Host) AssertDiskIsCurrent() int {
 
 func (c *recovery) canAssert() bool {
 	r := c.replica
-	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !c.mayLackCommittedEntries()
+	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !c.mayLackCommittedEntries() &&
+		len(c.listAwaitedWitnesses()) == 0
 }

@@ -46,7 +46,9 @@ type replica struct {
 	recovery  recovery
 	dataState replicationpb.DataState
 	// reset is set while the replica applies the rest of its log for Host.ResetGroup.
-	reset           *Reset
+	reset *Reset
+	// substitution is set while the replica executes Host.StartSubstitution.
+	substitution    *substitution
 	reconfiguration reconfiguration
 	// replicatedIndex is an index up to which every replica has the log.
 	replicatedIndex uint64

@@ -15,8 +15,8 @@ const ResetGap = 1 << 32
 // HasResetBetween reports whether a group was reset between two of its terms or map versions. Elections cannot bridge half a ResetGap.
 func HasResetBetween(earlierTerm, laterTerm uint64) bool { return laterTerm > earlierTerm+ResetGap/2 }
 
-// ErrStaleReset means that a replica has changed since its Reset was planned.
-var ErrStaleReset = errors.New("the replica has changed since the reset was planned")
+// ErrStaleOrder means that a replica has changed since an operator's order for it was planned.
+var ErrStaleOrder = errors.New("the replica has changed since the order was planned")
 
 // Reset is an operator's order to continue a group from this node's replica, without a majority.
 type Reset struct {
@@ -41,7 +41,7 @@ func (h *Host) ResetGroup(reset Reset) error {
 		last = r.log.last
 	}
 	if last != reset.Last || !slices.Contains(reset.Voters, h.nodeID) || (r != nil && (r.isClosed || r.leaderID != 0)) {
-		return fmt.Errorf("reset group %d on node %d: log ends at %+v, expected %+v without a leader: %w", reset.Group, h.nodeID, last, reset.Last, ErrStaleReset)
+		return fmt.Errorf("reset group %d on node %d: log ends at %+v, expected %+v without a leader: %w", reset.Group, h.nodeID, last, reset.Last, ErrStaleOrder)
 	}
 	if r == nil {
 		h.startResetReplica(&reset)

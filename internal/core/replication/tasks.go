@@ -248,7 +248,7 @@ func (q *taskQueues) startApplyTask() {
 // Complete reports that Disk.Run has returned for task. After an error nothing
 // that the task wrote was acknowledged, and the Host must not be used any more.
 func (h *Host) Complete(now time.Time, task *Task) error {
-	h.now = h.clock.Advance(now)
+	h.advanceClock(now)
 	if task.err != nil {
 		return fmt.Errorf("run disk task of worker %d on node %d: %w", task.Worker, h.nodeID, task.err)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 )
 
@@ -31,21 +32,27 @@ func (w *world) assertDisksAreCurrent(destroyed *node) {
 	if listed, _ := w.newestMap.FindNode(destroyed.id); listed.State == placement.NodeRemoved || via.isStopped || !w.mayLoseData(destroyed) {
 		return
 	}
+	w.runAssertion(via)
+}
+
+// runAssertion executes one step of lineal admin assert-disk-current.
+func (w *world) runAssertion(via *node) {
 	survey, _ := via.surveyCluster()
-	groupCount, orders := survey.PlanResumption()
-	if groupCount == 0 {
+	plan := survey.PlanResumption()
+	if plan.GroupCount == 0 {
 		return
 	}
+	w.log("the operator asserts through %s that the disks are current: %+v", via.name, plan)
 	w.cover("operator: disks asserted to be current")
-	for _, order := range orders {
-		w.cover("operator: group reset without a loss")
-		order.Execute(w.nodes[order.NodeID-1].state.Manager)
-	}
 	for _, running := range w.nodes {
-		if !running.isStopped {
-			running.state.Host.AssertDiskIsCurrent()
-			running.requestFlush()
+		if !w.canCall(via, running) {
+			continue
 		}
+		running.state.Host.AssertDiskIsCurrent()
+		if outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
+			w.cover("operator: learner substituted for a voter")
+		}
+		running.requestFlush()
 	}
 }
 

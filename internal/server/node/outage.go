@@ -43,6 +43,7 @@ type Recovery struct {
 	surveyNode  procedure[struct{}, nodeSurvey]
 	resetGroups procedure[outage.Order, int]
 	assertDisk  procedure[struct{}, int]
+	substitute  procedure[[]replication.Substitution, int]
 }
 
 func newRecovery(env *environment, loop *loop, calls *peerCalls) *Recovery {
@@ -50,6 +51,9 @@ func newRecovery(env *environment, loop *loop, calls *peerCalls) *Recovery {
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
 	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return r.AssertDiskIsCurrent(ctx) })
+	r.substitute = registerProcedure(calls, "start_substitutions", func(ctx context.Context, orders []replication.Substitution) (int, error) {
+		return runOnLoop(ctx, loop, func(time.Time) int { return outage.StartSubstitutions(loop.engine.Host, orders) })
+	})
 	return r
 }
 
@@ -143,30 +147,34 @@ func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (Los
 	return LossResult{losses}, r.executeOrders(ctx, orders)
 }
 
-// AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups
-// that have a majority of their replicas running continue without the silent nodes.
+// AssertDisksAreCurrent states that no running node's disk is a restored copy and that the silent nodes
+// are stopped, so that the groups that have a majority of their replicas running continue without them.
 func (r *Recovery) AssertDisksAreCurrent(ctx context.Context) (AssertionResult, error) {
 	survey, failures := r.surveyCluster(ctx)
-	_, orders := survey.PlanResumption()
+	substitutions := survey.PlanResumption().Substitutions
 	var resumedCount atomic.Int64
-	for _, order := range orders {
-		resumedCount.Add(int64(len(order.Resets)))
-	}
-	err := errors.Join(r.executeOrders(ctx, orders), errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
+	err := errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
 		// A node of an earlier version fails the survey, but knows this call.
 		count, err := r.assertDisk(ctx, member.ID, struct{}{})
 		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
 			return nil
 		}
+		if orders := substitutions[member.ID]; err == nil && len(orders) > 0 {
+			if count, err = r.substitute(ctx, member.ID, orders); err != nil {
+				return fmt.Errorf("resume %d groups on node %d, which must run this version: %w", len(orders), member.ID, err)
+			}
+			resumedCount.Add(int64(count))
+		}
 		return err
-	})...))
+	})...)
 	return AssertionResult{int(resumedCount.Load())}, err
 }
 
 func (s *ClusterStatus) explainOutages(current *placement.Map) {
 	survey := s.buildSurvey(current)
 	s.Losses, _ = survey.FindLosses(nil)
-	s.ResumableGroupCount, _ = survey.PlanResumption()
+	resumption := survey.PlanResumption()
+	s.ResumableGroupCount, s.Refusal = resumption.GroupCount, resumption.Refusal
 	var lossProblems []string
 	for _, loss := range s.Losses {
 		lossProblems = append(lossProblems, loss.String()+".")
@@ -177,7 +185,10 @@ func (s *ClusterStatus) explainOutages(current *placement.Map) {
 	}
 	if s.ResumableGroupCount > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that do not answer. "+
-			"Only if those cannot be started and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
+			"Only if those are stopped and cannot be started, and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
+	}
+	if s.Refusal != nil {
+		s.Problems = append(s.Problems, s.Refusal.String())
 	}
 	blockedCounts := map[uint64]int{}
 	for _, member := range s.Nodes {

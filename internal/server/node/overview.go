@@ -43,6 +43,8 @@ type ClusterStatus struct {
 	// ExcludingGroupCount those that are about to exclude a silent node from their quorum.
 	ResumableGroupCount int `json:"resumable_group_count,omitempty"`
 	ExcludingGroupCount int `json:"excluding_group_count,omitempty"`
+	// Refusal describes the groups that wait for silent nodes, and that the command cannot resume.
+	Refusal *outage.Refusal `json:"refusal,omitempty"`
 	// Problems explains, one sentence each, what needs an operator's attention.
 	Problems []string `json:"problems"`
 }

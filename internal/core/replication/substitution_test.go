@@ -1,0 +1,197 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// surveyNodes reports the running nodes, which all hold group 0 in the map.
+func surveyNodes(t *testing.T, c *replicationtest.Cluster) *outage.Survey {
+	var nodes []placement.Node
+	for _, n := range c.Nodes {
+		nodes = append(nodes, placement.Node{ID: n.ID})
+	}
+	initial, err := placement.NewInitialMap(nodes, 1, len(nodes))
+	require.NoError(t, err)
+	survey := outage.NewSurvey(initial)
+	for _, n := range c.Nodes {
+		if n.Host != nil {
+			survey.AddReport(n.ID, n.Host.Status().Groups)
+		}
+	}
+	return survey
+}
+
+// assertDisks executes one step of lineal admin assert-disk-current.
+func assertDisks(t *testing.T, c *replicationtest.Cluster) {
+	plan := surveyNodes(t, c).PlanResumption()
+	for _, n := range c.Nodes {
+		if n.Host != nil {
+			n.Host.AssertDiskIsCurrent()
+			outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
+			n.Wake()
+		}
+	}
+}
+
+func assertUntilResumed(t *testing.T, c *replicationtest.Cluster) {
+	for range 3 {
+		c.Run(2 * time.Second)
+		assertDisks(t, c)
+	}
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
+}
+
+// excludeThirdNode leaves the voters 1 and 2, with events that node 3 lacks.
+func excludeThirdNode(t *testing.T, seed uint64) *replicationtest.Cluster {
+	c, _ := startIdleCluster(t, seed, 1)
+	commitEvents(t, c)
+	c.GetNode(3).Crash(true)
+	c.Run(exclusionTime)
+	commitEvents(t, c)
+	return c
+}
+
+// failVoterBeforeReadmission kills node 2 amid writes, and starts the excluded node 3.
+func failVoterBeforeReadmission(t *testing.T, seed uint64) *replicationtest.Cluster {
+	c := excludeThirdNode(t, seed)
+	stopWrites := c.StartWrites(time.Millisecond, 0)
+	c.Run(20 * time.Millisecond)
+	c.GetNode(2).Crash(true)
+	c.Run(5 * time.Millisecond)
+	stopWrites()
+	c.GetNode(3).Start()
+	c.Run(5 * time.Second)
+	require.Nil(t, c.FindLeader(0))
+	return c
+}
+
+// interruptAssertion calls interrupt at every stage of a substitution.
+func interruptAssertion(t *testing.T, interrupt func(t *testing.T, c *replicationtest.Cluster)) {
+	for step := range uint64(40) {
+		t.Run(fmt.Sprint("step=", step), func(t *testing.T) {
+			c := failVoterBeforeReadmission(t, step)
+			term := getGroupStatus(c.GetNode(1), 0).Term
+			assertDisks(t, c)
+			stepUntil(t, c, func() bool { return getGroupStatus(c.GetNode(1), 0).Term > term })
+			c.Run(time.Duration(step) * time.Millisecond)
+			interrupt(t, c)
+		})
+	}
+}
+
+func TestDiskLossDuringAnAssertionLosesNothing(t *testing.T) {
+	for _, lostID := range []uint64{1, 3} {
+		interruptAssertion(t, func(t *testing.T, c *replicationtest.Cluster) {
+			restartWithDisk(c.GetNode(lostID), kv.NewMemory())
+			c.GetNode(2).Start()
+			waitForConvergence(t, c, 0)
+			commitEvents(t, c)
+		})
+	}
+}
+
+func TestAssertionCanBeRepeatedAfterARestart(t *testing.T) {
+	for _, restartedID := range []uint64{1, 3} {
+		interruptAssertion(t, func(t *testing.T, c *replicationtest.Cluster) {
+			restartNode(c.GetNode(restartedID))
+			assertUntilResumed(t, c)
+			require.Zero(t, c.GetNode(3).Host.Counters().SnapshotCount)
+		})
+	}
+}
+
+func TestAbandonedAssertionYieldsToALaterOne(t *testing.T) {
+	interruptAssertion(t, func(t *testing.T, c *replicationtest.Cluster) {
+		c.GetNode(1).Crash(true)
+		c.GetNode(2).Start()
+		assertUntilResumed(t, c)
+		c.GetNode(1).Start()
+		waitForConvergence(t, c, 0)
+		commitEvents(t, c)
+	})
+}
+
+func TestSubstitutedVoterDoesNotReviveItsHistory(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("paused=", isPaused), func(t *testing.T) {
+			c := excludeThirdNode(t, 1)
+			substituted, learner := c.GetNode(2), c.GetNode(3)
+			host := substituted.Host
+			if isPaused {
+				substituted.Pause(time.Minute)
+			} else {
+				substituted.Crash(true)
+			}
+			learner.Start()
+			// The operator's commands do not reach a paused node.
+			for range 3 {
+				c.Run(2 * time.Second)
+				substituted.Host = nil
+				if assertDisks(t, c); isPaused {
+					substituted.Host = host
+				}
+			}
+			c.Run(exclusionTime)
+			c.Isolate(substituted.ID, true, true)
+			commitEvents(t, c)
+			restartWithDisk(c.GetNode(1), kv.NewMemory())
+			c.HealLinks()
+			if c.Isolate(learner.ID, true, true); !isPaused {
+				substituted.Start()
+			}
+			c.Run(2 * time.Minute)
+			require.Nil(t, c.FindLeader(0))
+			require.Zero(t, substituted.Host.AssertDiskIsCurrent())
+			c.HealLinks()
+			waitForConvergence(t, c, 0)
+		})
+	}
+}
+
+func TestSubstitutedVoterAsksALearnerThatRuns(t *testing.T) {
+	c := failVoterBeforeReadmission(t, 1)
+	backup := c.GetNode(1).Engine.Clone()
+	assertUntilResumed(t, c)
+	c.GetNode(3).SendDelay = 300 * time.Millisecond
+	restartWithDisk(c.GetNode(1), backup)
+	c.GetNode(2).Start()
+	stopWrites := c.StartWrites(time.Millisecond, 0)
+	c.Run(2 * time.Second)
+	stopWrites()
+	c.GetNode(3).SendDelay = 0
+	waitForConvergence(t, c, 0)
+}
+
+func TestSubstitutedVoterStopsIfBothOtherDisksAreLost(t *testing.T) {
+	c := failVoterBeforeReadmission(t, 1)
+	assertUntilResumed(t, c)
+	unmountDisks(c.GetNode(1), c.GetNode(3))
+	c.GetNode(2).Start()
+	c.Run(time.Minute)
+	require.Nil(t, c.FindLeader(0))
+	require.Equal(t, []uint64{1, 3}, getGroupStatus(c.GetNode(2), 0).LostNodes)
+}
+
+func TestLearnerSubstitutesAmongFiveReplicas(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	c.GetNode(5).Crash(true)
+	c.Run(exclusionTime)
+	commitEvents(t, c)
+	c.GetNode(1).Crash(true)
+	c.GetNode(2).Crash(true)
+	c.GetNode(5).Start()
+	assertUntilResumed(t, c)
+	require.True(t, slices.Contains(getGroupStatus(c.FindLeader(0), 0).Voters, 5))
+}
