@@ -3,12 +3,14 @@ package apiclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -18,7 +20,8 @@ import (
 func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([]apiwire.PushResult, error) {
 	request := call{method: http.MethodPost, path: FormatStorePath(storeID, "events"), contentType: "application/json", body: push.EncodeBody()}
 	if push.WaitForTurn {
-		request.parameters, request.holdDuration = url.Values{"wait_for_turn": {"true"}}, apiwire.MaxTurnWait
+		// A node that holds the push looks like a paused one. The retry keeps its position in the queue.
+		request.parameters = url.Values{"wait_for_turn": {"true"}}
 	}
 	var response apiwire.PushResponse
 	isResultOf := func(result apiwire.PushResult, event eventlog.Event) bool {
@@ -30,10 +33,28 @@ func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([
 		}
 		return nil
 	}
-	if err := c.fetchJSON(ctx, request, &response); err != nil {
-		return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
+	for deadline, headSeq := time.Now().Add(apiwire.MaxTurnWait), push.BaseSeq; ; {
+		err := c.fetchJSON(ctx, request, &response)
+		if err == nil {
+			return response.Results, nil
+		}
+		_, isSilent := errors.AsType[silenceError](err)
+		if !isSilent || !push.WaitForTurn || time.Now().After(deadline) || !c.hasHeadAdvanced(ctx, storeID, &headSeq) {
+			return nil, fmt.Errorf("push %d events to store %q: %w", len(push.Events), storeID, err)
+		}
 	}
-	return response.Results, nil
+}
+
+// hasHeadAdvanced tells a queue that moves from a cluster that has stopped. It updates headSeq.
+func (c *Client) hasHeadAdvanced(ctx context.Context, storeID string, headSeq *uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.config.SilenceTimeout/3)
+	defer cancel()
+	head, err := c.ReadHead(ctx, storeID)
+	if err != nil || head.Seq <= *headSeq {
+		return false
+	}
+	*headSeq = head.Seq
+	return true
 }
 
 // ReadHead returns a position that includes every event acknowledged before the call.

@@ -56,8 +56,12 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		_, isSilent := errors.AsType[silenceError](err)
 		if failureCount++; failureCount == 1 || current.hasProgressed {
 			firstFailureTime, failureCount = time.Now(), 1
+			if isSilent {
+				firstFailureTime = firstFailureTime.Add(-c.config.SilenceTimeout)
+			}
 		}
 		delay := min(minBackoff<<min((failureCount-1)/len(c.config.URLs), 16), maxBackoff)
 		delay, refusal = delay/2+rand.N(delay/2), nil
@@ -78,7 +82,9 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 				delay += response.RetryAfter
 			}
 		}
-		if timeout := c.config.RetryTimeout; timeout > 0 && time.Since(firstFailureTime)+delay > timeout {
+		// Silent nodes must not use up the time of a working one.
+		hasUntriedURL := isSilent && failureCount < len(c.config.URLs)
+		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedURL && time.Since(firstFailureTime)+delay > timeout {
 			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
 		}
 		if c.config.OnRetry != nil && refusal == nil {

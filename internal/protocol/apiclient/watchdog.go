@@ -16,9 +16,14 @@ type watchdog struct {
 	cancel  context.CancelCauseFunc
 }
 
+// silenceError ends an attempt that has transferred nothing for duration.
+type silenceError struct{ duration time.Duration }
+
+func (e silenceError) Error() string { return fmt.Sprintf("node was silent for %s", e.duration) }
+
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("node was silent for %s", timeout)) })
+	timer := time.AfterFunc(timeout, func() { cancel(silenceError{timeout}) })
 	return ctx, &watchdog{timer, timeout, cancel}
 }
 
