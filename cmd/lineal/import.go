@@ -95,6 +95,9 @@ func checkLines(lines iter.Seq2[*jsonlines.Line, error]) (eventCount uint64, err
 func (c *importCommand) importLines(ctx context.Context, client *apiclient.Client, lines iter.Seq2[*jsonlines.Line, error], totalCount uint64) (err error) {
 	var importer *apiclient.Importer
 	var startSeq uint64
+	// The last element is the line of lastSeq. Those of confirmed events are discarded.
+	var lineNumbers []int
+	var lastSeq uint64
 	stopProgress := func() {}
 	for line, readError := range lines {
 		if err = readError; err == nil && importer == nil {
@@ -104,13 +107,24 @@ func (c *importCommand) importLines(ctx context.Context, client *apiclient.Clien
 				stopProgress = showProgress("Importing", totalCount, func() uint64 { return importer.ConfirmedSeq() - startSeq })
 			}
 		}
-		if err != nil || importer.Add(&line.Event) != nil {
+		if err != nil {
+			break
+		}
+		lineNumbers, lastSeq = append(lineNumbers, line.Number), line.Seq
+		if unconfirmedCount := lastSeq - max(importer.ConfirmedSeq(), min(importer.SkippedSeq(), lastSeq)); unconfirmedCount < uint64(len(lineNumbers)) {
+			lineNumbers = lineNumbers[uint64(len(lineNumbers))-unconfirmedCount:]
+		}
+		if importer.Add(&line.Event) != nil {
 			break
 		}
 	}
 	var skippedCount, importedCount uint64
 	if importer != nil {
 		_, closeError := importer.Close()
+		if refusal, isRefusal := errors.AsType[apiclient.RefusedEventError](closeError); isRefusal {
+			// It precedes a line that could not be read.
+			err = fmt.Errorf("%s: line %d: %w", c.File.Name(), lineNumbers[len(lineNumbers)-1-int(lastSeq-refusal.Seq)], closeError)
+		}
 		err = cmp.Or(err, closeError)
 		skippedCount = min(importer.SkippedSeq(), importer.ConfirmedSeq()) - startSeq
 		importedCount = importer.ConfirmedSeq() - startSeq - skippedCount

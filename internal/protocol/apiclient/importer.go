@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // importBatchSize is the size of the records in one request. An Importer holds three
@@ -152,8 +154,25 @@ func (i *Importer) submitBatch() {
 // importRequest holds the events startSeq+1 to endSeq.
 type importRequest struct {
 	body             []byte
+	blocks           []eventlog.Block
 	startSeq, endSeq uint64
 }
+
+func newImportRequest(blocks ...eventlog.Block) importRequest {
+	request := importRequest{blocks: blocks, startSeq: blocks[0].Start.Seq, endSeq: blocks[len(blocks)-1].End.Seq}
+	for _, block := range blocks {
+		request.body = apiwire.AppendBlock(request.body, block)
+	}
+	return request
+}
+
+// RefusedEventError means that the store has every event before Seq and refuses that one.
+type RefusedEventError struct {
+	error
+	Seq uint64
+}
+
+func (e RefusedEventError) Unwrap() error { return e.error }
 
 func (i *Importer) compressBatches(requests chan<- importRequest) error {
 	defer close(requests)
@@ -167,12 +186,8 @@ func (i *Importer) compressBatches(requests chan<- importRequest) error {
 			})
 		}
 		_ = compressors.Wait() // Compression cannot fail.
-		request := importRequest{startSeq: batch[0].Start.Seq, endSeq: batch[len(batch)-1].End.Seq}
-		for _, block := range batch {
-			request.body = apiwire.AppendBlock(request.body, block)
-		}
 		select {
-		case requests <- request:
+		case requests <- newImportRequest(batch...):
 		case <-i.stageContext.Done():
 			return context.Cause(i.stageContext)
 		}
@@ -182,17 +197,49 @@ func (i *Importer) compressBatches(requests chan<- importRequest) error {
 
 func (i *Importer) sendRequests(requests <-chan importRequest) error {
 	for request := range requests {
-		upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
-		var position apiwire.Position
-		upload.checkResult = requireCursor(&position.Cursor)
-		err := i.client.fetchJSON(i.stageContext, upload, &position)
-		if err == nil && position.HeadSeq < request.endSeq {
-			err = fmt.Errorf("the response confirms only head_seq %d", position.HeadSeq)
+		if err := i.sendUntilRefusal(request); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("import events %d to %d into store %q: %w", request.startSeq+1, request.endSeq, i.storeID, err)
-		}
-		i.confirmedSeq.Store(request.endSeq)
 	}
+	return nil
+}
+
+// sendUntilRefusal bisects a request with a repeated event ID, because the node refuses that event's whole block.
+func (i *Importer) sendUntilRefusal(request importRequest) (err error) {
+	err = i.sendRequest(request)
+	if !apiwire.HasCode(err, wire.CodeInvalidRequest) && !apiwire.HasCode(err, wire.CodeEventIDConflict) && !apiwire.HasCode(err, wire.CodeEventDropped) {
+		return err
+	}
+	if request.endSeq == request.startSeq+1 {
+		return RefusedEventError{err, request.endSeq}
+	}
+	blocks := request.blocks
+	if len(blocks) == 1 {
+		middleSeq := (request.startSeq + request.endSeq) / 2
+		first, firstError := blocks[0].SliceUntil(middleSeq)
+		second, secondError := blocks[0].SliceAfter(middleSeq)
+		if firstError != nil || secondError != nil {
+			return errors.Join(err, firstError, secondError)
+		}
+		blocks = []eventlog.Block{first.Compress(), second.Compress()}
+	}
+	if err := i.sendUntilRefusal(newImportRequest(blocks[:len(blocks)/2]...)); err != nil {
+		return err
+	}
+	return i.sendUntilRefusal(newImportRequest(blocks[len(blocks)/2:]...))
+}
+
+func (i *Importer) sendRequest(request importRequest) error {
+	upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
+	var position apiwire.Position
+	upload.checkResult = requireCursor(&position.Cursor)
+	err := i.client.fetchJSON(i.stageContext, upload, &position)
+	if err == nil && position.HeadSeq < request.endSeq {
+		err = fmt.Errorf("the response confirms only head_seq %d", position.HeadSeq)
+	}
+	if err != nil {
+		return fmt.Errorf("import events %d to %d into store %q: %w", request.startSeq+1, request.endSeq, i.storeID, err)
+	}
+	i.confirmedSeq.Store(request.endSeq)
 	return nil
 }
