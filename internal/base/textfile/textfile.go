@@ -1,10 +1,9 @@
-// Package textfile reads small files as editors and shells save them.
+// Package textfile reads text as editors and shells save them.
 package textfile
 
 import (
 	"os"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
@@ -13,7 +12,7 @@ import (
 func Read(path string) (string, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		content, _, err = transform.Bytes(NewDecoder(), content)
 	}
 	return string(content), err
 }

@@ -16,10 +16,10 @@ import (
 	"iter"
 	"runtime"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/wistera/lineal/internal/base/parallel"
+	"github.com/wistera/lineal/internal/base/textfile"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -75,7 +75,7 @@ func Read(ctx context.Context, source io.Reader, defaults Defaults) iter.Seq2[*L
 
 func splitChunks(source io.Reader) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
-		scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(source, chunkSize), unicode.BOMOverride(transform.Nop)))
+		scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(source, chunkSize), textfile.NewDecoder()))
 		scanner.Buffer(make([]byte, 64<<10), apiwire.MaxLineSize)
 		for lineCount, isEnd := 0, false; !isEnd; {
 			next := chunk{text: make([]byte, 0, chunkSize+chunkSize/16), firstNumber: lineCount + 1}
