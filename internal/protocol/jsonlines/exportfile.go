@@ -1,10 +1,13 @@
 package jsonlines
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"sync"
@@ -21,8 +24,8 @@ const (
 	CheckpointSuffix   = ".checkpoint"
 	checkpointVersion  = 1
 	checkpointInterval = 100 * time.Millisecond
-	// checksumSize is the end of the file by which a checkpoint recognizes it.
-	checksumSize = 4 << 10
+	checksumSize       = 4 << 10
+	maxFirstBytesSize  = 256
 )
 
 // ErrNotResumable marks an existing file that an export must not continue.
@@ -35,7 +38,11 @@ type checkpoint struct {
 	Selection string          `json:"selection"`
 	Cursor    eventlog.Cursor `json:"cursor"`
 	Size      int64           `json:"size"`
-	Checksum  uint32          `json:"checksum"`
+	// Checksum covers the last checksumSize of those bytes, and FileChecksum all. Release 0.2.0 wrote only the first.
+	Checksum     uint32  `json:"checksum"`
+	FileChecksum *uint32 `json:"file_checksum"`
+	// FirstBytes identifies the file while Size is 0. It is durable before those bytes are written.
+	FirstBytes []byte `json:"first_bytes,omitempty"`
 }
 
 // ExportFile is an output file that can be resumed after a crash at any instant.
@@ -44,7 +51,8 @@ type checkpoint struct {
 type ExportFile struct {
 	file *os.File
 	lock *filelock.Lock
-	// saved belongs to the goroutine that saves checkpoints, once Start has been called.
+	// saveMutex guards saved, once Start has been called.
+	saveMutex sync.Mutex
 	saved     checkpoint
 	isResumed bool
 	stop      chan struct{}
@@ -70,7 +78,7 @@ func OpenExportFile(path, selection string, overwrites bool) (*ExportFile, error
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	export := &ExportFile{file: file, lock: lock, saved: checkpoint{Version: checkpointVersion, Selection: selection}, stop: make(chan struct{})}
+	export := &ExportFile{file: file, lock: lock, saved: checkpoint{Version: checkpointVersion, Selection: selection, FileChecksum: new(uint32)}, stop: make(chan struct{})}
 	if err := export.loadCheckpoint(overwrites); err != nil {
 		defer lock.Release()
 		return nil, errors.Join(fmt.Errorf("open %q: %w", path, err), file.Close())
@@ -106,18 +114,38 @@ func (f *ExportFile) loadCheckpoint(overwrites bool) error {
 	case info.Size() < loaded.Size:
 		return fmt.Errorf("it has %d bytes, its checkpoint %d: %w", info.Size(), loaded.Size, ErrNotResumable)
 	}
-	checksum, err := f.computeChecksum(loaded.Size)
-	if err == nil && checksum != loaded.Checksum {
+	f.saved, f.isResumed = loaded, true
+	if loaded.Size == 0 && info.Size() > 0 {
+		if err := f.verifyFirstBytes(info.Size()); err != nil {
+			return err
+		}
+	}
+	checksum, checksumError := f.computeChecksum(loaded.Size, checksumSize)
+	fileChecksum, err := f.computeChecksum(loaded.Size, loaded.Size)
+	if err = errors.Join(err, checksumError); err == nil && (checksum != loaded.Checksum || fileChecksum != *cmp.Or(loaded.FileChecksum, &fileChecksum)) {
 		err = fmt.Errorf("it was modified after its checkpoint: %w", ErrNotResumable)
 	}
-	f.saved, f.isResumed = loaded, true
+	f.saved.FileChecksum = &fileChecksum
 	return err
 }
 
-func (f *ExportFile) computeChecksum(size int64) (uint32, error) {
-	end := make([]byte, min(size, checksumSize))
-	_, err := f.file.ReadAt(end, size-int64(len(end)))
-	return crc32.ChecksumIEEE(end), err
+// verifyFirstBytes accepts zeros too, which a power loss leaves in place of unsynced data.
+func (f *ExportFile) verifyFirstBytes(fileSize int64) error {
+	actual := make([]byte, min(fileSize, int64(len(f.saved.FirstBytes))))
+	if _, err := f.file.ReadAt(actual, 0); err != nil {
+		return err
+	}
+	if len(actual) == 0 || !bytes.HasPrefix(f.saved.FirstBytes, bytes.TrimRight(actual, "\x00")) {
+		return fmt.Errorf("it has %d bytes that the export did not write: %w", fileSize, ErrNotResumable)
+	}
+	return nil
+}
+
+// computeChecksum covers at most maxSize bytes before endOffset.
+func (f *ExportFile) computeChecksum(endOffset, maxSize int64) (uint32, error) {
+	hash, size := crc32.NewIEEE(), min(endOffset, maxSize)
+	_, err := io.CopyN(hash, io.NewSectionReader(f.file, endOffset-size, size), size)
+	return hash.Sum32(), err
 }
 
 // GetResumeCursor returns the position at which the export continues, if it does.
@@ -149,13 +177,28 @@ func (f *ExportFile) Start(cursor eventlog.Cursor) error {
 
 // WriteLines appends text, which holds the selected events up to cursor.
 func (f *ExportFile) WriteLines(text []byte, cursor eventlog.Cursor) error {
+	if f.written.Size == 0 && len(text) > 0 {
+		if err := f.saveFirstBytes(text); err != nil {
+			return err
+		}
+	}
 	if _, err := f.file.WriteAt(text, f.written.Size); err != nil {
 		return err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.written.Size, f.written.Cursor = f.written.Size+int64(len(text)), cursor
+	f.written.FileChecksum = new(crc32.Update(*f.written.FileChecksum, crc32.IEEETable, text))
 	return f.saveError
+}
+
+func (f *ExportFile) saveFirstBytes(text []byte) error {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.written.FirstBytes = bytes.Clone(text[:min(len(text), maxFirstBytesSize)])
+	return f.saveCheckpoint(f.written)
 }
 
 // Close makes the written lines durable and releases the file.
@@ -175,23 +218,35 @@ func (f *ExportFile) saveCheckpointsUntilStopped() {
 		case <-f.stop:
 			isStopped = true
 		}
-		f.mutex.Lock()
-		next := f.written
-		f.mutex.Unlock()
-		if next.Cursor == f.saved.Cursor {
-			continue
-		}
-		if err := f.saveCheckpoint(next); err != nil {
+		if err := f.saveWrittenLines(); err != nil {
 			f.mutex.Lock()
-			f.saveError = fmt.Errorf("save checkpoint at seq %d: %w", next.Cursor.Seq, err)
+			f.saveError = err
 			f.mutex.Unlock()
 			return
 		}
 	}
 }
 
+func (f *ExportFile) saveWrittenLines() error {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	f.mutex.Lock()
+	next := f.written
+	f.mutex.Unlock()
+	if next.Cursor == f.saved.Cursor {
+		return nil
+	}
+	if err := f.saveCheckpoint(next); err != nil {
+		return fmt.Errorf("save checkpoint at seq %d: %w", next.Cursor.Seq, err)
+	}
+	return nil
+}
+
 func (f *ExportFile) saveCheckpoint(next checkpoint) (err error) {
-	if next.Checksum, err = f.computeChecksum(next.Size); err != nil {
+	if next.Size > 0 {
+		next.FirstBytes = nil
+	}
+	if next.Checksum, err = f.computeChecksum(next.Size, checksumSize); err != nil {
 		return err
 	}
 	if err := f.file.Sync(); err != nil {
