@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/jsonlines"
+	"github.com/wistera/lineal/internal/protocol/pushstate"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -71,7 +72,7 @@ func (c *pushCommand) buildEvent() (eventlog.Event, error) {
 }
 
 // sendBatches prints the result of each event. headSeq is a recent head of the store.
-func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client, headSeq uint64, batches iter.Seq2[[]eventlog.Event, error]) error {
+func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client, headSeq uint64, state *pushstate.State, batches iter.Seq2[[]eventlog.Event, error]) error {
 	var addedCount, duplicateCount int
 	defer func() {
 		if duplicateCount > 0 {
@@ -81,6 +82,9 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 	output := json.NewEncoder(os.Stdout)
 	output.SetEscapeHTML(false)
 	for events, err := range batches {
+		if err == nil {
+			err = state.RecordProgress(addedCount + duplicateCount)
+		}
 		if err != nil {
 			return err
 		}

@@ -46,7 +46,7 @@ func (f *clientFixture) startStalledPush(requestNumber int64, input string, argu
 	proxy, committed, exited := httputil.NewSingleHostReverseProxy(target), make(chan struct{}), make(chan error, 1)
 	var requestCount atomic.Int64
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.Method == http.MethodPost && response.StatusCode == http.StatusOK && requestCount.Add(1) == requestNumber {
+		if strings.HasSuffix(response.Request.URL.Path, "/events") && response.StatusCode == http.StatusOK && requestCount.Add(1) == requestNumber {
 			close(committed)
 			<-response.Request.Context().Done()
 		}

@@ -8,8 +8,10 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/jsonlines"
 	"github.com/wistera/lineal/internal/protocol/pushstate"
@@ -17,15 +19,16 @@ import (
 
 type lineIterator = iter.Seq2[*jsonlines.Line, error]
 
-// splitBatches yields as few pushes as the limits and the client IDs allow. getID supplies the missing IDs.
-func splitBatches(lines lineIterator, getID func(pushstate.Digest) (pushstate.ID, error)) iter.Seq2[[]eventlog.Event, error] {
+// splitBatches yields as few pushes as the limits and the client IDs allow. getID is called for
+// each line, and supplies the missing IDs.
+func splitBatches(lines lineIterator, getID func(pushstate.Line) (pushstate.ID, error)) iter.Seq2[[]eventlog.Event, error] {
 	return func(yield func([]eventlog.Event, error) bool) {
 		var events []eventlog.Event
 		var size int
 		for line, err := range lines {
 			var id pushstate.ID
-			if err == nil && line.ID == "" {
-				id, err = getID(pushstate.ComputeDigest(line.Event))
+			if err == nil {
+				id, err = getID(pushstate.DescribeLine(line.Event))
 			}
 			if err != nil {
 				yield(nil, err)
@@ -53,31 +56,30 @@ func splitBatches(lines lineIterator, getID func(pushstate.Digest) (pushstate.ID
 }
 
 // checkInput finds a bad line before anything is sent, since events cannot be removed.
-// digests has an element for each line without an ID.
-func (c *pushCommand) checkInput(lines lineIterator) (digests []pushstate.Digest, batchCount int, err error) {
-	eventCount := 0
-	for events, err := range splitBatches(lines, func(digest pushstate.Digest) (pushstate.ID, error) {
-		digests = append(digests, digest)
+func (c *pushCommand) checkInput(lines lineIterator) (described []pushstate.Line, batchCount int, err error) {
+	hasOwnIDs := false
+	for _, err := range splitBatches(lines, func(line pushstate.Line) (pushstate.ID, error) {
+		described, hasOwnIDs = append(described, line), hasOwnIDs || !line.NeedsID
 		return pushstate.ID{}, nil
 	}) {
 		if err != nil {
 			return nil, 0, err
 		}
-		batchCount, eventCount = batchCount+1, eventCount+len(events)
+		batchCount++
 	}
 	if c.BaseSeq != nil && batchCount > 1 {
 		return nil, 0, fmt.Errorf("--base-seq needs events of one client that fit one push (%d events, %d bytes), but the input needs %d pushes",
 			eventlog.MaxPushEventCount, eventlog.MaxPushSize, batchCount)
 	}
-	if eventCount > len(digests) {
+	if hasOwnIDs {
 		err = jsonlines.CheckUniqueIDs(lines)
 	}
-	return digests, batchCount, err
+	return described, batchCount, err
 }
 
-// pushLines iterates over lines several times.
+// pushLines iterates over lines several times. If it succeeds, it ends the process.
 func (c *pushCommand) pushLines(ctx context.Context, client *apiclient.Client, lines lineIterator) error {
-	digests, batchCount, err := c.checkInput(lines)
+	described, batchCount, err := c.checkInput(lines)
 	if err != nil {
 		return fmt.Errorf("%s: %w (nothing was pushed)", c.File.Name(), err)
 	}
@@ -86,46 +88,70 @@ func (c *pushCommand) pushLines(ctx context.Context, client *apiclient.Client, l
 	if err != nil {
 		return err
 	}
-	state := pushstate.New(digests)
-	if err := c.beginState(state); err != nil {
-		if batchCount > 1 {
-			return fmt.Errorf("save the generated event IDs: %w; set --state-dir, or give every line an \"id\" (nothing was pushed)", err)
-		}
-		// A single push commits as a whole, so it can run without a writable directory.
-		fmt.Fprintf(os.Stderr, "Repeating this command would add its events again, because --state-dir is unusable: %v\n", err)
-		state = pushstate.New(digests)
+	state, err := c.beginState(batchCount, pushstate.Push{
+		StoreID: c.Store, URLs: c.Client.URL, Lines: described, Path: getRegularFilePath(c.File), IsFromFlags: c.Type != "",
+		HasAnyEvent: func(clientID string, ids []string) (bool, error) {
+			outcomes, err := client.FindOutcomes(ctx, c.Store, head, apiwire.OutcomeRequest{ClientID: clientID, IDs: ids})
+			return len(outcomes) > 0, err
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("%w (nothing was pushed)", err)
 	}
+	defer state.Close()
 	nextIndex := 0
 	errChanged := fmt.Errorf("%s has changed during the push; run the command again to resume", c.File.Name())
-	err = c.sendBatches(ctx, client, head.Seq, splitBatches(lines, func(digest pushstate.Digest) (pushstate.ID, error) {
-		if nextIndex == len(digests) || digests[nextIndex] != digest {
+	err = c.sendBatches(ctx, client, head.Seq, state, splitBatches(lines, func(line pushstate.Line) (pushstate.ID, error) {
+		if nextIndex == len(described) || described[nextIndex] != line {
 			return pushstate.ID{}, errChanged
 		}
 		nextIndex++
-		return state.IDs[nextIndex-1], nil
+		return state.GetID(nextIndex - 1), nil
 	}))
-	if err == nil && nextIndex < len(digests) {
+	if err == nil && nextIndex < len(described) {
 		err = errChanged
 	}
-	return errors.Join(err, state.End(err == nil))
+	if err == nil {
+		err = state.ExitWithSuccess()
+	}
+	return err
 }
 
-func (c *pushCommand) beginState(state *pushstate.State) error {
-	if len(state.IDs) == 0 {
-		return nil
+func (c *pushCommand) beginState(batchCount int, push pushstate.Push) (*pushstate.State, error) {
+	state := pushstate.New(push)
+	directory, err := c.findStateDirectory()
+	if err == nil {
+		err = state.Begin(filepath.Join(directory, "pushes"))
 	}
-	directory := c.StateDirectory
-	if directory == "" {
-		cacheDirectory, err := os.UserCacheDir()
-		if err != nil {
-			// Services often run without HOME.
-			account, accountErr := user.Current()
-			if accountErr != nil {
-				return err
-			}
-			cacheDirectory = filepath.Join(account.HomeDir, ".cache")
+	if err == nil {
+		return state, nil
+	}
+	state.Close()
+	if _, isLookup := errors.AsType[pushstate.LookupError](err); isLookup {
+		return nil, err
+	}
+	if slices.ContainsFunc(push.Lines, func(line pushstate.Line) bool { return line.NeedsID }) {
+		if batchCount > 1 {
+			return nil, fmt.Errorf("save the generated event IDs: %w; set --state-dir, or give every line an \"id\"", err)
 		}
-		directory = filepath.Join(cacheDirectory, "lineal")
+		// A single push commits as a whole, so it can run without a writable directory.
+		fmt.Fprintf(os.Stderr, "Repeating this command would add its events again, because --state-dir is unusable: %v\n", err)
 	}
-	return state.Begin(filepath.Join(directory, "pushes"), c.Store)
+	return pushstate.New(push), nil
+}
+
+func (c *pushCommand) findStateDirectory() (string, error) {
+	if c.StateDirectory != "" {
+		return c.StateDirectory, nil
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		// Services often run without HOME.
+		account, accountErr := user.Current()
+		if accountErr != nil {
+			return "", err
+		}
+		cacheDirectory = filepath.Join(account.HomeDir, ".cache")
+	}
+	return filepath.Join(cacheDirectory, "lineal"), nil
 }

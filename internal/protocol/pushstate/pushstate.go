@@ -1,9 +1,8 @@
 // Package pushstate gives events without an ID one that survives an interrupted push.
 //
-// A push stores its random IDs, each with a digest of its event, before it sends anything,
-// and deletes them once it has reported every result. A later push to the same store takes
-// over the stored IDs of equal events, each at most once, so the cluster recognizes those
-// that it has. Any number of processes may share a directory.
+// A push stores its random IDs, each with a digest of its event, before it sends anything.
+// A later push that resumes it takes over the stored IDs of equal events, each at most once,
+// so the cluster recognizes those that it has. Any number of processes may share a directory.
 package pushstate
 
 import (
@@ -19,30 +18,20 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	"github.com/gofrs/flock"
 
-	"github.com/wistera/lineal/internal/base/atomicfile"
 	"github.com/wistera/lineal/internal/base/filelock"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-const (
-	// A file is named STOREDIGEST-TIME-RANDOM.v1 and holds entries of a digest and an ID.
-	fileSuffix = ".v1"
-	digestSize = 16
-	entrySize  = digestSize + len(ID{})
-	retention  = 30 * 24 * time.Hour
-)
-
 // Digest identifies the content of an event.
-type Digest [digestSize]byte
+type Digest [16]byte
 
-// ComputeDigest ignores the ID of event.
-func ComputeDigest(event eventlog.Event) Digest {
-	event.ID = ""
-	sum := sha256.Sum256(eventlog.AppendRecord(nil, &event))
-	return Digest(sum[:digestSize])
+func hashBytes(content []byte) Digest {
+	sum := sha256.Sum256(content)
+	return Digest(sum[:])
 }
 
 // ID is a random event ID.
@@ -50,135 +39,184 @@ type ID [16]byte
 
 func (id ID) String() string { return strings.TrimRight(base32.StdEncoding.EncodeToString(id[:]), "=") }
 
-// State holds the IDs of a running push.
-type State struct {
-	digests []Digest
-	// IDs has one element for each digest.
-	IDs []ID
-	// The file at path is locked while the push runs, so that no other takes its IDs.
-	path string
-	lock *filelock.Lock
+// Line describes one event of the input.
+type Line struct {
+	digest   Digest
+	clientID unique.Handle[string]
+	NeedsID  bool
 }
 
-// New draws an ID for each of digests.
-func New(digests []Digest) *State {
-	state := &State{digests: digests, IDs: make([]ID, len(digests))}
-	for index := range state.IDs {
-		rand.Read(state.IDs[index][:])
+// DescribeLine returns equal results for events that differ only in their non-empty IDs.
+func DescribeLine(event eventlog.Event) Line {
+	needsID := event.ID == ""
+	event.ID = ""
+	return Line{hashBytes(eventlog.AppendRecord(nil, &event)), unique.Make(event.ClientID), needsID}
+}
+
+// Push describes a run of the command.
+type Push struct {
+	StoreID string
+	URLs    []string
+	Lines   []Line
+	// Path is that of the input, if it is a named regular file.
+	Path string
+	// IsFromFlags is true if the event was given as flags.
+	IsFromFlags bool
+	// HasAnyEvent reports whether the store has one of at most eventlog.MaxPushEventCount events.
+	HasAnyEvent func(clientID string, ids []string) (bool, error)
+}
+
+// State holds the IDs of a running push.
+type State struct {
+	push              Push
+	directory, prefix string
+	own               stateFile
+	// isReplacedByPath has the files that existed at Begin, except those that are known to be of another cluster.
+	// It is true for those whose work this push completes.
+	isReplacedByPath map[string]bool
+	// lock keeps other pushes from taking the IDs. It and handle are nil if there are none.
+	lock   *filelock.Lock
+	handle *os.File
+}
+
+// New draws an ID for each line that needs one.
+func New(push Push) *State {
+	state := &State{push: push, own: stateFile{header: header{Path: push.Path}, entries: make([]entry, len(push.Lines))}}
+	for _, url := range push.URLs {
+		state.own.header.URLs = append(state.own.header.URLs, hashBytes([]byte(strings.TrimRight(strings.TrimSpace(url), "/"))))
+	}
+	for index, line := range push.Lines {
+		if state.own.entries[index].digest = line.digest; line.NeedsID {
+			rand.Read(state.own.entries[index].id[:])
+		}
 	}
 	return state
 }
 
-// Begin replaces IDs with those that interrupted pushes to storeID left in directory, and stores all of them there.
-func (s *State) Begin(directory, storeID string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+// GetID returns the ID of a line that needs one.
+func (s *State) GetID(lineIndex int) ID { return s.own.entries[lineIndex].id }
+
+// Begin replaces IDs with those of the interrupted pushes in directory that it resumes, and stores all of them there.
+func (s *State) Begin(directory string) error {
+	s.directory, s.prefix = directory, fmt.Sprintf("%.16x-", sha256.Sum256([]byte(s.push.StoreID)))
+	if !s.own.hasIDs() {
+		if _, err := os.Stat(directory); err != nil {
+			return nil // There is nothing to store, and no push to supersede.
+		}
+	} else if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	directoryLock := flock.New(filepath.Join(directory, "LOCK"), flock.SetFlag(os.O_RDWR|os.O_CREATE))
+	return s.updateInterrupted(func(interrupted []*stateFile) error {
+		changed, err := s.takeIDs(interrupted)
+		if err == nil && s.own.hasIDs() {
+			err = s.createFile()
+		}
+		// A crash before this point leaves an ID in two files, but never in none.
+		for _, file := range changed {
+			if err == nil {
+				err = file.save()
+			}
+		}
+		return err
+	})
+}
+
+func (s *State) updateInterrupted(update func([]*stateFile) error) error {
+	directoryLock := flock.New(filepath.Join(s.directory, "LOCK"), flock.SetFlag(os.O_RDWR|os.O_CREATE))
 	if err := directoryLock.Lock(); err != nil {
 		return err
 	}
 	defer directoryLock.Close()
-	prefix := fmt.Sprintf("%.16x-", sha256.Sum256([]byte(storeID)))
-	interrupted, err := readInterrupted(directory, prefix)
+	interrupted, err := readInterrupted(s.directory, s.prefix)
 	if err != nil {
 		return err
 	}
-	s.takeIDs(interrupted)
+	return update(interrupted)
+}
 
-	content := make([]byte, 0, len(s.IDs)*entrySize)
-	for index, id := range s.IDs {
-		content = append(append(content, s.digests[index][:]...), id[:]...)
+func (s *State) createFile() (err error) {
+	s.own.path = filepath.Join(s.directory, fmt.Sprintf("%s%020d-%.8s%s", s.prefix, time.Now().UnixNano(), rand.Text(), fileSuffix))
+	if err = s.own.save(); err == nil {
+		s.lock, err = filelock.TryAcquire(s.own.path)
 	}
-	s.path = filepath.Join(directory, fmt.Sprintf("%s%020d-%.8s%s", prefix, time.Now().UnixNano(), rand.Text(), fileSuffix))
-	if err := atomicfile.Replace(s.path, content); err != nil {
+	if err == nil {
+		s.handle, err = os.OpenFile(s.own.path, os.O_RDWR, 0)
+	}
+	return err
+}
+
+// RecordProgress notes that the results of the first lineCount lines were reported, and that more lines follow.
+func (s *State) RecordProgress(lineCount int) error {
+	s.own.progress.FinishedCount = uint64(lineCount)
+	return s.writeProgress()
+}
+
+func (s *State) writeProgress() error {
+	if s.handle == nil {
+		return nil
+	}
+	_, err := s.handle.WriteAt(s.own.progress.encode(), 0)
+	return err
+}
+
+// ExitWithSuccess follows the last result, and returns only on an error. It gives up the IDs as late as
+// possible: a kill between that and the exit looks like a failure to the user, and like a success to the rerun.
+func (s *State) ExitWithSuccess() error {
+	if err := s.complete(overwriteAndExit); err != nil {
 		return err
 	}
-	if s.lock, err = filelock.TryAcquire(s.path); err != nil {
+	os.Exit(0)
+	return nil
+}
+
+func (s *State) complete(overwriteAndExit func(*os.File, []byte)) error {
+	if len(s.isReplacedByPath) > 0 {
+		if err := s.updateInterrupted(s.supersedeFiles); err != nil {
+			return err
+		}
+	}
+	if s.handle == nil {
+		return nil
+	}
+	s.own.progress.IsReported, s.own.progress.ExitingBoot = true, readBootDigest()
+	if err := cmp.Or(s.writeProgress(), s.handle.Sync()); err != nil {
 		return err
 	}
-	// A crash before this point leaves an ID in two files, but never in none.
+	// The next push deletes the file, which would take too long here.
+	s.own.progress.ExitingBoot = Digest{}
+	overwriteAndExit(s.handle, s.own.progress.encode())
+	return s.writeProgress()
+}
+
+func (s *State) supersedeFiles(interrupted []*stateFile) (err error) {
 	for _, file := range interrupted {
-		if len(file.remaining) == 0 {
-			err = cmp.Or(err, os.Remove(file.path))
-		} else if len(file.remaining) < len(file.content) {
-			err = cmp.Or(err, atomicfile.Replace(file.path, file.remaining))
+		isReplaced, isEarlier := s.isReplacedByPath[file.path]
+		if !isEarlier {
+			continue
+		}
+		if file.header.IsSuperseded = true; file.header.Path == s.push.Path {
+			file.header.Path = ""
+		}
+		if isReplaced {
+			file.entries = nil
+		}
+		if saveError := file.save(); !errors.Is(saveError, fs.ErrNotExist) {
+			err = cmp.Or(err, saveError)
 		}
 	}
 	return err
 }
 
-// interruptedFile is the file of a push that no longer runs. remaining holds the entries that were not taken.
-type interruptedFile struct {
-	path               string
-	content, remaining []byte
-}
-
-// readInterrupted returns the unlocked files whose name has prefix, newest first, and deletes expired files.
-func readInterrupted(directory, prefix string) (files []*interruptedFile, err error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, err
+// Close leaves the IDs to a later push.
+func (s *State) Close() {
+	if s.handle != nil {
+		_ = s.handle.Close() // A lost progress is safe.
 	}
-	for _, entry := range slices.Backward(entries) {
-		info, err := entry.Info()
-		isExpired := err == nil && time.Since(info.ModTime()) > retention && strings.Contains(entry.Name(), fileSuffix)
-		isOfStore := strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), fileSuffix)
-		if !isExpired && !isOfStore {
-			continue
-		}
-		file := &interruptedFile{path: filepath.Join(directory, entry.Name())}
-		lock, err := filelock.TryAcquire(file.path)
-		if err == nil {
-			if lock.Release(); isExpired {
-				err = os.Remove(file.path)
-			} else if file.content, err = os.ReadFile(file.path); err == nil {
-				files = append(files, file)
-			}
-		}
-		// The file of a running push is locked, or was deleted just now.
-		if err != nil && !errors.Is(err, filelock.ErrLocked) && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		if len(file.content)%entrySize != 0 {
-			return nil, fmt.Errorf("%s has %d bytes, expected a multiple of %d: %w", file.path, len(file.content), entrySize, eventlog.ErrCorrupt)
-		}
-	}
-	return files, nil
-}
-
-// takeIDs gives equal events the stored IDs in their order, because a push commits a prefix of its events.
-func (s *State) takeIDs(files []*interruptedFile) {
-	if len(files) == 0 {
-		return
-	}
-	indexesByDigest, isSeen := map[Digest][]int{}, map[ID]bool{}
-	for index, digest := range s.digests {
-		indexesByDigest[digest] = append(indexesByDigest[digest], index)
-	}
-	for _, file := range files {
-		for entry := range slices.Chunk(file.content, entrySize) {
-			digest, id := Digest(entry[:digestSize]), ID(entry[digestSize:])
-			switch indexes := indexesByDigest[digest]; {
-			case isSeen[id]:
-			case len(indexes) > 0:
-				s.IDs[indexes[0]], indexesByDigest[digest] = id, indexes[1:]
-			default:
-				file.remaining = append(file.remaining, entry...)
-			}
-			isSeen[id] = true
-		}
+	if s.lock != nil {
+		s.lock.Release()
 	}
 }
 
-// End deletes the stored IDs if isComplete, and otherwise leaves them to a later push.
-func (s *State) End(isComplete bool) error {
-	if s.lock == nil {
-		return nil
-	}
-	defer s.lock.Release()
-	if !isComplete {
-		return nil
-	}
-	return cmp.Or(os.Remove(s.path), atomicfile.SyncDirectory(filepath.Dir(s.path)))
+func (s *State) sharesURL(file *stateFile) bool {
+	return len(file.header.URLs) == 0 || slices.ContainsFunc(file.header.URLs, func(url Digest) bool { return slices.Contains(s.own.header.URLs, url) })
 }

@@ -3,37 +3,55 @@ package pushstate
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-func beginPush(t *testing.T, directory, storeID string, digests ...Digest) *State {
-	state := New(digests)
-	require.NoError(t, state.Begin(directory, storeID))
-	return state
+// beginPush starts a push with one line for each letter of types. It returns the lines' IDs too.
+func beginPush(t *testing.T, directory, storeID, types string) (state *State, ids []ID) {
+	push := Push{StoreID: storeID, URLs: []string{"http://a"}, HasAnyEvent: func(string, []string) (bool, error) { return true, nil }}
+	for _, letter := range types {
+		push.Lines = append(push.Lines, DescribeLine(eventlog.Event{Type: string(letter)}))
+	}
+	state = New(push)
+	require.NoError(t, state.Begin(directory))
+	t.Cleanup(state.Close)
+	for index := range types {
+		ids = append(ids, state.GetID(index))
+	}
+	return state, ids
+}
+
+func completePush(t *testing.T, state *State) {
+	require.NoError(t, state.complete(func(*os.File, []byte) {}))
+	state.Close()
 }
 
 func TestEachStoredIDIsTakenOnce(t *testing.T) {
 	directory := t.TempDir()
-	first := beginPush(t, directory, "crew", Digest{1}, Digest{1}, Digest{2})
-	require.NoError(t, first.End(false))
+	first, firstIDs := beginPush(t, directory, "crew", "aab")
+	first.Close()
 	// A crash within Begin leaves the same IDs in two files.
-	require.NoError(t, os.Link(first.path, first.path+fileSuffix))
+	require.NoError(t, os.Link(first.own.path, first.own.path+fileSuffix))
 
-	otherStore := beginPush(t, directory, "depot", Digest{1})
-	require.NotContains(t, first.IDs, otherStore.IDs[0])
-	second := beginPush(t, directory, "crew", Digest{1}, Digest{1}, Digest{1})
-	require.Equal(t, first.IDs[:2], second.IDs[:2])
-	require.NotContains(t, first.IDs, second.IDs[2])
-	third := beginPush(t, directory, "crew", Digest{1}, Digest{2})
-	require.NotContains(t, second.IDs, third.IDs[0])
-	require.Equal(t, first.IDs[2], third.IDs[1])
+	otherStore, otherIDs := beginPush(t, directory, "depot", "a")
+	require.NotContains(t, firstIDs, otherIDs[0])
+	second, secondIDs := beginPush(t, directory, "crew", "aaa")
+	require.Equal(t, firstIDs[:2], secondIDs[:2])
+	require.NotContains(t, firstIDs, secondIDs[2])
+	third, thirdIDs := beginPush(t, directory, "crew", "ab")
+	require.NotContains(t, secondIDs, thirdIDs[0])
+	require.Equal(t, firstIDs[2], thirdIDs[1])
 
 	for _, state := range []*State{otherStore, second, third} {
-		require.NoError(t, state.End(true))
+		completePush(t, state)
 	}
+	beginPush(t, directory, "other", "")
 	paths, err := filepath.Glob(filepath.Join(directory, "*"+fileSuffix))
 	require.NoError(t, err)
 	require.Empty(t, paths)
@@ -41,13 +59,41 @@ func TestEachStoredIDIsTakenOnce(t *testing.T) {
 
 func TestOnlyInterruptedPushesExpire(t *testing.T) {
 	directory := t.TempDir()
-	running, interrupted := beginPush(t, directory, "crew", Digest{1}), beginPush(t, directory, "crew", Digest{2})
-	require.NoError(t, interrupted.End(false))
+	running, _ := beginPush(t, directory, "crew", "a")
+	interrupted, _ := beginPush(t, directory, "crew", "b")
+	interrupted.Close()
 	for _, state := range []*State{running, interrupted} {
-		require.NoError(t, os.Chtimes(state.path, time.Time{}, time.Now().Add(-retention-time.Hour)))
+		require.NoError(t, os.Chtimes(state.own.path, time.Time{}, time.Now().Add(-retention-time.Hour)))
 	}
-	require.NoError(t, beginPush(t, directory, "depot", Digest{3}).End(true))
-	require.NoFileExists(t, interrupted.path)
-	require.FileExists(t, running.path)
-	require.NoError(t, running.End(true))
+	beginPush(t, directory, "depot", "c")
+	require.NoFileExists(t, interrupted.own.path)
+	require.FileExists(t, running.own.path)
+}
+
+func TestIDsOutlastTheLastResultUntilTheExit(t *testing.T) {
+	if readBootDigest() == (Digest{}) {
+		t.Skip("this system has no boot ID")
+	}
+	for boot, isResumed := range map[Digest]bool{readBootDigest(): true, {1}: false} {
+		directory := t.TempDir()
+		first, firstIDs := beginPush(t, directory, "crew", "a")
+		// This is the file during the fsync of complete, and after a power loss that follows the exit.
+		first.own.progress = progress{IsReported: true, ExitingBoot: boot}
+		require.NoError(t, first.writeProgress())
+		first.Close()
+		_, secondIDs := beginPush(t, directory, "crew", "a")
+		require.Equal(t, isResumed, slices.Equal(firstIDs, secondIDs))
+	}
+}
+
+func TestReleasedFileIsResumed(t *testing.T) {
+	directory := t.TempDir()
+	first, _ := beginPush(t, directory, "crew", "ab")
+	completePush(t, first)
+	a, b := first.own.entries[0], first.own.entries[1]
+	require.NoError(t, os.WriteFile(filepath.Join(directory, first.prefix+"1-A.v1"), slices.Concat(a.digest[:], a.id[:], b.digest[:], b.id[:]), 0o600))
+	_, ids := beginPush(t, directory, "crew", "b")
+	require.Equal(t, []ID{b.id}, ids)
+	_, ids = beginPush(t, directory, "crew", "a")
+	require.Equal(t, []ID{a.id}, ids)
 }

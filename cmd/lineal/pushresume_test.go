@@ -1,0 +1,99 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/testcluster"
+)
+
+func TestEventsAfterASuccessfulRerunAreNew(t *testing.T) {
+	f := startClientFixture(t, nil)
+	const stored = `{"client_id":"office","id":"a","type":"t","data":1}` + "\n"
+	reported, conflicting := formatAnonymousLines(1, 2), strings.Replace(stored, ":1", ":2", 1)
+	for storeID, corrected := range map[string]string{
+		"id": strings.Replace(conflicting, `"a"`, `"b"`, 1), "all": `{"type":"other","data":3}` + "\n",
+	} {
+		f.mustRun(stored, "push", storeID)
+		f.writeFile("events.jsonl", reported+conflicting)
+		f.requireFailure("event_id_conflict", "", "push", storeID, "events.jsonl")
+		f.writeFile("events.jsonl", corrected)
+		f.mustRun("", "push", storeID, "events.jsonl")
+		f.writeFile("events.jsonl", reported)
+		f.mustRun("", "push", storeID, "events.jsonl")
+		f.requireStored(storeID, stored+reported+corrected+reported)
+	}
+
+	// Other pushes come between the failure and its rerun, which omits the line that failed.
+	f.mustRun(stored, "push", "rerun")
+	f.writeFile("events.jsonl", reported+conflicting)
+	f.requireFailure("event_id_conflict", "", "push", "rerun", "events.jsonl")
+	f.mustRun("", "push", "rerun", "--type=t", "--data=1")
+	f.writeFile("events.jsonl", reported)
+	f.mustRun("", "push", "rerun", "events.jsonl")
+	f.requireStored("rerun", stored+reported+formatAnonymousLines(1, 1))
+
+	// The deleted line was stored, but never reported.
+	f.startStalledPush(1, formatAnonymousLines(1, 8), "unreported")(os.Kill)
+	f.mustRun(formatAnonymousLines(2, 8), "push", "unreported")
+	f.mustRun(formatAnonymousLines(1, 1), "push", "unreported")
+	f.requireStored("unreported", formatAnonymousLines(1, 8)+formatAnonymousLines(1, 1))
+}
+
+func TestPushToAnotherClusterLeavesTheSavedIDs(t *testing.T) {
+	f := startClientFixture(t, nil)
+	other := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
+	lines := formatAnonymousLines(1, 2100)
+	for requestNumber := range int64(2) {
+		storeID := fmt.Sprint("crew-", requestNumber)
+		f.startStalledPush(requestNumber+1, lines, storeID)(os.Kill)
+		require.NotContains(t, f.mustRun(lines, "push", storeID, "--url", other.URL(0)), `"duplicate":true`)
+		f.mustRun(lines, "push", storeID)
+		f.requireStored(storeID, lines)
+	}
+
+	// One URL leads to either cluster, as a forwarded port does.
+	var target atomic.Pointer[url.URL]
+	tunnel := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target.Load()) }})
+	t.Cleanup(tunnel.Close)
+	pushThroughTunnel := func(address, input string) error {
+		parsed, err := url.Parse(address)
+		require.NoError(t, err)
+		target.Store(parsed)
+		_, err = f.run(input, "push", "tunnel", "--url", tunnel.URL)
+		return err
+	}
+	f.mustRun(formatLines(1, 1), "push", "tunnel")
+	require.ErrorContains(t, pushThroughTunnel(f.URL(0), lines+strings.Replace(formatLines(1, 1), "t1", "t2", 1)), "event_id_conflict")
+	require.NoError(t, pushThroughTunnel(other.URL(0), lines))
+	require.NoError(t, pushThroughTunnel(f.URL(0), lines))
+	f.requireStored("tunnel", formatLines(1, 1)+lines)
+}
+
+func TestPushThatIsKilledAfterItsLastResultResumes(t *testing.T) {
+	f := startClientFixture(t, nil)
+	// A kill in the last microseconds of the process cannot be told from a success, so one miss is allowed.
+	var missCount int
+	for attemptIndex := range 20 {
+		arguments := []string{"push", fmt.Sprint("crew-", attemptIndex), "--type=t", "--data=1"}
+		command := f.newCommand(arguments...)
+		output, err := command.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		require.True(t, bufio.NewScanner(output).Scan())
+		require.NoError(t, command.Process.Kill())
+		if command.Wait() != nil && !strings.Contains(f.mustRun("", arguments...), `"duplicate":true`) {
+			missCount++
+		}
+	}
+	require.LessOrEqual(t, missCount, 1)
+}
