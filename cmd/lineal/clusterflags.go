@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"time"
 
 	"github.com/wistera/lineal/internal/server/node"
@@ -15,7 +16,8 @@ type clusterFlags struct {
 	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers (default: 1 for a single node, the next free one with --join)."`
 	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"Create a cluster of these nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them, for ever (default: this node alone)."`
 	ClusterName    string            `placeholder:"NAME" help:"Part of the cluster's identity, fixed when it is created. Choose a new one whenever you create a cluster at the addresses of an earlier one, so that it refuses that cluster's disks."`
-	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. They are needed only while the data directory is empty or damaged."`
+	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. The node refuses the data directory of another cluster."`
+	PeerFile       string            `type:"path" placeholder:"FILE" help:"File that records the nodes that have joined, so that this node finds them after a lost disk instead of creating the cluster again. Keep it on another volume than the data (default: --data-dir followed by .peers)."`
 	PeerAddress    string            `placeholder:"HOST:PORT" help:"Address under which other nodes reach this one (default: from --peers, else --peer-listen)."`
 	PeerListen     string            `placeholder:"HOST:PORT" help:"Address to bind for other nodes (default: --peer-address)."`
 	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
@@ -34,7 +36,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
 	// An advertised URL is the operator's statement that devices can reach this node directly.
 	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
-	config.ClusterName = f.ClusterName
+	config.ClusterName, config.PeerFile = f.ClusterName, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+node.PeerFileExtension)
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)
 	}

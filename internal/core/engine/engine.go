@@ -37,13 +37,15 @@ type Config struct {
 	Seed uint64
 	// Placement is the initial map, or the one from joining. A newer one from StorePlacement takes precedence.
 	Placement *placement.Map
-	// Self and RebuildDelay are optional; see placement.Config.
-	Self         placement.Node
-	RebuildDelay time.Duration
-	DB           *storage.DB
-	Sequencer    sequencer.Config
-	Tuning       replication.Tuning
-	Logger       *slog.Logger
+	// Self, HasUnknownSeeds, MinMapVersion and RebuildDelay are optional; see placement.Config.
+	HasUnknownSeeds bool
+	MinMapVersion   uint64
+	Self            placement.Node
+	RebuildDelay    time.Duration
+	DB              *storage.DB
+	Sequencer       sequencer.Config
+	Tuning          replication.Tuning
+	Logger          *slog.Logger
 	// Memory and ObserveCommit are optional; see leader.Config.
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
@@ -135,7 +137,10 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the replicas of node %d: %w", config.NodeID, err)
 	}
-	e.Manager = placement.NewManager(now, e.Host, placement.Config{Map: current, Self: config.Self, RebuildDelay: config.RebuildDelay, Logger: config.Logger})
+	e.Manager = placement.NewManager(now, e.Host, placement.Config{
+		Map: current, Self: config.Self, HasUnknownSeeds: config.HasUnknownSeeds, MinMapVersion: config.MinMapVersion,
+		RebuildDelay: config.RebuildDelay, Logger: config.Logger,
+	})
 	e.Leader = leader.New(leader.Config{
 		Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random,
 		Memory: cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
@@ -163,6 +168,14 @@ func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope
 
 // receiveContent handles an envelope that has come directly or, if via is not 0, through that node.
 func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerwire.Envelope) error {
+	if data := envelope.GetReplication(); len(data) > 0 {
+		if err := e.Host.Receive(now, from, data); err != nil {
+			return err
+		}
+	}
+	if e.Host.IsForeign(from) {
+		return nil
+	}
 	if probe := envelope.GetProbe(); probe != nil {
 		e.health.ReceiveProbe(now, from, via, probe)
 	}
@@ -185,9 +198,6 @@ func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerw
 	for _, location := range envelope.GetLocations() {
 		delete(e.losses, location.GetPartition())
 		e.Relay.UpdateLocation(now, location)
-	}
-	if data := envelope.GetReplication(); len(data) > 0 {
-		return e.Host.Receive(now, from, data)
 	}
 	return nil
 }

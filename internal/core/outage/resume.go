@@ -34,7 +34,10 @@ func (s *Survey) PlanResumption() Resumption {
 	plan, refusal, removedNodes := Resumption{Substitutions: map[uint64][]replication.Substitution{}}, Refusal{}, s.Map.ListRemovedNodes()
 	for _, g := range s.listLeaderlessGroups() {
 		answering := filterIDs(g.members, s.hasAnswered)
-		if len(answering) == len(g.members) {
+		if (len(answering) == len(g.members) || len(g.voters) == 1) && s.awaitsSilentHolders(g) {
+			plan.GroupCount++
+			continue
+		} else if len(answering) == len(g.members) {
 			continue
 		}
 		voterSets := g.listVoterSets()
@@ -56,6 +59,16 @@ func (s *Survey) PlanResumption() Resumption {
 		}
 	}
 	return plan
+}
+
+// awaitsSilentHolders reports whether a voter waits only to learn that its group has neither grown nor moved.
+// A sole voter that awaits no node by ID has been told of seeds that do not answer.
+func (s *Survey) awaitsSilentHolders(g group) bool {
+	return slices.ContainsFunc(g.voters, func(nodeID uint64) bool {
+		replica := g.replicas[nodeID]
+		return replica.State == replication.StateComparing && replica.CanAssert &&
+			(len(filterIDs(replica.AwaitedNodes, s.hasAnswered)) < len(replica.AwaitedNodes) || (len(g.voters) == 1 && len(replica.AwaitedNodes) == 0))
+	})
 }
 
 // listVoterSets returns the voters and, during a joint configuration, also its two sets.

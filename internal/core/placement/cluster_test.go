@@ -21,11 +21,12 @@ type testCluster struct {
 	*replicationtest.Cluster
 	t *testing.T
 	// startMaps holds the map with which a node starts on an empty disk.
-	startMaps   map[uint64]*placement.Map
-	domainCount int
-	groups      []uint64
-	requestID   uint64
-	results     map[uint64]placement.Result
+	startMaps     map[uint64]*placement.Map
+	minMapVersion uint64
+	domainCount   int
+	groups        []uint64
+	requestID     uint64
+	results       map[uint64]placement.Result
 }
 
 type extension struct {
@@ -59,12 +60,16 @@ func (c *testCluster) describeNode(nodeID uint64) placement.Node {
 type clusterSize struct{ nodeCount, partitionCount, domainCount int }
 
 func startCluster(t *testing.T, seed uint64, size clusterSize) *testCluster {
+	return startClusterWithReplicaCount(t, seed, size, placement.DefaultReplicaCount)
+}
+
+func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, replicaCount int) *testCluster {
 	c := &testCluster{t: t, startMaps: map[uint64]*placement.Map{}, domainCount: size.domainCount, results: map[uint64]placement.Result{}}
 	var nodes []placement.Node
 	for nodeID := range uint64(size.nodeCount) {
 		nodes = append(nodes, c.describeNode(nodeID+1))
 	}
-	initial, err := placement.NewInitialMap(nodes, size.partitionCount, 0)
+	initial, err := placement.NewInitialMap(nodes, size.partitionCount, replicaCount)
 	require.NoError(t, err)
 	for group := range uint64(size.partitionCount) {
 		c.groups = append(c.groups, group)
@@ -75,7 +80,7 @@ func startCluster(t *testing.T, seed uint64, size clusterSize) *testCluster {
 	c.Cluster = replicationtest.NewCluster(t, size.nodeCount, replicationtest.Options{
 		Seed: seed, ListInitialGroups: initial.ListGroups,
 		CreateExtension: func(n *replicationtest.Node) replicationtest.Extension {
-			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: rebuildDelay}
+			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: rebuildDelay, MinMapVersion: c.minMapVersion}
 			data, err := n.DB.ReadNodeValue("map")
 			require.NoError(t, err)
 			if data != nil {

@@ -48,6 +48,10 @@ type Config struct {
 	Self Node
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere. 0 selects DefaultRebuildDelay.
 	RebuildDelay time.Duration
+	// HasUnknownSeeds: the node was told of peers that Map does not list. See Manager.AwaitsSeeds.
+	HasUnknownSeeds bool
+	// MinMapVersion, if not 0, is a version that the node is known to have had. An older Map is from an old copy of its disk.
+	MinMapVersion uint64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -103,6 +107,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
 	host.SetSuccessorLookup(m.findSuccessors)
+	host.SetHolderLookup(m.findPossibleHolders)
 	return m
 }
 
@@ -241,7 +246,7 @@ func (m *Manager) receiveMessage(from uint64, data []byte) error {
 		m.sendMessage(from, message{Instruction: answer})
 		if incoming.Report.MapVersion > m.current.Version {
 			// All the nodes in this node's map may have left, and no controller may run that would contact it.
-			m.sendMessage(from, message{Report: &report{MapVersion: m.current.Version}})
+			m.ExchangeMaps(from)
 		}
 	case incoming.Instruction != nil:
 		if err := m.receiveInstruction(from, incoming.Instruction); err != nil {
@@ -294,6 +299,7 @@ func (m *Manager) runTimers() {
 	if isReportDue || m.now < m.movingUntil {
 		m.sendReport(isReportDue)
 	}
+	m.notifyRemovedNodes()
 	m.sendRequests()
 }
 

@@ -106,9 +106,10 @@ type Host struct {
 	// heartbeats runs the timers that every proposal starts, without a scan.
 	heartbeats heartbeatTimers
 
-	replicas       orderedMap[*replica]
-	dirtyReplicas  []*replica
-	findSuccessors func(group uint64) []uint64
+	replicas            orderedMap[*replica]
+	dirtyReplicas       []*replica
+	findSuccessors      func(group uint64) []uint64
+	findPossibleHolders HolderLookup
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants map[uint64]*remnant
 	peers    peerTable

@@ -37,6 +37,7 @@ type nodeRecord struct {
 	Origin  replicationpb.DiskOrigin `json:"origin"`
 	// PeerDiskIDs holds the disk ID under which this node first knew each peer.
 	PeerDiskIDs map[uint64]uint64 `json:"peer_disk_ids"`
+	Founder     founderDisk       `json:"founder,omitzero"`
 	// HasConflict: the last start ended with ErrSecondCluster.
 	HasConflict bool `json:"has_conflict,omitempty"`
 }
@@ -118,6 +119,11 @@ func (o *diskOrigin) fillHeader(to uint64, envelope *replicationpb.Envelope) {
 	if o.stored.Origin != originUndecided || o.hasAllInitialDiskIDs() {
 		envelope.ReceiverDiskId = o.stored.PeerDiskIDs[to]
 	}
+	if envelope.ReceiverDiskId == 0 && slices.Contains(o.host.peers.removedNodes, to) {
+		envelope.ReceiverDiskId = unknownDiskID
+	}
+	founder := o.stored.getFounder(o.host.nodeID)
+	envelope.FounderNodeId, envelope.FounderDiskId = founder.NodeID, founder.DiskID
 }
 
 func (o *diskOrigin) hasAllInitialDiskIDs() bool {
@@ -140,13 +146,14 @@ func (o *diskOrigin) listAwaitedNodes() []uint64 {
 
 // checkPeer reports whether envelope may be handled. None may after one from an earlier cluster,
 // whose logs have other entries at the same indexes and terms.
-func (o *diskOrigin) checkPeer(from uint64, envelope *replicationpb.Envelope) bool {
-	knownID := envelope.ReceiverDiskId
-	if knownID != o.next.DiskID && knownID > unknownDiskID && o.next.Origin == originOriginal && o.conflictingNode == 0 &&
+func (o *diskOrigin) checkPeer(p *peer, envelope *replicationpb.Envelope) bool {
+	from, knownID := p.nodeID, envelope.ReceiverDiskId
+	o.updateForeignState(p, envelope)
+	if (p.isForeign || (knownID != o.next.DiskID && knownID > unknownDiskID)) && o.next.Origin == originOriginal && o.conflictingNode == 0 &&
 		len(o.initialNodes) > 0 && !slices.Contains(o.initialNodes, from) {
 		o.conflictingNode, o.next.HasConflict, o.isChanged = from, true, true
 	}
-	return o.conflictingNode == 0
+	return o.conflictingNode == 0 && !p.isForeign
 }
 
 // rememberPeer records the first disk of the sender of envelope.
@@ -207,6 +214,7 @@ func (o *diskOrigin) takeChange() *nodeRecord {
 
 func (o *diskOrigin) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	o.rememberPeer(p.nodeID, envelope)
+	o.rememberFounder(envelope)
 	if o.recordConfirmation(p.nodeID, envelope); o.next.Origin == originUndecided && len(o.unconfirmedNodes) == 0 {
 		o.host.scheduleScan(o.decisionTime)
 	}

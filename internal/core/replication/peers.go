@@ -33,6 +33,7 @@ type peer struct {
 	silentNodes []uint64
 
 	diskOrigin       replicationpb.DiskOrigin
+	isForeign        bool
 	avoidsLeadership bool
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
@@ -167,7 +168,7 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.peers.getPeer(from)
-	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(from, envelope) {
+	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(p, envelope) {
 		return nil
 	}
 	h.peers.receiveHeader(p, envelope)

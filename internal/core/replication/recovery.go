@@ -16,7 +16,8 @@ import (
 //
 //  1. The replica ignores Raft until every other replica of the newest known
 //     membership has answered a probe of this start. Whoever received a forgotten
-//     vote or acknowledgement is among them. exclusion.go exempts some learners.
+//     vote or acknowledgement is among them. exclusion.go exempts some learners,
+//     and holders.go adds nodes for a replica that no other voter can vouch for.
 //  2. It adopts the highest term in the answers and votes only in later terms.
 //  3. Until its log is as complete as the most complete one in the answers, it does
 //     not campaign, and votes only for candidates whose log is that complete.
@@ -80,7 +81,7 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 		// The removed node may have been the last one to know that the group has moved.
 		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
 	}
-	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedWitnesses())
+	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedWitnesses(), c.listPossibleHolders())
 	slices.Sort(nodeIDs)
 	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
 		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
@@ -131,7 +132,7 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedWitnesses(), c.hints, r.reconfiguration.target)
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedWitnesses(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
@@ -268,7 +269,7 @@ func (c *recovery) evaluateAnswers() {
 		return
 	}
 	c.updateLogFloor()
-	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 {
+	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 && !c.hasUnknownHolders() {
 		if !r.mayBeVoter() {
 			c.markComplete()
 		}

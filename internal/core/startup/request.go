@@ -23,6 +23,8 @@ const (
 	KindJoin = "join"
 	// KindRebuild asks whether the sender may discard its damaged database.
 	KindRebuild = "rebuild"
+	// KindIdentify asks for the receiver's Identity, and changes nothing.
+	KindIdentify = "identify"
 )
 
 // Request is what a node that cannot start by itself asks a running one. It repeats the request after an error.
@@ -30,6 +32,8 @@ type Request struct {
 	Kind      string         `json:"kind"`
 	ClusterID string         `json:"cluster_id,omitempty"`
 	Node      placement.Node `json:"node"`
+	// SeedAddresses is set for KindIdentify.
+	SeedAddresses []string `json:"seed_addresses,omitempty"`
 }
 
 // joinResponse has either a Refusal, which no retry changes, or a Member.
@@ -39,8 +43,11 @@ type joinResponse struct {
 }
 
 // BuildJoinRequest returns the request of a node without a map.
-func (s Settings) BuildJoinRequest(stored Stored) Request {
+func (s Settings) BuildJoinRequest(stored Stored, initial *placement.Map) Request {
 	s.Self.ID = cmp.Or(s.Self.ID, stored.Identity.NodeID)
+	if initial != nil {
+		stored.Identity.ClusterID = initial.ClusterID
+	}
 	return Request{Kind: KindJoin, ClusterID: stored.Identity.ClusterID, Node: s.Self}
 }
 

@@ -33,6 +33,8 @@ type Settings struct {
 	ClusterName                  string
 	// DataDirectory is for error messages.
 	DataDirectory string
+	// HasGrown: a record outside the data directory shows that nodes have joined the cluster of InitialNodes.
+	HasGrown bool
 }
 
 // Stored is what a database knows of its node. It is zero in a new one.
@@ -85,7 +87,14 @@ func (s Settings) Resume(db *storage.DB, stored Stored, initial *placement.Map) 
 	case len(s.InitialNodes) == 1 && len(stored.Placement.Nodes()) > 1:
 		return member, ErrFounderNeedsSeeds
 	}
-	if stored.Placement == nil && initial != nil {
+	switch {
+	case s.HasGrown && len(s.InitialNodes) == 1:
+		return member, ErrFounderNeedsSeeds
+	case stored.Placement != nil || initial == nil:
+	case s.HasGrown:
+		// The initial nodes cannot tell by themselves that their cluster exists.
+		member.Placement = nil
+	default:
 		return member, member.store(db)
 	}
 	return member, nil

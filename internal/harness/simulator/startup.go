@@ -54,7 +54,7 @@ func (n *node) openMembership(initial *placement.Map, joinResponse []byte) error
 	member, err := n.settings.Resume(db, stored, initial)
 	if err == nil && member.Placement == nil {
 		if joinResponse == nil {
-			n.askCluster(n.settings.BuildJoinRequest(stored), n.open)
+			n.askCluster(n.settings.BuildJoinRequest(stored, initial), n.open)
 			return nil
 		}
 		if member, err = startup.CompleteJoin(db, joinResponse); n.isMember {

@@ -165,7 +165,13 @@ func (c *Cluster) Restart(index int) {
 }
 
 // TryRestart is like Restart but returns the reason why the node refuses to start.
-func (c *Cluster) TryRestart(index int) (err error) {
+func (c *Cluster) TryRestart(index int) error {
+	c.t.Helper()
+	return c.TryRestartContext(c.t.Context(), index)
+}
+
+// TryRestartContext is like TryRestart, and gives up a start that waits for other nodes when ctx ends.
+func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) {
 	c.t.Helper()
 	c.Stop(index)
 	started := c.members[index]
@@ -195,9 +201,9 @@ func (c *Cluster) TryRestart(index int) (err error) {
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
 	}
-	started.running, err = node.Start(c.t.Context(), config)
+	started.running, err = node.Start(ctx, config)
 	if errors.Is(c.abandonFailedEngine(index, err), node.ErrRestartNeeded) {
-		return c.TryRestart(index)
+		return c.TryRestartContext(ctx, index)
 	}
 	return err
 }

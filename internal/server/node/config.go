@@ -42,6 +42,8 @@ type Config struct {
 	ClusterName string
 	// SeedAddresses, in the place of InitialNodes, holds peer addresses of a running cluster to join.
 	SeedAddresses []string
+	// PeerFile, if set, is a path outside DataDirectory that records the nodes that have joined the cluster.
+	PeerFile string
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
 	// MinOutlierDelay is the delay of processors, disk or network below which the node never counts as slow.

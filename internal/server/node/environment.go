@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -36,7 +35,7 @@ func (e *environment) publishPlacement(current *placement.Map) {
 
 func (e *environment) resolveAddress(nodeID uint64) string {
 	member, _ := e.placement.Load().FindNode(nodeID)
-	return cmp.Or(e.config.DialAddresses[nodeID], member.PeerAddress)
+	return member.PeerAddress
 }
 
 // sleep reports whether the node is still running after duration.

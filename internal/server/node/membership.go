@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/peer"
 )
 
 // placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
@@ -26,6 +29,15 @@ type Membership struct {
 	changed, removed chan struct{}
 	// waiters is used on the loop only. Its keys are request IDs.
 	waiters map[uint64]chan<- placement.Result
+
+	// establishIdentity sets these four. peerRecord and sharedListener may be nil.
+	peerRecord     *peerRecord
+	sharedListener *peer.SharedListener
+	unknownSeeds   []string
+	minMapVersion  uint64
+	hasJoinRequest atomic.Bool
+	// hasPeerFileError limits the log to changes.
+	hasPeerFileError bool
 }
 
 func newMembership(env *environment, loop *loop, disk *disk) *Membership {
@@ -46,7 +58,16 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 	if err != nil {
 		return startup.Member{}, err
 	}
+	m.peerRecord, err = findPeerRecord(config, func(record *peerRecord) bool {
+		return initial == nil || (record.ClusterID == initial.ClusterID && record.NodeID == config.NodeID)
+	})
+	if err != nil {
+		return startup.Member{}, err
+	}
+	settings.HasGrown = initial != nil && m.peerRecord != nil
 	stored, err := m.disk.open(func() error {
+		ctx, cancel := context.WithTimeout(ctx, config.StartTimeout)
+		defer cancel()
 		_, err := m.askCluster(ctx, settings.BuildRebuildRequest(initial))
 		return err
 	})
@@ -54,17 +75,55 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 		return startup.Member{}, err
 	}
 	member, err := settings.Resume(m.disk.db, stored, initial)
-	if err != nil || member.Placement != nil {
+	switch {
+	case settings.HasGrown && errors.Is(err, startup.ErrFounderNeedsSeeds):
+		return member, fmt.Errorf("%w; %s", err, m.peerRecord.describe())
+	case err != nil:
 		return member, err
+	case member.Placement == nil:
+		return m.joinCluster(ctx, settings.BuildJoinRequest(stored, initial))
 	}
-	response, err := m.askCluster(ctx, settings.BuildJoinRequest(stored))
+	current, seeds := cmp.Or(stored.Placement, member.Placement), config.SeedAddresses
+	if record := m.peerRecord; record != nil && record.ClusterID == current.ClusterID && record.NodeID == member.NodeID && record.MapVersion > current.Version {
+		m.logger.Warn("the data directory is older than the peer file, so it is an old copy", "peer_file", record.path)
+		seeds, m.minMapVersion = slices.Concat(seeds, record.Peers), record.MapVersion
+	}
+	m.unknownSeeds = startup.ListUnknownSeeds(current, seeds, config.PeerAddress)
+	_, err = m.identifySeeds(ctx, startup.Identity{ClusterID: current.ClusterID, NodeID: member.NodeID})
+	return member, err
+}
+
+func (m *Membership) joinCluster(ctx context.Context, request startup.Request) (member startup.Member, err error) {
+	target := fmt.Sprintf("at %s (--join must name a running node)", strings.Join(m.config.SeedAddresses, ", "))
+	if len(m.config.InitialNodes) > 0 {
+		// An initial node waits for its peers without a timeout, whether or not it has data.
+		target = "again (" + m.peerRecord.describe() + ")"
+		m.logger.Warn("the data directory is empty, so the node must join its cluster " + target)
+	} else {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.config.StartTimeout)
+		defer cancel()
+	}
+	response, err := m.askCluster(ctx, request)
 	if err == nil {
 		member, err = startup.CompleteJoin(m.disk.db, response)
 	}
 	if err != nil {
-		return member, fmt.Errorf("join the cluster at %s (--join must name a running node): %w", strings.Join(config.SeedAddresses, ", "), err)
+		return member, fmt.Errorf("join the cluster %s: %w", target, err)
 	}
 	return member, nil
+}
+
+// recordPeers keeps Config.PeerFile current. The database must hold current already. The node works without the file.
+func (m *Membership) recordPeers(current *placement.Map) {
+	if current.Version < m.minMapVersion {
+		return
+	}
+	err := writePeerRecord(&m.config, current)
+	if err != nil && !m.hasPeerFileError {
+		m.logger.Warn("cannot write the peer file, so this node would not know its cluster after a lost disk; set --peer-file to a writable path outside the data directory", "error", err)
+	}
+	m.hasPeerFileError = err != nil
 }
 
 // applyOutput runs on the loop. current is nil if the map has not changed.
@@ -88,6 +147,8 @@ func (m *Membership) storePlacements() {
 		current := m.placement.Load()
 		if err := engine.StorePlacement(m.disk.db, current); err != nil {
 			m.logger.Error("cannot store the placement", "error", err)
+		} else {
+			m.recordPeers(current)
 		}
 		if startup.IsRemoved(current, m.config.NodeID) {
 			m.logger.Warn("this node was removed from the cluster")

@@ -118,6 +118,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
+		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
 		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
@@ -127,6 +128,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
 	n.publishPlacement(n.loop.engine.Placement())
+	n.Membership.recordPeers(n.placement.Load())
 	return nil
 }
 
@@ -134,7 +136,7 @@ func (n *Node) startGoroutines() {
 	handler := &peerHandler{environment: n.environment, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
-		ResolveAddress: n.resolveAddress, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
+		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
 	})
 	n.loop.transport, n.calls.transport = n.transport, n.transport
@@ -144,8 +146,9 @@ func (n *Node) startGoroutines() {
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(n.Membership.storePlacements)
-	if n.config.PeerListener != nil {
-		n.transport.Serve(n.config.PeerListener)
+	n.goroutines.Go(n.Membership.checkSeeds)
+	if listener := n.Membership.openPeerListener(); listener != nil {
+		n.transport.Serve(listener)
 	}
 	n.clients.serve()
 }

@@ -299,7 +299,9 @@ func (m *MemberStatus) listProblems() (problems []string) {
 		}
 		damage = cmp.Or(damage, replica.Damage)
 	}
-	if count := counts[replication.StateComparing]; count > 0 {
+	if count := counts[replication.StateComparing]; count > 0 && len(awaited) == 0 {
+		report("has restarted, and %d of its replicas wait for first contact with their peers. If the node runs with --join, start a node that it names.", count)
+	} else if count > 0 {
 		report("has restarted, and %d of its replicas wait for the nodes %v, because they cannot tell their disk from an older copy of it. Start those nodes.",
 			count, slices.Sorted(maps.Keys(awaited)))
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
@@ -19,6 +21,10 @@ type peerHandler struct {
 	calls      *peerCalls
 	membership *Membership
 	cluster    *ClusterInspector
+	// foreignNodes holds the IDs for which replication.Host.IsForeign is true, for the calls that bypass the loop.
+	foreignNodes sync.Map
+	// foreignCount is the size of foreignNodes. It is used on the loop only.
+	foreignCount int
 }
 
 func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
@@ -32,6 +38,7 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 		}
 	}
 	switch {
+	case (envelope.GetReply() != nil || envelope.GetCall() != nil) && h.isForeign(from):
 	case envelope.GetReply() != nil:
 		h.calls.deliverReply(from, envelope.GetReply())
 	case envelope.GetCall() != nil:
@@ -41,9 +48,27 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
 				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
 			}
+			h.updateForeignNodes(from)
 		}, len(data))
 	}
 	return nil
+}
+
+func (h *peerHandler) isForeign(nodeID uint64) bool {
+	_, isForeign := h.foreignNodes.Load(nodeID)
+	return isForeign
+}
+
+func (h *peerHandler) updateForeignNodes(nodeID uint64) {
+	isForeign := h.loop.engine.Host.IsForeign(nodeID)
+	switch wasForeign := h.foreignCount > 0 && h.isForeign(nodeID); {
+	case isForeign && !wasForeign:
+		h.foreignNodes.Store(nodeID, nil)
+		h.foreignCount++
+	case wasForeign && !isForeign:
+		h.foreignNodes.Delete(nodeID)
+		h.foreignCount--
+	}
 }
 
 func (h *peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
@@ -62,6 +87,11 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, fmt.Errorf("decode a starting node's request: %w", err)
 	}
+	if request.Kind == startup.KindIdentify {
+		identity := h.membership.describeIdentity()
+		identity.HasSeed = slices.ContainsFunc(request.SeedAddresses, h.placement.Load().HasPeerAddress)
+		return json.Marshal(identity)
+	}
 	senderID, err := request.Check(h.placement.Load())
 	if err != nil {
 		return nil, err
@@ -69,6 +99,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 	if request.Kind == startup.KindRebuild {
 		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID)
 	}
+	h.membership.hasJoinRequest.Store(true)
 	result, err := h.membership.submitRequest(ctx, placement.ActionJoin, request.Node)
 	result.Err = err
 	return startup.EncodeJoinResponse(result)

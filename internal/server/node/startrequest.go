@@ -5,12 +5,62 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
 )
+
+// maxCallerCount bounds the addresses that a starting node learns from connections.
+const maxCallerCount = 64
+
+var errStarting = errors.New("the node waits for its cluster too")
+
+// startingHandler serves the peer port while the node has no engine.
+type startingHandler struct {
+	// Without a cluster ID, the transport accepts no connection for messages.
+	peer.Handler
+	isNew bool
+
+	mutex   sync.Mutex
+	callers []string
+}
+
+func (h *startingHandler) OnRequest(_ context.Context, data []byte) ([]byte, error) {
+	var request startup.Request
+	if err := json.Unmarshal(data, &request); err != nil || request.Kind != startup.KindIdentify {
+		return nil, errStarting
+	}
+	return json.Marshal(startup.Identity{IsNew: h.isNew})
+}
+
+func (h *startingHandler) recordCaller(address string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if address != "" && len(h.callers) < maxCallerCount && !slices.Contains(h.callers, address) {
+		h.callers = append(h.callers, address)
+	}
+}
+
+func (h *startingHandler) takeCallers() []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	callers := h.callers
+	h.callers = nil
+	return callers
+}
+
+// openPeerListener returns nil if the node has no peer port.
+func (m *Membership) openPeerListener() net.Listener {
+	if m.sharedListener == nil {
+		return m.config.PeerListener
+	}
+	return m.sharedListener.Open()
+}
 
 func (m *Membership) listSeedAddresses() []string {
 	addresses := slices.Clone(m.config.SeedAddresses)
@@ -22,7 +72,20 @@ func (m *Membership) listSeedAddresses() []string {
 	return addresses
 }
 
-// askCluster repeats request until some node accepts it or Config.StartTimeout has passed.
+// selectOwnPeers returns the candidates that are in the cluster with clusterID, or in one that lists a
+// seed. Any other cluster may dial this node too, if one of its nodes has had the same address.
+func (m *Membership) selectOwnPeers(ctx context.Context, candidates []string, clusterID string) []string {
+	selected := mapConcurrently(candidates, func(address string) string {
+		if answer, err := m.identifyPeer(ctx, address, ""); err == nil && (answer.HasSeed || (clusterID != "" && answer.ClusterID == clusterID)) {
+			return address
+		}
+		return ""
+	})
+	return slices.DeleteFunc(selected, func(address string) bool { return address == "" })
+}
+
+// askCluster repeats request until some node accepts it or ctx ends. The configured nodes may have left
+// or moved, so after each round it also considers those in the peer file and those that have dialed this one.
 func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([]byte, error) {
 	addresses := m.listSeedAddresses()
 	if len(addresses) == 0 {
@@ -32,23 +95,45 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, m.config.StartTimeout)
-	defer cancel()
+	record, clusterID := cmp.Or(m.peerRecord, &peerRecord{}), request.ClusterID
+	// With other seeds than it had, the node may be meant for another cluster.
+	if clusterID == "" && slices.Equal(record.SeedAddresses, m.config.SeedAddresses) {
+		clusterID = record.ClusterID
+	}
+	handler := &startingHandler{isNew: request.Kind == startup.KindJoin && clusterID == ""}
+	if m.config.PeerListener != nil {
+		if m.sharedListener == nil {
+			m.sharedListener = peer.NewSharedListener(m.ctx, m.config.PeerListener)
+		}
+		transport := peer.NewTransport(peer.Config{TLS: m.config.PeerTLS, Handler: handler, Logger: m.logger, ObserveCaller: handler.recordCaller})
+		transport.Serve(m.sharedListener.Open())
+		defer transport.Close()
+	}
 	var failure error
-	for attempt := 0; ; attempt++ {
-		response, err := peer.SendRequest(ctx, addresses[attempt%len(addresses)], m.config.PeerTLS, data)
+	for index := 0; ; index++ {
+		if index == len(addresses) {
+			candidates := slices.DeleteFunc(slices.Concat(record.Peers, handler.takeCallers()), func(address string) bool { return slices.Contains(addresses, address) })
+			slices.Sort(candidates)
+			addresses = append(addresses, m.selectOwnPeers(ctx, slices.Compact(candidates), clusterID)...)
+			index %= len(addresses)
+		}
+		response, err := peer.SendRequest(ctx, addresses[index], m.config.PeerTLS, data)
 		if err == nil {
 			return response, nil
 		}
-		// A node's reason says more than a failure to reach another one.
-		if errors.Is(err, peer.ErrRefused) || !errors.Is(failure, peer.ErrRefused) && (failure == nil || ctx.Err() == nil) {
-			if failure == nil {
-				m.logger.Warn("waiting for the cluster", "request", request.Kind, "error", err)
-			}
+		if failure == nil {
+			m.logger.Warn("waiting for the cluster", "request", request.Kind, "error", err, "peer_file", record.path)
+		}
+		// A running node's reason says more than a failure to reach another one.
+		if isRefusal(err) || !isRefusal(failure) && (failure == nil || ctx.Err() == nil) {
 			failure = err
 		}
 		if _, err := receiveResult(ctx, m.environment, time.After(startup.RetryInterval)); err != nil {
 			return nil, failure
 		}
 	}
+}
+
+func isRefusal(err error) bool {
+	return errors.Is(err, peer.ErrRefused) && !strings.HasSuffix(err.Error(), errStarting.Error())
 }

@@ -26,6 +26,8 @@ const (
 // ErrRefused means that a node answered the handshake with an error.
 var ErrRefused = errors.New("refused by peer")
 
+var errNotJoined = errors.New("the node has not joined its cluster yet")
+
 // handshake is the first frame of a connection. It is JSON in every version, so
 // that a version mismatch can always be explained.
 type handshake struct {
@@ -50,6 +52,8 @@ func (h handshake) validate(config *Config) error {
 		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, ProtocolVersion)
 	case h.Class == classRequest:
 		return nil
+	case config.ObserveCaller != nil:
+		return errNotJoined
 	case h.ClusterID != config.ClusterID:
 		return fmt.Errorf("node %d belongs to cluster %.64q, node %d to cluster %.64q", h.From, h.ClusterID, config.NodeID, config.ClusterID)
 	case h.To != config.NodeID:

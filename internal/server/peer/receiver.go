@@ -44,7 +44,9 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			reader := bufio.NewReaderSize(rawsocket.NewReader(connection), readBufferSize)
 			hello, err := t.answerHandshake(connection, reader)
 			<-handshakeSlots
-			if err != nil {
+			if errors.Is(err, errNotJoined) {
+				t.config.ObserveCaller(hello.Address)
+			} else if err != nil {
 				t.Counters.RefusedConnections.Add(1)
 				logLimiter.Do(func() {
 					t.config.Logger.Warn("refused a peer connection", "remote_address", socket.RemoteAddr().String(), "error", err)

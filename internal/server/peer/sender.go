@@ -155,14 +155,18 @@ func (s *sender) run() {
 	}
 }
 
-func (s *sender) connect() (net.Conn, error) {
+func (s *sender) connect() (connection net.Conn, err error) {
 	transport, config := s.transport, &s.transport.config
-	address := transport.resolveAddress(s.nodeID)
-	if address == "" {
+	addresses := transport.listAddresses(s.nodeID)
+	if len(addresses) == 0 {
 		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
 	}
 	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress}
-	connection, _, err := dial(transport.ctx, address, config.TLS, hello, handshakeTimeout)
+	for _, address := range addresses {
+		if connection, _, err = dial(transport.ctx, address, config.TLS, hello, handshakeTimeout); err == nil {
+			break
+		}
+	}
 	if err == nil && s.isFailing {
 		s.isFailing = false
 		config.Logger.Info("peer is reachable", "peer", s.nodeID, "lane", s.class)

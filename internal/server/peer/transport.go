@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,11 @@ type Config struct {
 	AdvertisedAddress string
 	// ResolveAddress returns the address to dial for a node, or "" if it is unknown.
 	ResolveAddress func(nodeID uint64) string
+	// FixedAddresses, which is optional, overrides every other address of a node.
+	FixedAddresses map[uint64]string
+	// ObserveCaller is set, and ClusterID is not, on a node that has yet to join. It gets the
+	// advertised address of each node that connects, and the connection is refused.
+	ObserveCaller func(address string)
 	// TLS serves both directions. If it is nil, connections are plain TCP.
 	TLS     *tls.Config
 	Handler Handler
@@ -174,13 +180,23 @@ func (t *Transport) getSender(key senderKey) *sender {
 	return t.senders[key]
 }
 
-func (t *Transport) resolveAddress(nodeID uint64) string {
-	if address := t.config.ResolveAddress(nodeID); address != "" {
-		return address
+// listAddresses returns the addresses to try for a node, in order. The one that the node has
+// advertised follows the resolved one, which is outdated on a node with an old map.
+func (t *Transport) listAddresses(nodeID uint64) []string {
+	if address := t.config.FixedAddresses[nodeID]; address != "" {
+		return []string{address}
 	}
+	resolved := t.config.ResolveAddress(nodeID)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.advertisedAddresses[nodeID]
+	return slices.DeleteFunc(slices.Compact([]string{resolved, t.advertisedAddresses[nodeID]}), func(address string) bool { return address == "" })
+}
+
+// RecordAddress notes that a node has answered at address.
+func (t *Transport) RecordAddress(nodeID uint64, address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advertisedAddresses[nodeID] = address
 }
 
 // recordContact ends the dial backoff for a node that has just connected.

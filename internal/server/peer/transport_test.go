@@ -105,6 +105,23 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	require.Equal(t, "answer", string(receive(t, sender.received[ClassLive])))
 }
 
+func TestAdvertisedAddressFollowsAnOutdatedOneUnlessItIsFixed(t *testing.T) {
+	t.Parallel()
+	moved, outdated := startPair(t)
+	// Another node now has the former address.
+	formerAddress := startEndpoint(t, 3, nil).address
+	outdated.peerAddress.Store(formerAddress)
+	moved.Send(2, ClassLive, rawMessage("request"))
+	receive(t, outdated.received[ClassLive])
+	outdated.Send(1, ClassLive, rawMessage("answer"))
+	require.Equal(t, "answer", string(receive(t, moved.received[ClassLive])))
+
+	fixed := NewTransport(Config{FixedAddresses: map[uint64]string{1: formerAddress}})
+	defer fixed.Close()
+	fixed.RecordAddress(1, moved.address)
+	require.Equal(t, []string{formerAddress}, fixed.listAddresses(1))
+}
+
 func TestDirectWritesKeepTheOrderWhenTheSocketFills(t *testing.T) {
 	t.Parallel()
 	const messageCount = 400 // more than the kernel buffers, less than maxQueueSize

@@ -162,7 +162,11 @@ type Envelope struct {
 	// The disk ID under which the sender first knew the receiver, or 0.
 	ReceiverDiskId uint64 `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
 	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
-	SilentNodes    []uint64         `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// The lowest node that the sender knows to have had an original disk, and that disk. They tell
+	// apart clusters that were created with the same settings. 0 if the sender knows of none.
+	FounderNodeId  uint64           `protobuf:"varint,30,opt,name=founder_node_id,json=founderNodeId,proto3" json:"founder_node_id,omitempty"`
+	FounderDiskId  uint64           `protobuf:"fixed64,31,opt,name=founder_disk_id,json=founderDiskId,proto3" json:"founder_disk_id,omitempty"`
 	RaftMessages   []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Probes         []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	ProbeReplies   []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
@@ -280,6 +284,20 @@ func (x *Envelope) GetSilentNodes() []uint64 {
 		return x.SilentNodes
 	}
 	return nil
+}
+
+func (x *Envelope) GetFounderNodeId() uint64 {
+	if x != nil {
+		return x.FounderNodeId
+	}
+	return 0
+}
+
+func (x *Envelope) GetFounderDiskId() uint64 {
+	if x != nil {
+		return x.FounderDiskId
+	}
+	return 0
 }
 
 func (x *Envelope) GetRaftMessages() []*RaftMessage {
@@ -1227,7 +1245,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xd5\x06\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xa5\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1241,7 +1259,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"diskOrigin\x12\x17\n" +
 	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +
 	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12G\n" +
+	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12&\n" +
+	"\x0ffounder_node_id\x18\x1e \x01(\x04R\rfounderNodeId\x12&\n" +
+	"\x0ffounder_disk_id\x18\x1f \x01(\x06R\rfounderDiskId\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +

@@ -187,6 +187,9 @@ func (c *Cluster) Isolate(nodeID uint64, cutsOutbound, cutsInbound bool) {
 	}
 }
 
+// UseDefaultCreationDelay applies to later starts. NewCluster shortens the delay.
+func (c *Cluster) UseDefaultCreationDelay() { c.options.Tuning.CreationDelay = 0 }
+
 // HealLinks restores all links.
 func (c *Cluster) HealLinks() { clear(c.cutLinks) }
 

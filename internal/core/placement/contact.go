@@ -1,0 +1,55 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// maxNotifiedNodeCount bounds the removed nodes that are dialed for ever. Initial nodes have the lowest IDs.
+const maxNotifiedNodeCount = 16
+
+// findPossibleHolders implements replication.HolderLookup. An unconfirmed map may be as old as the disk, so any node may hold the group.
+func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown bool) {
+	if m.isConfirmed {
+		return m.current.Replicas(group), !m.AwaitsSeeds()
+	}
+	for _, node := range m.current.Nodes() {
+		nodeIDs = append(nodeIDs, node.ID)
+	}
+	return nodeIDs, !m.AwaitsSeeds()
+}
+
+// AwaitsSeeds reports whether the map may lack nodes that the node was told of: it is known to be outdated, or has no other node.
+func (m *Manager) AwaitsSeeds() bool {
+	isPeer := func(node Node) bool { return node.State != NodeRemoved && node.ID != m.host.NodeID() }
+	return m.current.Version < m.config.MinMapVersion || (m.config.HasUnknownSeeds && !slices.ContainsFunc(m.current.nodes, isPeer))
+}
+
+// ConfirmNewSeeds reports that the peers of Config.HasUnknownSeeds have yet to join, so that they know no newer state.
+func (m *Manager) ConfirmNewSeeds() { m.config.HasUnknownSeeds = false }
+
+// ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.
+func (m *Manager) ExchangeMaps(nodeID uint64) {
+	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version}})
+}
+
+// notifyRemovedNodes tells removed nodes that start again of their removal. On empty disks, the
+// initial nodes would otherwise create the cluster a second time.
+func (m *Manager) notifyRemovedNodes() {
+	if !slices.Contains(m.current.Replicas(replication.MetadataGroup), m.host.NodeID()) {
+		return
+	}
+	removedNodes := m.current.ListRemovedNodes()
+	for _, nodeID := range removedNodes[:min(len(removedNodes), maxNotifiedNodeCount)] {
+		removed, _ := m.current.FindNode(nodeID)
+		if _, isReused := m.current.FindMember(Node{PeerAddress: removed.PeerAddress}); !isReused && nodeID != m.host.NodeID() {
+			m.ExchangeMaps(nodeID)
+		}
+	}
+}
+
+// HasPeerAddress reports whether any node, removed or not, is listed at address.
+func (m *Map) HasPeerAddress(address string) bool {
+	return slices.ContainsFunc(m.nodes, func(node Node) bool { return node.PeerAddress == address })
+}

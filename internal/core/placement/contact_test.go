@@ -1,0 +1,117 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+func (c *testCluster) commitEvent() {
+	c.t.Helper()
+	commitCount := c.CountCommits(0)
+	c.Write(0)
+	c.Run(time.Second)
+	require.Equal(c.t, commitCount+1, c.CountCommits(0))
+}
+
+func (c *testCluster) drainNodes(nodeIDs ...uint64) {
+	for _, nodeID := range nodeIDs {
+		require.NoError(c.t, c.submit(placement.ActionDrain, nodeID).Err)
+	}
+	c.waitUntilSettled()
+}
+
+// requireNoRevival starts only the nodes of disks, on those disks, and then the others.
+func (c *testCluster) requireNoRevival(disks map[uint64]*kv.Memory) {
+	c.t.Helper()
+	c.commitEvent()
+	var stopped []*replicationtest.Node
+	for _, n := range c.Nodes {
+		if n.Crash(true); disks[n.ID] == nil {
+			stopped = append(stopped, n)
+		} else {
+			n.Engine = disks[n.ID]
+			n.Start()
+		}
+	}
+	c.Run(time.Minute)
+	require.True(c.t, c.FindLeader(0) == nil, "an outdated replica leads")
+	for _, n := range stopped {
+		n.Start()
+	}
+	c.waitUntilSettled()
+	c.commitEvent()
+}
+
+func TestOldDiskOfASoleVoterWaitsForTheNodesInItsMap(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 1, partitionCount: 1})
+	// A node that does not run gets no replica.
+	joined := c.AddNode()
+	result := c.submitAll(placement.Request{Action: placement.ActionJoin, Node: c.describeNode(joined.ID)})[0]
+	require.NoError(t, result.Err)
+	c.Run(time.Second)
+	oldDisk := c.GetNode(1).Engine.Clone()
+	c.startMaps[joined.ID] = result.Map
+	joined.Start()
+	c.joinNodes(1)
+	c.waitUntilSettled()
+	c.requireNoRevival(map[uint64]*kv.Memory{1: oldDisk})
+}
+
+// moveAwayFromTwoVoters drains the voters of partition 0 after addNodes. It returns an earlier
+// copy of the first voter's disk, and an empty disk for the second.
+func (c *testCluster) moveAwayFromTwoVoters(addNodes func()) map[uint64]*kv.Memory {
+	c.commitEvent()
+	voters := slices.Clone(getManager(c.GetNode(1)).Map().Replicas(0))
+	disks := map[uint64]*kv.Memory{voters[0]: c.GetNode(voters[0]).Engine.Clone(), voters[1]: kv.NewMemory()}
+	addNodes()
+	c.drainNodes(voters...)
+	return disks
+}
+
+func TestOldDiskBesideAWipedFormerVoterRevivesNothing(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 4, partitionCount: 1}, 2)
+	c.requireNoRevival(c.moveAwayFromTwoVoters(func() {}))
+}
+
+func TestOldDiskThatIsKnownToLackNodesRevivesNothing(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 2, partitionCount: 1}, 2)
+	disks := c.moveAwayFromTwoVoters(func() { c.joinNodes(2) })
+	c.minMapVersion = getManager(c.GetNode(1)).Map().Version
+	c.requireNoRevival(disks)
+}
+
+func TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter(t *testing.T) {
+	knownbug.ExpectFailure(t, "K12")
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 2, partitionCount: 1}, 2)
+	c.requireNoRevival(c.moveAwayFromTwoVoters(func() { c.joinNodes(2) }))
+}
+
+func TestRemovedInitialNodesOnEmptyDisksLearnOfTheirRemoval(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.commitEvent()
+	c.joinNodes(3)
+	c.drainNodes(1, 2, 3)
+	for _, n := range c.Nodes[:3] {
+		require.NoError(t, c.submit(placement.ActionRemove, n.ID).Err)
+		n.Crash(true)
+	}
+	c.Run(time.Minute)
+	c.UseDefaultCreationDelay()
+	for _, n := range c.Nodes[:3] {
+		n.Engine = kv.NewMemory()
+		n.Start()
+	}
+	c.Run(10 * time.Second)
+	for _, n := range c.Nodes[:3] {
+		require.Zero(t, n.Host.Counters().ElectionCount, "node %d", n.ID)
+		require.Contains(t, getManager(n).Map().ListRemovedNodes(), n.ID)
+	}
+}

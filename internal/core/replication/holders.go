@@ -1,0 +1,52 @@
+package replication
+
+import "slices"
+
+// A restarted replica learns from the other voters whether its disk is an old copy. If its membership
+// has no other voter with data, nobody in it can tell that the group has since grown or moved. Such a
+// replica also awaits the nodes that may hold the group now: those that the placement layer names, and those that these name.
+
+// HolderLookup returns the nodes that would know a newer membership of group. isKnown is false
+// while the node has been told of peers whose IDs it has not learned.
+type HolderLookup func(group uint64) (nodeIDs []uint64, isKnown bool)
+
+// SetHolderLookup must precede the first Flush.
+func (h *Host) SetHolderLookup(findPossibleHolders HolderLookup) {
+	h.findPossibleHolders = findPossibleHolders
+}
+
+// needsHolders is false after a reset, with which an operator has given up the nodes that do not answer.
+func (c *recovery) needsHolders() bool {
+	r := c.replica
+	members := r.getNewestMembership()
+	if r.host.findPossibleHolders == nil || !c.isComparing || len(members.voters) > 2 || !members.hasVoter(r.id) || r.id.creationIndex() >= ResetGap {
+		return false
+	}
+	return !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
+		state := c.getDataState(nodeID)
+		return nodeID != r.host.nodeID && state != dataLost && state != dataUndecided
+	})
+}
+
+// listPossibleHolders omits the learners, because exclusion.go decides which of them are awaited.
+func (c *recovery) listPossibleHolders() []uint64 {
+	if !c.needsHolders() {
+		return nil
+	}
+	r := c.replica
+	nodeIDs, _ := r.host.findPossibleHolders(r.group)
+	nodeIDs = slices.Clone(nodeIDs)
+	for _, answer := range c.answers {
+		nodeIDs = append(nodeIDs, answer.SuccessorNodes...)
+	}
+	learners := listNodes(r.getNewestMembership().learners)
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(learners, nodeID) })
+}
+
+func (c *recovery) hasUnknownHolders() bool {
+	if !c.needsHolders() {
+		return false
+	}
+	_, isKnown := c.replica.host.findPossibleHolders(c.replica.group)
+	return !isKnown
+}

@@ -1,0 +1,41 @@
+package startup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/placement"
+)
+
+// ErrForeignDirectory means that the data directory is not from the cluster that the node was told to join.
+var ErrForeignDirectory = errors.New("the data directory belongs to another cluster")
+
+// Identity answers a Request of KindIdentify.
+type Identity struct {
+	// ClusterID, NodeID and Incarnation are zero while the node waits to join.
+	ClusterID   string `json:"cluster_id,omitempty"`
+	NodeID      uint64 `json:"node_id,omitempty"`
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// HasSeed: the node's map lists one of Request.SeedAddresses.
+	HasSeed bool `json:"has_seed,omitempty"`
+	// IsNew: the node waits to join, and has no sign of an earlier membership.
+	IsNew bool `json:"is_new,omitempty"`
+}
+
+// ListUnknownSeeds returns the seeds that current does not list. The others show that it is their cluster's map.
+func ListUnknownSeeds(current *placement.Map, seedAddresses []string, ownAddress string) []string {
+	return slices.DeleteFunc(slices.Clone(seedAddresses), func(address string) bool { return address == ownAddress || current.HasPeerAddress(address) })
+}
+
+// CheckSeed compares the answer of the seed at address with own, whose Incarnation is 0 before the engine runs.
+func (own Identity) CheckSeed(address string, seed Identity) error {
+	switch {
+	case seed.ClusterID == "":
+	case seed.ClusterID != own.ClusterID:
+		return fmt.Errorf("%w: it is from cluster %s, and the node at %s is in cluster %s", ErrForeignDirectory, own.ClusterID, address, seed.ClusterID)
+	case seed.NodeID == own.NodeID && seed.Incarnation != own.Incarnation:
+		return fmt.Errorf("%w, or is a copy: it is that of node %d, which runs at %s", ErrForeignDirectory, own.NodeID, address)
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+func usePeerFile(config *node.Config) {
+	config.PeerFile = config.DataDirectory + node.PeerFileExtension
+}
+
+func wipeDisks(t *testing.T, c *testcluster.Cluster, indexes ...int) {
+	for _, index := range indexes {
+		c.Stop(index)
+		require.NoError(t, os.RemoveAll(c.DataDirectory(index)))
+	}
+}
+
+func requireNoAcknowledgement(t *testing.T, target *node.Node) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		seq, _, err := tryAppend(ctx, target, testStoreID, "early")
+		require.Error(t, err, "the node acknowledged seq %d", seq)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func waitForPeerFiles(c *testcluster.Cluster, indexes ...int) {
+	for _, index := range indexes {
+		c.WaitUntil(func(context.Context) error {
+			_, err := os.Stat(c.DataDirectory(index) + node.PeerFileExtension)
+			return err
+		})
+	}
+}
+
+// growSingleNode returns a cluster that has grown from one node to three, and a copy of that node's
+// disk from before. The founder runs with seeds while *hasSeeds is true.
+func growSingleNode(t *testing.T, configure func(*node.Config)) (c *testcluster.Cluster, copyPath string, hasSeeds *bool) {
+	hasSeeds = new(false)
+	c = testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 2, Configure: func(config *node.Config) {
+		if configure(config); config.NodeID == 1 && *hasSeeds {
+			config.InitialNodes, config.SeedAddresses = nil, []string{config.DialAddresses[2], config.DialAddresses[3]}
+		}
+	}})
+	appendEvent(c, 0, "single")
+	c.Stop(0)
+	copyPath, *hasSeeds = t.TempDir(), true
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
+	for index := range 3 {
+		c.Restart(index)
+	}
+	waitUntilHeldBy(c, 0, 1, 2)
+	appendEvent(c, 1, "grown")
+	return c, copyPath, hasSeeds
+}
+
+func restoreDisk(t *testing.T, c *testcluster.Cluster, index int, copyPath string) {
+	wipeDisks(t, c, index)
+	require.NoError(t, os.CopyFS(c.DataDirectory(index), os.DirFS(copyPath)))
+}
+
+func TestDiskFromBeforeTheGrowthWaitsForItsSeeds(t *testing.T) {
+	t.Parallel()
+	c, copyPath, _ := growSingleNode(t, func(*node.Config) {})
+	c.Stop(1)
+	c.Stop(2)
+	restoreDisk(t, c, 0, copyPath)
+	c.Restart(0)
+	requireNoAcknowledgement(t, c.Node(0))
+	c.Restart(1)
+	c.Restart(2)
+	appendEvent(c, 0, "restored")
+	eventIDs := readAgreedLog(t, c, testStoreID, 0, 1, 2)
+	require.Equal(t, []string{"single", "grown"}, eventIDs[:2])
+}
+
+func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
+	t.Parallel()
+	hasSeeds := false
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 1, Configure: func(config *node.Config) {
+		if hasSeeds {
+			config.InitialNodes, config.SeedAddresses = nil, []string{config.DialAddresses[2]}
+		}
+	}})
+	hasSeeds = true
+	c.Restart(0)
+	waitForProblem(c, 0, "lineal admin assert-disk-current")
+	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context())
+	require.NoError(t, err)
+	appendEvent(c, 0, "asserted")
+}
+
+func TestPeerFileStopsAFounderThatHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	var startTimeout time.Duration
+	c, copyPath, hasSeeds := growSingleNode(t, func(config *node.Config) {
+		if config.StartTimeout = startTimeout; config.NodeID == 1 {
+			usePeerFile(config)
+		}
+	})
+	waitForPeerFiles(c, 0)
+	c.Stop(2)
+	wipeDisks(t, c, 0, 1)
+	*hasSeeds = false
+	require.ErrorIs(t, c.TryRestart(0), startup.ErrFounderNeedsSeeds)
+	restoreDisk(t, c, 0, copyPath)
+	require.ErrorIs(t, c.TryRestart(0), startup.ErrFounderNeedsSeeds)
+
+	// Without the file, an old disk and an empty seed look like the start of the growth.
+	*hasSeeds, startTimeout = true, 2*time.Second
+	c.Restart(0)
+	require.ErrorContains(t, c.TryRestart(1), "join the cluster")
+	requireNoAcknowledgement(t, c.Node(0))
+}
+
+func TestJoinRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	var productionAddress string
+	production := testcluster.Start(t, testcluster.Options{Configure: func(config *node.Config) { productionAddress = config.DialAddresses[1] }})
+	var seedAddresses []string
+	staging := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		if config.SeedAddresses = seedAddresses; seedAddresses != nil {
+			config.InitialNodes = nil
+		}
+	}})
+	seedAddresses = []string{productionAddress}
+	staging.WaitUntil(func(context.Context) error {
+		if err := staging.TryRestart(0); err != nil {
+			require.ErrorIs(t, err, startup.ErrForeignDirectory)
+			return nil
+		}
+		// On a busy machine the seed may answer only after the start.
+		_ = staging.TryStop(0)
+		return fmt.Errorf("the node started with the seed %s", productionAddress)
+	})
+
+	production.Stop(0)
+	staging.Restart(0)
+	requireNoAcknowledgement(t, staging.Node(0))
+	production.Restart(0)
+	select {
+	case <-staging.Node(0).Done():
+	case <-time.After(testcluster.Timeout):
+	}
+	require.ErrorIs(t, staging.TryStop(0), startup.ErrForeignDirectory)
+}
+
+// drainInitialNodes moves an event from the three initial nodes to three that join.
+func drainInitialNodes(c *testcluster.Cluster) {
+	appendEvent(c, 0, "first")
+	for index := 3; index < 6; index++ {
+		c.Restart(index)
+	}
+	for index := range 3 {
+		changeNode(c, 3, placement.ActionDrain, index)
+	}
+	waitUntilHeldBy(c, 3, 4, 5)
+}
+
+func TestEmptyInitialNodeJoinsItsGrownClusterAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3, Configure: usePeerFile})
+	drainInitialNodes(c)
+	waitForPeerFiles(c, 0, 1, 2)
+	for index := 3; index < 6; index++ {
+		c.Stop(index)
+	}
+	wipeDisks(t, c, 0, 1, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorContains(t, c.TryRestartContext(ctx, 0), c.DataDirectory(0)+node.PeerFileExtension)
+
+	for _, index := range []int{3, 4, 5, 0, 1, 2} {
+		c.Restart(index)
+	}
+	seq, _ := appendEvent(c, 0, "second")
+	require.EqualValues(t, 2, seq)
+}
+
+func TestKnownBugInitialNodesWithoutDisksAndPeerFilesCreateNoSecondHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, "K10")
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3})
+	drainInitialNodes(c)
+	for index := 3; index < 6; index++ {
+		c.Stop(index)
+	}
+	wipeDisks(t, c, 0, 1, 2)
+	for index := range 3 {
+		c.Restart(index)
+	}
+	requireNoAcknowledgement(t, c.Node(0))
+}
+
+func TestWipedNodeWhoseSeedsHaveLeftJoinsThroughANodeThatDialsIt(t *testing.T) {
+	t.Parallel()
+	var seedAddress string
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: func(config *node.Config) {
+		if len(config.InitialNodes) > 0 {
+			seedAddress = config.InitialNodes[0].PeerAddress
+		} else {
+			config.SeedAddresses = []string{seedAddress}
+		}
+	}})
+	c.Restart(3)
+	changeNode(c, 1, placement.ActionDrain, 0)
+	waitUntilHeldBy(c, 1, 2, 3)
+	changeNode(c, 1, placement.ActionRemove, 0)
+	c.Stop(0)
+	wipeDisks(t, c, 3)
+	c.Restart(3)
+	waitUntilHeldBy(c, 1, 2, 3)
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/peer"
+)
+
+const (
+	// identifyTimeout bounds the delay of a start whose seeds are silent.
+	identifyTimeout = time.Second
+	// seedCheckInterval applies while the node serves, and startup.RetryInterval while it waits for its seeds.
+	seedCheckInterval = 5 * time.Second
+)
+
+// identifyPeer asks the node at address which cluster it is in.
+func (m *Membership) identifyPeer(ctx context.Context, address, clusterID string) (identity startup.Identity, err error) {
+	data, err := json.Marshal(startup.Request{Kind: startup.KindIdentify, ClusterID: clusterID, SeedAddresses: m.config.SeedAddresses})
+	if err != nil {
+		return identity, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	response, err := peer.SendRequest(ctx, address, m.config.PeerTLS, data)
+	if errors.Is(err, peer.ErrRefused) {
+		// Releases up to 0.2.0 do not know the request, but compare the cluster first.
+		if _, otherID, isOther := strings.Cut(err.Error(), "the node that it asked to cluster "); isOther {
+			return startup.Identity{ClusterID: otherID}, nil
+		}
+	}
+	if err == nil {
+		err = json.Unmarshal(response, &identity)
+	}
+	return identity, err
+}
+
+// identifySeeds returns an answer for each of unknownSeeds, which is zero if the seed is silent.
+func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([]startup.Identity, error) {
+	answers := mapConcurrently(m.unknownSeeds, func(address string) startup.Identity {
+		answer, _ := m.identifyPeer(ctx, address, own.ClusterID) // The seed is asked again.
+		return answer
+	})
+	for index, answer := range answers {
+		if err := own.CheckSeed(m.unknownSeeds[index], answer); err != nil {
+			return nil, fmt.Errorf("--join with the data directory %s: %w; use an empty directory, or correct --join", m.config.DataDirectory, err)
+		}
+	}
+	return answers, nil
+}
+
+func (m *Membership) describeIdentity() startup.Identity {
+	return startup.Identity{ClusterID: m.placement.Load().ClusterID, NodeID: m.config.NodeID, Incarnation: m.loop.engine.Host.Incarnation()}
+}
+
+// checkSeeds asks the seeds that the stored map does not list, until one of them confirms it. It stops
+// the node if one is in another cluster. Meanwhile a node that is alone in its map acknowledges nothing.
+func (m *Membership) checkSeeds() {
+	own := m.describeIdentity()
+	for isFirst, interval := true, time.Duration(0); len(m.unknownSeeds) > 0 && m.sleep(interval); isFirst = false {
+		// The request must precede the answers, or a seed that started in between would be missed.
+		hasJoinRequest := m.hasJoinRequest.Load()
+		answers, err := m.identifySeeds(m.ctx, own)
+		if err != nil {
+			m.stop(err)
+			return
+		}
+		var memberIDs []uint64
+		hasNewSeed := false
+		for index, answer := range answers {
+			if answer.NodeID != 0 && answer.NodeID != own.NodeID {
+				m.loop.transport.RecordAddress(answer.NodeID, m.unknownSeeds[index])
+				memberIDs = append(memberIDs, answer.NodeID)
+			}
+			hasNewSeed = hasNewSeed || answer.IsNew
+		}
+		isWaiting, err := runOnLoop(m.ctx, m.loop, func(time.Time) bool {
+			manager := m.loop.engine.Manager
+			for _, nodeID := range memberIDs {
+				manager.ExchangeMaps(nodeID)
+			}
+			if hasNewSeed && hasJoinRequest && len(memberIDs) == 0 {
+				manager.ConfirmNewSeeds()
+			}
+			return manager.AwaitsSeeds()
+		})
+		if err != nil || (!isWaiting && len(memberIDs) > 0) {
+			return
+		}
+		if interval = seedCheckInterval; isWaiting {
+			interval = startup.RetryInterval
+		}
+		if isWaiting && isFirst {
+			m.logger.Warn("waiting for one of seed_addresses, because the cluster may have grown since the data directory was written",
+				"seed_addresses", m.unknownSeeds)
+		}
+	}
+}
