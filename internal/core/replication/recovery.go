@@ -81,7 +81,7 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 		// The removed node may have been the last one to know that the group has moved.
 		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
 	}
-	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedWitnesses(), c.listPossibleHolders())
+	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedSubstitutes(), c.listPossibleHolders())
 	slices.Sort(nodeIDs)
 	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
 		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
@@ -132,7 +132,7 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedWitnesses(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedSubstitutes(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
@@ -324,5 +324,5 @@ func (h *Host) AssertDiskIsCurrent() int {
 func (c *recovery) canAssert() bool {
 	r := c.replica
 	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !c.mayLackCommittedEntries() &&
-		len(c.listAwaitedWitnesses()) == 0
+		len(c.listAwaitedSubstitutes()) == 0
 }

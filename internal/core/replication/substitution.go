@@ -189,8 +189,8 @@ func (s *substitution) end() {
 	}
 }
 
-// listWitnesses returns the learners that the replica asks under rule 5, and the other voter.
-func (c *recovery) listWitnesses() (nodeIDs []uint64, otherVoter uint64) {
+// listPossibleSubstitutes returns the learners that the replica asks under rule 5, and the other voter.
+func (c *recovery) listPossibleSubstitutes() (nodeIDs []uint64, otherVoter uint64) {
 	r := c.replica
 	newest := r.getNewestMembership()
 	if len(newest.voters) != 2 || !newest.hasVoter(r.id) || r.dataState != dataComplete {
@@ -202,11 +202,11 @@ func (c *recovery) listWitnesses() (nodeIDs []uint64, otherVoter uint64) {
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(voters, nodeID) }), voters[1-slices.Index(voters, r.host.nodeID)]
 }
 
-// listAwaitedWitnesses returns the learners whose answers rule 5 still needs. An intact other voter would
+// listAwaitedSubstitutes returns the learners whose answers rule 5 still needs. An intact other voter would
 // know of a substitution, so a silent learner is then skipped: the group must survive its failure.
-func (c *recovery) listAwaitedWitnesses() []uint64 {
+func (c *recovery) listAwaitedSubstitutes() []uint64 {
 	h := c.replica.host
-	nodeIDs, otherVoter := c.listWitnesses()
+	nodeIDs, otherVoter := c.listPossibleSubstitutes()
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
 		isSilent := !h.peers.getPeer(nodeID).isLive &&
 			(h.now >= c.startTime+h.tuning.PeerTimeout || slices.Contains(h.peers.getPeer(otherVoter).silentNodes, nodeID))
@@ -224,7 +224,7 @@ func (c *recovery) findSubstitutes(states ...replicationpb.DataState) []uint64 {
 	if !c.isComparing || len(learners) == 0 {
 		return nil
 	}
-	_, otherVoter := c.listWitnesses()
+	_, otherVoter := c.listPossibleSubstitutes()
 	nodeIDs := slices.Sorted(slices.Values(append(learners, otherVoter)))
 	if otherVoter == 0 || slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) }) {
 		return nil
@@ -239,7 +239,7 @@ func (h *Host) advanceClock(now time.Time) {
 		return
 	}
 	for _, r := range slices.Clone(h.replicas.values) {
-		if witnesses, _ := r.recovery.listWitnesses(); len(witnesses) > 0 {
+		if nodeIDs, _ := r.recovery.listPossibleSubstitutes(); len(nodeIDs) > 0 {
 			r.recovery.repeatComparison()
 		}
 	}
