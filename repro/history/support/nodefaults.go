@@ -15,7 +15,11 @@ import (
 	"time"
 )
 
-func waitDuringFault(ctx context.Context) { sleepRandomly(ctx, 0, chooseItem(300, 2500, 7000)) }
+var maxOutageMs int
+
+func waitDuringFault(ctx context.Context) {
+	sleepRandomly(ctx, 0, min(maxOutageMs, chooseItem(300, 2500, maxOutageMs)))
+}
 
 func copyDirectory(source, target string) {
 	exitOnError(os.RemoveAll(target))
@@ -167,6 +171,18 @@ func (r *run) removeDrainedNode() {
 			r.faults.writeEntry(Entry{Kind: "fault", Source: "node remove", Node: n.number, Text: fmt.Sprint("ID ", n.memberID)})
 			n.stopProcess(syscall.SIGTERM)
 		}
+	}
+}
+
+func (r *run) finishRetirements(timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); slices.ContainsFunc(r.listMembers(), func(n *node) bool { return n.isRetiring }); time.Sleep(300 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			output, _ := r.runCommand(5*time.Second, "status")
+			r.faults.writeViolation("R13 retirement", "a node was not removed %v after the last fault: %s", timeout, output)
+			return
+		}
+		r.restartExitedNodes()
+		r.removeDrainedNode()
 	}
 }
 
