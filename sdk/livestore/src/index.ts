@@ -13,6 +13,7 @@ import {
 import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
+import { findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
@@ -31,8 +32,8 @@ export interface LinealSyncOptions {
   /** Receives every failure, including those that are retried. The default logs all but outages to the console. */
   readonly onError?: (error: unknown) => void;
   /**
-   * Reports a replaced history as BackendIdMismatchError instead of UnknownError. It is off because LiveStore
-   * by default then erases the local log with its pending events. Turn it on if the app sets `onBackendIdMismatch`
+   * Reports a replaced history as BackendIdMismatchError instead of UnknownError, unless events are pending. It is
+   * off because LiveStore by default then erases the local log. Turn it on if the app sets `onBackendIdMismatch`
    * or its local data is disposable. See journal/livestore.md.
    */
   readonly reportsBackendIdMismatch?: boolean;
@@ -54,12 +55,13 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         Effect.flatMap(isConnected, (old) => (old === value ? Effect.void : SubscriptionRef.set(isConnected, value)));
       const reportError = (error: unknown) => runCallback(() => (options.onError ?? logError)(error));
       const pusher = new Pusher(log, closeSignal, reportError);
+      const verifier = new LocalLogVerifier(log);
       let pullFailureCount = 0;
 
       const convertError = (cause: unknown) =>
         log.isPermanent(cause) ? new UnknownError({ cause }) : new IsOfflineError({ cause });
-      const convertSyncError = (cause: unknown) =>
-        options.reportsBackendIdMismatch && hasCode(cause, "history_mismatch")
+      const convertSyncError = (cause: unknown, leader: Leader | undefined) =>
+        options.reportsBackendIdMismatch && hasCode(cause, "history_mismatch") && !(leader && hasPendingEvents(leader))
           ? new BackendIdMismatchError({ expected: "the local history", received: (cause as Error).message })
           : convertError(cause);
       const ping = Effect.asVoid(Effect.tryPromise({ try: (signal) => log.readHead(signal), catch: convertError }));
@@ -87,14 +89,20 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           const start = Option.getOrUndefined(cursor);
           const afterSeq = start?.eventSequenceNumber ?? 0;
           const metadata = start && Option.getOrUndefined(start.metadata);
-          const pages = readPages(log, { afterSeq, metadata, clientId: store.clientId, isLive }, signal);
+          const leader = yield* findLeader;
+          const verifyLocalLog = leader && (() => verifier.verifyUntil(leader, afterSeq, signal));
+          const pages = readPages(
+            log,
+            { afterSeq, metadata, verifyLocalLog, clientId: store.clientId, isLive },
+            signal,
+          );
           let connectTime = Infinity;
           const readPage = Effect.tryPromise({
             try: () => pages.next(),
             catch: (error) => {
               if (!signal.aborted) reportError(error);
               pullFailureCount = performance.now() - connectTime > STABLE_DURATION_MS ? 1 : pullFailureCount + 1;
-              return Option.some(convertSyncError(error));
+              return Option.some(convertSyncError(error, leader));
             },
           });
           return Stream.repeatEffectOption(
@@ -119,22 +127,24 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         isConnected,
         pull,
         push: (batch) =>
-          Effect.async((resume) => {
-            const controller = new AbortController();
-            const convertPushError = (error: unknown) =>
-              error instanceof StaleBaseError
-                ? new ServerAheadError({
-                    minimumExpectedNum: EventSequenceNumber.Global.make(error.headSeq + 1),
-                    providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
-                  })
-                : convertSyncError(error);
-            pusher.push(batch, controller.signal).then(
-              () => resume(Effect.void),
-              (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),
-            );
-            // The default reason captures a stack trace, and every page interrupts a push.
-            return Effect.sync(() => controller.abort("interrupted"));
-          }),
+          Effect.flatMap(findLeader, (leader) =>
+            Effect.async((resume) => {
+              const controller = new AbortController();
+              const convertPushError = (error: unknown) =>
+                error instanceof StaleBaseError
+                  ? new ServerAheadError({
+                      minimumExpectedNum: EventSequenceNumber.Global.make(error.headSeq + 1),
+                      providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
+                    })
+                  : convertSyncError(error, leader);
+              pusher.push(batch, controller.signal).then(
+                () => resume(Effect.void),
+                (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),
+              );
+              // The default reason captures a stack trace, and every page interrupts a push.
+              return Effect.sync(() => controller.abort("interrupted"));
+            }),
+          ),
         metadata: { name: "@lineal/livestore", description: "Lineal over HTTP", urls: [...options.urls] },
         supports: { pullPageInfoKnown: true, pullLive: true },
       });

@@ -4,11 +4,11 @@ import {
   type Cursor,
   checkCursor,
   getStartCursor,
-  parseCursor,
   type RemoteLog,
   yieldToEventLoop,
 } from "@lineal/client/protocol";
 import { decodeEvent, parseEvent, type StoreEvent } from "./encoding.js";
+import { parseMetadata } from "./local-log.js";
 
 /** LiveStore applies a page in one transaction, and replays all pending events after each. */
 const MAX_PAGE_EVENT_COUNT = 500;
@@ -33,6 +33,8 @@ export interface PullOptions {
   readonly afterSeq: number;
   /** The metadata that LiveStore saved with event afterSeq. It may be absent, or another provider's. */
   readonly metadata: unknown;
+  /** Compares the local log with the server's and returns the cursor at afterSeq. Undefined without a local log. */
+  readonly verifyLocalLog: (() => Promise<Cursor>) | undefined;
   readonly clientId: string;
   readonly isLive: boolean;
 }
@@ -64,11 +66,15 @@ export async function* readPages(
   }
 }
 
-async function resolveStart(log: RemoteLog, { afterSeq, metadata }: PullOptions, signal: AbortSignal): Promise<Cursor> {
+async function resolveStart(
+  log: RemoteLog,
+  { afterSeq, metadata, verifyLocalLog }: PullOptions,
+  signal: AbortSignal,
+): Promise<Cursor> {
   if (afterSeq === 0) return getStartCursor(log.endpoint.storeId);
-  const token = (metadata as { linealCursor?: unknown } | undefined)?.linealCursor;
-  const saved = typeof token === "string" ? parseCursor(token) : undefined;
+  const saved = parseMetadata(metadata);
   if (saved?.seq === afterSeq) return saved;
+  if (verifyLocalLog) return verifyLocalLog();
   const range = [["after_seq", afterSeq] as const, ["until_seq", afterSeq] as const];
   return (await log.requestJson("events", range, signal)).cursor;
 }

@@ -48,4 +48,17 @@ test("the packed package, installed outside the checkout, compiles and runs the 
   );
   expect(await run(process.execPath, "main.js")).toContain("confirmed 1 Check the pump");
   expect(await readServerNotes("notes", [node.url])).toEqual(["Check the pump"]);
+
+  // A second device commits before its delayed pull, so LiveStore rebases the commit.
+  const delayedFetch =
+    "fetch: (...request) => new Promise((resolve) => setTimeout(resolve, 500)).then(() => fetch(...request))";
+  const waitForSync =
+    "while ((await store._dev.syncStates()).leader.upstreamHead.global < 2) await new Promise((resolve) => setTimeout(resolve, 20));";
+  const secondDevice = readFileSync(join(directory, "main.js"), "utf8")
+    .replace("tablet-7", "tablet-8")
+    .replace("Check the pump", "second")
+    .replace("urls:", `${delayedFetch}, urls:`)
+    .replace("await store.shutdownPromise", `${waitForSync} console.log(store.query(notes).length, "rows"); $&`);
+  writeFileSync(join(directory, "second.js"), secondDevice);
+  expect(await run(process.execPath, "second.js")).toContain("2 rows");
 });

@@ -174,6 +174,53 @@ test("a store keeps its local events when the server's history is replaced", asy
   await expectConvergence(storeId, cluster.urls, [third], [["old", "pending"]]);
 });
 
+test("a store whose last confirmed event was rebased notices another history", async () => {
+  const [storeId, directory, { urls }] = [createStoreId(), createDirectory(), cluster];
+  const other = await openDevice(storeId, "b", { urls });
+  await other.addNotes("b0");
+  await other.waitForHead(1);
+  const offline = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("rebased");
+  await offline.close();
+  const first = await openDevice(storeId, "a", { urls, directory });
+  await first.waitForHead(2);
+  await first.close();
+
+  // These histories are shorter, share the first event, and share none.
+  for (const texts of [["b0"], ["b0", "new", "newer"], ["x", "y"]]) {
+    const node = await startNode();
+    const writer = await openDevice(storeId, "b", { urls: [node.url] });
+    await writer.addNotes(...texts);
+    await writer.waitForHead(texts.length);
+    await writer.close();
+    const second = await openDevice(storeId, "a", { urls: [node.url], directory });
+    await expect.poll(() => second.errors, { timeout: 30_000 }).toMatchObject([{ code: "history_mismatch" }]);
+    await second.close();
+  }
+  const third = await openDevice(storeId, "a", { urls, directory });
+  await third.addNotes("last");
+  await expectConvergence(storeId, urls, [third], [["b0", "rebased", "last"]]);
+  expect(third.errors).toEqual([]);
+});
+
+test("reportsBackendIdMismatch does not let LiveStore erase pending events", async () => {
+  const [storeId, directory, { urls }, node] = [createStoreId(), createDirectory(), cluster, await startNode()];
+  const first = await openDevice(storeId, "a", { urls, directory });
+  await first.addNotes("old");
+  await first.waitForHead(1);
+  await first.close();
+  const offline = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("pending");
+  await offline.close();
+
+  const second = await openDevice(storeId, "a", { urls: [node.url], directory, reportsBackendIdMismatch: true });
+  await expect.poll(() => second.errors).toMatchObject([{ code: "history_mismatch" }]);
+  await second.close();
+  const third = await openDevice(storeId, "a", { urls, directory });
+  await expect.poll(() => readServerNotes(storeId, urls), { timeout: 30_000 }).toEqual(["old", "pending"]);
+  expect(third.errors).toEqual([]);
+});
+
 test("tokens come from the sync payload or getToken, and are renewed", async () => {
   const secret = "0123456789abcdef".repeat(2);
   const [storeId, urls] = [createStoreId(), [(await startNode(`--jwt-secret=${secret}`)).url]];
