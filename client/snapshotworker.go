@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/device/snapshotsync"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 const (
@@ -43,7 +44,8 @@ type SnapshotWorkerOptions struct {
 
 	// OnPublished, if not nil, follows each publication.
 	OnPublished func(snapshot PublishedSnapshot)
-	// OnError receives the failure of a store, which is retried with backoff. The default logs it.
+	// OnError receives the failure of a store, which is retried with backoff. With an empty storeID, the
+	// feed of stores has failed for several seconds and is retried. The default logs it.
 	OnError func(storeID string, err error)
 }
 
@@ -98,7 +100,8 @@ func (c *Cluster) RunSnapshotWorker(ctx context.Context, options SnapshotWorkerO
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.tasks.Wait()
 	defer cancel()
-	for page, err := range c.WatchStores(ctx, StoreListOptions{Prefix: options.Prefix}) {
+	reportFeedFailure := func(err error) { options.OnError("", fmt.Errorf("read the feed of stores: %w", err)) }
+	for page, err := range c.readStorePages(ctx, apiwire.StoreChangesPath, StoreListOptions{Prefix: options.Prefix}, reportFeedFailure) {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}

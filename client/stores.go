@@ -48,22 +48,24 @@ func (c *Cluster) NewReader(storeID string) *Reader {
 
 // ListStores yields each store once, in no particular order. An error is the last item.
 func (c *Cluster) ListStores(ctx context.Context, options StoreListOptions) iter.Seq2[StorePage, error] {
-	return c.readStorePages(ctx, apiwire.StoreListPath, options)
+	return c.readStorePages(ctx, apiwire.StoreListPath, options, nil)
 }
 
 // WatchStores yields every store, and then each store whenever it has changed. It may repeat a
 // store, as after a change of leaders, but misses none. While the cluster is unreachable, it
 // keeps trying. An error is the last item.
 func (c *Cluster) WatchStores(ctx context.Context, options StoreListOptions) iter.Seq2[StorePage, error] {
-	return c.readStorePages(ctx, apiwire.StoreChangesPath, options)
+	return c.readStorePages(ctx, apiwire.StoreChangesPath, options, func(error) {})
 }
 
-func (c *Cluster) readStorePages(ctx context.Context, path string, options StoreListOptions) iter.Seq2[StorePage, error] {
+// readStorePages calls onRetry each time that the feed has made no progress for readRetryTimeout.
+func (c *Cluster) readStorePages(ctx context.Context, path string, options StoreListOptions, onRetry func(error)) iter.Seq2[StorePage, error] {
 	return func(yield func(StorePage, error) bool) {
 		query, isLive := apiwire.StoreQuery{Prefix: options.Prefix, Cursor: options.After}, path == apiwire.StoreChangesPath
 		for isRetry := true; isRetry; {
 			for page, err := range c.shared.getAPI().ReadStorePages(ctx, path, query, isLive) {
 				if isRetry = err != nil && isLive && ctx.Err() == nil && !c.shared.isPermanent(err); isRetry {
+					onRetry(exposeServerError(err))
 					time.Sleep(getBackoff(0))
 				} else if query.Cursor = page.Cursor; !yield(page, exposeServerError(err)) {
 					return

@@ -4,7 +4,8 @@
 // It applies dynamic thresholds, as a switch does to its shared packet buffer. A use may
 // hold a multiple of the account's free bytes, and one owner as much as its use has left.
 // So a single owner can take a large part of an idle account, busy owners converge to
-// equal shares, and some room always remains for a new one.
+// equal shares, and some room always remains for a new one. A party that can act as many
+// owners is a group, whose owners together get twice the share of one.
 //
 // The package reads no clock and starts no goroutine. It is safe for concurrent use.
 package memory
@@ -20,6 +21,8 @@ const (
 	exhaustedDivisor = 16
 	// cacheStepCount is the resolution with which a cache follows the free bytes.
 	cacheStepCount = 64
+	// groupShareFactor leaves a group room for its other owners while one has its whole share.
+	groupShareFactor = 2
 )
 
 // ErrExhausted means that an owner has reached its share.
@@ -135,6 +138,13 @@ func (a *Account) unlock() {
 		a.reportedFreeSize = a.freeSize
 		a.resizeCache(max(a.freeSize, 0))
 	}
+}
+
+// growShare adds growth to the size of the owner or group with name.
+func (u *Use) growShare(name string, growth int) {
+	grown := u.openShare(name)
+	grown.size += growth
+	u.updateShare(grown)
 }
 
 func (u *Use) openShare(owner string) *share {

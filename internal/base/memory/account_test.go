@@ -96,8 +96,9 @@ func TestSmallestOwnerIsServedFirst(t *testing.T) {
 		require.Empty(t, grants, "a small waiter stays behind its owner's large one")
 		late := use.NewReservation("busy")
 		require.ErrorIs(t, late.GrowTo(1), ErrExhausted)
-		require.True(t, use.IsContended("busy"))
-		require.False(t, use.IsContended("new"))
+		require.True(t, late.IsContended())
+		other := use.NewReservation("new")
+		require.False(t, other.IsContended())
 		held.Release()
 		require.ElementsMatch(t, []string{"busy0", "busy1"}, []string{<-grants, <-grants})
 	})
@@ -144,5 +145,31 @@ func TestRandomOperationsKeepTheBudget(t *testing.T) {
 			require.Zero(t, len(use.shares)+len(use.waiting)+len(use.buffers)+use.stats.WaiterCount)
 			require.Positive(t, use.stats.RefusalCount)
 		}
+	})
+}
+
+func TestGroupCannotMultiplyItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		use := NewAccount(10_000).AddUse("test", 1)
+		var held []*Reservation
+		for reservation := new(use.NewGroupReservation("0", "group")); reservation.GrowTo(100) == nil; {
+			held = append(held, reservation)
+			reservation = new(use.NewGroupReservation(fmt.Sprint(len(held)), "group"))
+		}
+		require.Len(t, held, 40, "4,000 bytes are twice the remaining room")
+
+		isGranted := make(chan bool, 1)
+		go func() {
+			isGranted <- new(use.NewGroupReservation("late", "group")).WaitForSize(t.Context(), 300) == nil
+		}()
+		synctest.Wait()
+		require.Empty(t, isGranted)
+		require.True(t, held[0].IsContended())
+		other := use.NewGroupReservation("other", "other group")
+		require.NoError(t, other.WaitForSize(t.Context(), 1000), "the group's waiter blocks no other owner")
+		for _, reservation := range held {
+			reservation.Release()
+		}
+		require.True(t, <-isGranted)
 	})
 }

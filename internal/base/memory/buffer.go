@@ -32,7 +32,7 @@ func (r *Reservation) ShareBuffer(key any, data []byte) *Buffer {
 	defer r.use.account.unlock()
 	shared := r.use.buffers[key]
 	if shared == nil {
-		shared = &Buffer{Data: data, key: key, reservation: r.use.NewReservation(r.owner)}
+		shared = &Buffer{Data: data, key: key, reservation: r.use.NewGroupReservation(r.owner, r.group)}
 		shared.reservation.setSize(cap(data))
 		r.use.buffers[key] = shared
 	}

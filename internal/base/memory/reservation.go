@@ -7,6 +7,8 @@ import "fmt"
 type Reservation struct {
 	use   *Use
 	owner string
+	// group is empty, or names a second share that limits the reservation.
+	group string
 	size  int
 }
 
@@ -27,6 +29,12 @@ func (e *ShortageError) Unwrap() error { return ErrExhausted }
 // NewReservation returns an empty reservation.
 func (u *Use) NewReservation(owner string) Reservation { return Reservation{use: u, owner: owner} }
 
+// NewGroupReservation returns an empty reservation that also counts against group, unless
+// that is empty. No owner may have the name of a group.
+func (u *Use) NewGroupReservation(owner, group string) Reservation {
+	return Reservation{use: u, owner: owner, group: group}
+}
+
 // Size returns the reserved bytes.
 func (r *Reservation) Size() int { return r.size }
 
@@ -38,7 +46,7 @@ func (r *Reservation) GrowTo(size int) error {
 	r.use.account.mutex.Lock()
 	defer r.use.account.unlock()
 	// A new reservation may not pass its owner's waiters, or a large one could starve.
-	isPassing := r.size == 0 && r.use.shares[r.owner].hasWaiters()
+	isPassing := r.size == 0 && (r.use.shares[r.owner].hasWaiters() || r.group != "" && r.use.shares[r.group].hasWaiters())
 	if isPassing || !r.canGrowTo(size) {
 		r.use.stats.RefusalCount++
 		return &ShortageError{r.use.stats.Name, size}
@@ -52,7 +60,7 @@ func (r *Reservation) GrowTo(size int) error {
 func (r *Reservation) OverdrawTo(size, maxExcess int) error {
 	r.use.account.mutex.Lock()
 	defer r.use.account.unlock()
-	if r.use.stats.Size > 0 && r.use.shares[r.owner].getSize() >= r.use.getRoom()+maxExcess {
+	if r.use.stats.Size > 0 && r.findLimitingSize(r.size) >= r.use.getRoom()+maxExcess {
 		r.use.stats.RefusalCount++
 		return &ShortageError{r.use.stats.Name, size}
 	}
@@ -75,14 +83,33 @@ func (r *Reservation) Release() { r.Resize(0) }
 
 // canGrowTo never refuses the first reservation of an idle use, so that a waiter of any size proceeds.
 func (r *Reservation) canGrowTo(size int) bool {
-	return r.use.stats.Size == 0 || r.use.shares[r.owner].getSize()+size-r.size <= r.use.getRoom()
+	return r.use.stats.Size == 0 || r.findLimitingSize(size) <= r.use.getRoom()
+}
+
+// findLimitingShare returns the name and the size of the owner's or the group's share,
+// whichever would be larger if r had size bytes.
+func (r *Reservation) findLimitingShare(size int) (name string, shareSize int) {
+	ownerSize := r.use.shares[r.owner].getSize() + size - r.size
+	if r.group != "" {
+		if groupSize := r.use.shares[r.group].getSize() + size/groupShareFactor - r.size/groupShareFactor; groupSize > ownerSize {
+			return r.group, groupSize
+		}
+	}
+	return r.owner, ownerSize
+}
+
+func (r *Reservation) findLimitingSize(size int) int {
+	_, shareSize := r.findLimitingShare(size)
+	return shareSize
 }
 
 func (r *Reservation) setSize(size int) {
-	owned, growth := r.use.openShare(r.owner), size-r.size
+	if r.group != "" {
+		r.use.growShare(r.group, size/groupShareFactor-r.size/groupShareFactor)
+	}
+	growth := size - r.size
 	r.size = size
-	owned.size += growth
 	r.use.stats.Size += growth
 	r.use.account.freeSize -= growth
-	r.use.updateShare(owned)
+	r.use.growShare(r.owner, growth)
 }

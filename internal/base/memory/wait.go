@@ -17,6 +17,9 @@ type waiter struct {
 	reservation *Reservation
 	size        int
 	granted     chan struct{}
+	// queue is the share that the waiter waits for, and element its entry there.
+	queue   *share
+	element *list.Element
 }
 
 func (s *share) getSize() int {
@@ -33,13 +36,11 @@ func (s *share) getFirstWaiter() *waiter { return s.waiters.Front().Value.(*wait
 // WaitForSize releases r, so that waiters cannot deadlock, and then waits until it holds
 // size bytes. The owner that would hold the least is served first.
 func (r *Reservation) WaitForSize(ctx context.Context, size int) error {
-	use, added := r.use, &waiter{r, size, make(chan struct{})}
+	use, added := r.use, &waiter{reservation: r, size: size, granted: make(chan struct{})}
 	use.account.mutex.Lock()
 	r.setSize(0)
-	owned := use.openShare(r.owner)
-	element := owned.waiters.PushBack(added)
-	use.stats.WaiterCount++
-	use.updateShare(owned)
+	name, _ := r.findLimitingShare(size)
+	use.addWaiter(name, added)
 	use.account.unlock()
 
 	select {
@@ -53,35 +54,49 @@ func (r *Reservation) WaitForSize(ctx context.Context, size int) error {
 	case <-added.granted:
 		return nil
 	default:
-		use.removeWaiter(owned, element)
+		use.removeWaiter(added)
 		return context.Cause(ctx)
 	}
 }
 
-// IsContended reports whether owner, or another that holds less, waits for memory of u.
-func (u *Use) IsContended(owner string) bool {
+// IsContended reports whether the owner or group of r, or another that holds less, waits for memory of its use.
+// It may be called concurrently with the other methods.
+func (r *Reservation) IsContended() bool {
+	u := r.use
 	u.account.mutex.Lock()
 	defer u.account.mutex.Unlock()
-	owned := u.shares[owner]
-	return owned.hasWaiters() || len(u.waiting) > 0 && u.waiting[0].size < owned.getSize()
+	name, size := r.findLimitingShare(r.size)
+	return u.shares[r.owner].hasWaiters() || u.shares[name].hasWaiters() || len(u.waiting) > 0 && u.waiting[0].size < size
 }
 
-func (u *Use) removeWaiter(owned *share, element *list.Element) {
-	owned.waiters.Remove(element)
+func (u *Use) addWaiter(shareName string, added *waiter) {
+	added.queue = u.openShare(shareName)
+	added.element = added.queue.waiters.PushBack(added)
+	u.stats.WaiterCount++
+	u.updateShare(added.queue)
+}
+
+func (u *Use) removeWaiter(removed *waiter) {
+	removed.queue.waiters.Remove(removed.element)
 	u.stats.WaiterCount--
-	u.updateShare(owned)
+	u.updateShare(removed.queue)
 }
 
 func (u *Use) grantWaiters() {
 	for len(u.waiting) > 0 {
-		owned := u.waiting[0]
-		first := owned.getFirstWaiter()
-		if !first.reservation.canGrowTo(first.size) {
+		first := u.waiting[0].getFirstWaiter()
+		switch name, _ := first.reservation.findLimitingShare(first.size); {
+		case first.reservation.canGrowTo(first.size):
+			u.removeWaiter(first)
+			first.reservation.setSize(first.size)
+			close(first.granted)
+		case name != first.queue.owner:
+			// At the front of a share that has room, it would block all other owners.
+			u.removeWaiter(first)
+			u.addWaiter(name, first)
+		default:
 			return
 		}
-		u.removeWaiter(owned, owned.waiters.Front())
-		first.reservation.setSize(first.size)
-		close(first.granted)
 	}
 }
 

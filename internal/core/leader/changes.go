@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxChangedStoreCount bounds the change logs of a node together.
@@ -11,7 +12,8 @@ const maxChangedStoreCount = 1 << 17
 
 // ChangePosition is a reader's position in the changes of one partition. The zero value precedes every log.
 type ChangePosition struct {
-	// LeaderID is random for each Leader, and ChangeID one of the IDs that it has issued.
+	// LeaderID is random for each Leader. ChangeID orders the changes of all its partitions. It
+	// follows the clock, because a counter would tell readers the activity of other tenants.
 	LeaderID, ChangeID uint64
 }
 
@@ -29,7 +31,13 @@ type changeLog struct {
 	latest          map[string]StoreChange
 }
 
-func (l *Leader) recordChange(owner *partition, change StoreChange) {
+// advanceChangeID returns an ID that no earlier change or position exceeds, in microseconds.
+func (l *Leader) advanceChangeID(now time.Time) uint64 {
+	l.lastChangeID = max(l.lastChangeID, uint64(max(now.UnixMicro(), 0)))
+	return l.lastChangeID
+}
+
+func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChange) {
 	log := owner.changes
 	if log == nil {
 		return
@@ -43,14 +51,16 @@ func (l *Leader) recordChange(owner *partition, change StoreChange) {
 		l.discardChanges(owner)
 		return
 	}
-	change.id = l.newID()
+	l.lastChangeID++
+	change.id = l.advanceChangeID(now)
 	log.latest[change.StoreID], log.lastID = change, change.id
 }
 
 func (l *Leader) discardChanges(owner *partition) {
 	if owner.changes != nil {
 		l.changedStoreCount -= len(owner.changes.latest)
-		owner.changes = nil
+		// The partition's next log starts after every position of this one.
+		owner.changes, l.lastChangeID = nil, l.lastChangeID+1
 	}
 }
 
@@ -60,30 +70,46 @@ func (l *Leader) IsServing(partitionID uint64) bool {
 	return led != nil && led.isServing && !led.isClosing()
 }
 
-// ReadChanges returns up to maxCount stores that changed after a position, in a partition that
-// this node serves. Unless isKnown, the caller must list all stores, and then continue from next.
-func (l *Leader) ReadChanges(partitionID uint64, after ChangePosition, maxCount int) (changes []StoreChange, next ChangePosition, isKnown bool) {
+// ResumeChanges returns after if that is a position in the changes of a partition that this node
+// serves. Otherwise the caller must list all stores, and then continue from the returned position.
+func (l *Leader) ResumeChanges(now time.Time, partitionID uint64, after ChangePosition) (position ChangePosition, isKnown bool) {
 	owner := l.partitions[partitionID]
 	if l.id == 0 {
 		l.id = l.config.Random.Uint64() | 1
 	}
+	changeID := l.advanceChangeID(now)
 	if owner.changes == nil {
-		owner.changes = &changeLog{startID: l.newID(), latest: map[string]StoreChange{}}
+		owner.changes = &changeLog{startID: changeID, latest: map[string]StoreChange{}}
 	}
-	// Partitions without further changes get equal positions, so a cursor compresses well.
-	log, next := owner.changes, ChangePosition{l.id, l.lastID}
-	if after.LeaderID != l.id || after.ChangeID < log.startID {
-		return nil, next, false
+	if after.LeaderID != l.id || after.ChangeID < owner.changes.startID {
+		return ChangePosition{l.id, changeID}, false
 	}
-	if log.lastID > after.ChangeID {
+	return after, true
+}
+
+// ReadChanges returns the oldest changes of stores with prefix, at most maxCount, which is positive.
+// afterIDs maps partitions to the ChangeIDs that ResumeChanges has just returned. The result has
+// all their changes up to the one ID endID, which keeps a reader's cursor small.
+func (l *Leader) ReadChanges(afterIDs map[uint64]uint64, prefix string, maxCount int) (changes []StoreChange, endID uint64) {
+	endID = l.lastChangeID
+	keepOldest := func() {
+		if slices.SortFunc(changes, func(a, b StoreChange) int { return cmp.Compare(a.id, b.id) }); len(changes) > maxCount {
+			changes, endID = changes[:maxCount], changes[maxCount-1].id
+		}
+	}
+	for partitionID, afterID := range afterIDs {
+		log := l.partitions[partitionID].changes
+		if log.lastID <= afterID {
+			continue
+		}
 		for _, change := range log.latest {
-			if change.id > after.ChangeID {
-				changes = append(changes, change)
+			if change.id > afterID && change.id <= endID && strings.HasPrefix(change.StoreID, prefix) {
+				if changes = append(changes, change); len(changes) == 2*maxCount {
+					keepOldest()
+				}
 			}
 		}
 	}
-	if slices.SortFunc(changes, func(a, b StoreChange) int { return cmp.Compare(a.id, b.id) }); len(changes) > maxCount {
-		changes, next.ChangeID = changes[:maxCount], changes[maxCount-1].id
-	}
-	return changes, next, true
+	keepOldest()
+	return changes, endID
 }

@@ -71,6 +71,7 @@ type Leader struct {
 
 	// id is drawn at the first read of changes.
 	id                uint64
+	lastChangeID      uint64
 	changedStoreCount int
 
 	dirtyStores []*store

@@ -254,7 +254,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	}
 	switch result.Status {
 	case storage.StatusCommitted:
-		l.recordChange(owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
+		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
 			target.sequencer.Confirm()
 			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
@@ -262,7 +262,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 			l.markStoreDirty(target)
 		}
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
-		l.recordChange(owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
+		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
 		l.closeDeletedStore(owner, result.StoreID)
 	default:
 		l.failPartition(owner, fmt.Errorf("entry %d was refused for store %q with status %v", result.Entry.Index, result.StoreID, result.Status))

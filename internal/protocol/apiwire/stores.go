@@ -3,6 +3,8 @@ package apiwire
 import (
 	"net/url"
 	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // The paths of the list of stores and of the feed of changed stores.
@@ -34,6 +36,9 @@ func ParseStoreQuery(rawQuery string) (query StoreQuery, err error) {
 	parser := newParameterParser(rawQuery)
 	parser.refuseUnknown([]string{"prefix", "cursor", "limit", "wait_ms"})
 	query.Prefix, _ = parser.getValue("prefix")
+	if query.Prefix != "" {
+		parser.recordError(eventlog.ValidateName("prefix", query.Prefix))
+	}
 	query.Cursor, _ = parser.getValue("cursor")
 	query.Limit, query.Wait = parser.parseLimit(), parser.parseWait()
 	return query, parser.err

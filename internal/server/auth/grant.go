@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,6 +92,26 @@ type Grant struct {
 	Subject string
 	// ExpiresAt is zero if authentication is disabled.
 	ExpiresAt time.Time
+	shareName string
+}
+
+// IsExpired reports whether the rights of g have ended at now.
+func (g *Grant) IsExpired(now time.Time) bool {
+	return !g.ExpiresAt.IsZero() && !now.Before(g.ExpiresAt)
+}
+
+// GetShareName returns the name under which a node limits the memory of a token across stores. It is
+// the same for tokens with the same subject and permissions, is no store ID, and is empty for an administrator.
+func (g *Grant) GetShareName() string { return g.shareName }
+
+func newGrant(permissions Permissions, subject string, expiresAt time.Time) *Grant {
+	grant := &Grant{Permissions: permissions, Subject: subject, ExpiresAt: expiresAt}
+	if !grant.hasRight(Admin, "") {
+		identity, _ := json.Marshal([]any{subject, permissions}) // Its fields cannot fail.
+		hash := sha256.Sum256(identity)
+		grant.shareName = "\x00" + string(hash[:15])
+	}
+	return grant
 }
 
 // CheckStore returns an ErrForbidden unless g includes right on storeID.
@@ -112,12 +134,14 @@ func (g *Grant) CheckWrite(storeID, clientID string) error {
 	return fmt.Errorf("token is not bound to client_id %q: %w", clientID, ErrForbidden)
 }
 
-// CheckPrefix returns an ErrForbidden unless g may read every store whose ID has prefix.
-func (g *Grant) CheckPrefix(prefix string) error {
-	if !slices.ContainsFunc(g.Rules, func(rule Rule) bool { return rule.StorePrefix != nil && rule.matchesStore(prefix) }) {
-		return fmt.Errorf("token has no rule whose store_prefix covers %.256q: %w", prefix, ErrForbidden)
+// FindCoveringPrefix returns the store_prefix of a rule by which g may read every store whose ID has prefix, or an ErrForbidden.
+func (g *Grant) FindCoveringPrefix(prefix string) (string, error) {
+	for _, rule := range g.Rules {
+		if rule.StorePrefix != nil && rule.matchesStore(prefix) {
+			return *rule.StorePrefix, nil
+		}
 	}
-	return nil
+	return "", fmt.Errorf("token has no rule whose store_prefix covers %.256q: %w", prefix, ErrForbidden)
 }
 
 // CheckPublish returns an ErrForbidden unless g may publish snapshots of storeID.

@@ -133,7 +133,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrUnauthenticated)
 	}
-	return &Grant{Permissions: content.Permissions, Subject: content.Subject, ExpiresAt: content.ExpiresAt.Time}, nil
+	return newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time), nil
 }
 
 // findKey is called only for an algorithm that New enabled.

@@ -201,22 +201,35 @@ func (g *Gateway) removeConnection(removed *connection) {
 	g.readers.Done()
 }
 
-// AdmitReader counts an HTTP read of a store as a connection. Unless it fails, release must follow.
-func (g *Gateway) AdmitReader(storeID string) (release func(), err error) {
-	reservation := g.memory.connections.NewReservation(storeID)
+// HTTPReader is an HTTP read that counts as a connection.
+type HTTPReader struct {
+	gateway     *Gateway
+	reservation memory.Reservation
+}
+
+// AdmitReader counts request against owner, usually its store, and against the group of its
+// token. Unless it fails, Release must follow.
+func (g *Gateway) AdmitReader(owner, group string, request *http.Request) (*HTTPReader, error) {
+	reader := &HTTPReader{g, g.memory.connections.NewGroupReservation(owner, group)}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err := g.reserveConnection(&reservation, RequestSize); err != nil {
+	if err := g.reserveConnection(&reader.reservation, EstimateRequestSize(request)); err != nil {
 		g.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
 		return nil, err
 	}
 	g.httpReaderCount++
-	return func() {
-		reservation.Release()
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.httpReaderCount--
-	}, nil
+	return reader, nil
+}
+
+// Grow reserves size further bytes for the rest of the request.
+func (r *HTTPReader) Grow(size int) error { return r.reservation.GrowTo(r.reservation.Size() + size) }
+
+// Release ends the read.
+func (r *HTTPReader) Release() {
+	r.reservation.Release()
+	r.gateway.mutex.Lock()
+	defer r.gateway.mutex.Unlock()
+	r.gateway.httpReaderCount--
 }
 
 func (g *Gateway) countHTTPReaders() int {

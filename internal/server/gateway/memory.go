@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -13,6 +14,19 @@ const (
 	RequestSize    = 48 << 10
 	streamSize     = 2 << 20
 )
+
+// EstimateRequestSize returns RequestSize, or more for a request with unusually large headers.
+func EstimateRequestSize(request *http.Request) int {
+	// The URL and the token are parsed into copies, and each header takes an entry of a map.
+	const includedSize, copyCount, entrySize = 16 << 10, 3, 128
+	size := copyCount * len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += entrySize + len(name) + copyCount*len(value)
+		}
+	}
+	return RequestSize + max(size-includedSize, 0)
+}
 
 // unknownStoreID owns the memory of connections that have not named a store.
 const unknownStoreID = ""

@@ -34,12 +34,19 @@ type rangeKey struct {
 }
 
 // admitRequest reserves the memory that every request needs. Unless it fails, release must follow.
-func (s *Server) admitRequest(storeID string, target endpoint) (release func(), err error) {
+func (s *Server) admitRequest(current *exchange, target endpoint) (release func(), err error) {
+	group := current.grant.GetShareName()
+	current.requestMemory = s.memory.requestBodies.NewGroupReservation(current.storeID, group)
+	current.responseMemory = s.memory.responseBodies.NewGroupReservation(current.storeID, group)
 	if target.isReader {
-		return s.config.Gateway.AdmitReader(storeID)
+		reader, err := s.config.Gateway.AdmitReader(current.storeID, group, current.request)
+		if err != nil {
+			return nil, err
+		}
+		return reader.Release, nil
 	}
-	reservation := s.memory.requests.NewReservation(storeID)
-	return reservation.Release, reservation.GrowTo(gateway.RequestSize)
+	reservation := s.memory.requests.NewGroupReservation(current.storeID, group)
+	return reservation.Release, reservation.GrowTo(gateway.EstimateRequestSize(current.request))
 }
 
 // reserveBuffer refuses instead of waiting: requests that each hold a part could deadlock.

@@ -8,12 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -179,5 +181,36 @@ func TestLiveStreamSkipsNothingWhileItWaitsForMemory(t *testing.T) {
 			require.Equal(t, expectedSeq, message.Event.Seq)
 			expectedSeq++
 		}
+	}
+}
+
+func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
+	const refusalsMetric = `lineal_memory_refusals_total{use="connections"}`
+	for name, pathFormat := range map[string]string{
+		"feed":   "/v1/store-changes?wait_ms=60000&prefix=tenant/%d",
+		"stores": "/v1/stores/tenant%%2F%d/events?wait_ms=60000",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1, func(config *node.Config) {
+				config.Auth, config.MemoryBudget, config.HasPublicMetrics = authConfig, node.MinMemoryBudget, true
+			})
+			// Another use holds most of the memory, so that few readers reach their share.
+			account := f.Node(0).Memory()
+			freeSize, _ := account.GetStats()
+			account.AddFixedUse("test", freeSize-8<<20)
+			token := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("tenant/")}}})
+			f.openStalledRequests(200, func(index int) string {
+				return fmt.Sprintf("GET "+pathFormat+" HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", index, token)
+			})
+			f.waitForMetric(refusalsMetric, func(count int) bool { return count >= 60 })
+
+			otherToken := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("cr")}}})
+			for range 3 {
+				stream := f.open(http.MethodGet, "/v1/stores/crew/stream", "", "Authorization", "Bearer "+otherToken)
+				defer stream.Body.Close()
+				require.Equal(t, http.StatusOK, stream.StatusCode)
+			}
+			require.Empty(t, f.useWebSocket(otherToken, eventlog.StartCursor(storeID), ""))
+		})
 	}
 }

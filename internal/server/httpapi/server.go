@@ -264,7 +264,7 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
 		return err
 	}
-	release, err := s.admitRequest(current.storeID, target)
+	release, err := s.admitRequest(current, target)
 	if err != nil {
 		current.response.Header().Set("Connection", "close")
 		return err
@@ -278,9 +278,8 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.lifetime, func() { cancel(errClosing) })()
-	if expiry := current.grant.ExpiresAt; !expiry.IsZero() {
-		defer time.AfterFunc(time.Until(expiry), func() { cancel(errTokenExpired) }).Stop()
-	}
+	ctx, cancelExpiry := WithTokenExpiry(ctx, current.grant)
+	defer cancelExpiry()
 	if err = target.handle(ctx, current); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

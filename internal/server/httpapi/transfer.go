@@ -157,7 +157,7 @@ func callPeriodically(interval time.Duration, action func()) (stop func()) {
 func (e *exchange) newBodyWriter(size int) pacedWriter {
 	writer := pacedWriter{ResponseWriter: e.response}
 	if size > unreservedSize {
-		writer.isContended = func() bool { return e.server.memory.responseBodies.IsContended(e.storeID) }
+		writer.isContended = e.responseMemory.IsContended
 	}
 	return writer
 }

@@ -81,3 +81,6 @@ func (c memoryCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(refusals, prometheus.CounterValue, float64(use.RefusalCount), use.Name)
 	}
 }
+
+// Memory returns the node's account.
+func (n *Node) Memory() *memory.Account { return n.memory }

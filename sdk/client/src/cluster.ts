@@ -63,10 +63,12 @@ export function createClusterEndpoint(server: Server): Endpoint {
   return new Endpoint("*", server);
 }
 
+/** Calls onRetry each time that the feed has failed for several seconds. */
 export async function* readStorePages(
   endpoint: Endpoint,
   isFeed: boolean,
   { prefix = "", after, signal }: StoreListOptions,
+  onRetry?: (error: unknown) => void,
 ): AsyncGenerator<StorePage, void> {
   const client = new HttpClient(endpoint);
   const resource = isFeed ? "/v1/store-changes" : "/v1/stores";
@@ -78,6 +80,7 @@ export async function* readStorePages(
       .catch(async (error) => {
         throwIfAborted(signal);
         if (!isFeed || client.isPermanent(error)) throw error;
+        onRetry?.(error);
         await sleep(getBackoffMs(0), signal);
         return undefined;
       });

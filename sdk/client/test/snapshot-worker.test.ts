@@ -1,4 +1,6 @@
 import { readdirSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { createCluster, type LinealError } from "../src/index.js";
@@ -130,4 +132,12 @@ test("the worker rejects invalid options, and a token that does not cover its pr
   const options = { server: { urls: [url], getToken: () => token }, reduce() {} };
   await expect(runSnapshotWorker({ ...options, concurrency: 0 })).rejects.toThrow("concurrency is the number 0");
   await expect(runSnapshotWorker(options)).rejects.toMatchObject({ code: "forbidden" });
+});
+
+test("the worker reports a feed that makes no progress", async () => {
+  const proxy = createServer((_, response) => response.writeHead(414).end());
+  await new Promise<void>((resolve) => proxy.listen(0, "127.0.0.1", resolve));
+  onTestFinished(() => void proxy.close());
+  const { errors } = startWorker(`http://127.0.0.1:${(proxy.address() as AddressInfo).port}`, {});
+  await expect.poll(() => errors[0]?.message, { timeout: 30_000 }).toContain("414");
 });

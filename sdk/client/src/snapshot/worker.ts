@@ -38,7 +38,10 @@ export interface SnapshotWorkerOptions<Events = Untyped, Values = Untyped>
   readonly concurrency?: number | undefined;
   /** `size` is the compressed bytes of all parts. */
   readonly onPublished?: ((snapshot: { storeId: string; seq: number; size: number }) => void) | undefined;
-  /** Reports the failure of one store, which is retried with backoff. The default writes to console.error. */
+  /**
+   * Reports the failure of one store, which is retried with backoff. With an empty storeId, the feed of
+   * stores has failed for several seconds and is retried. The default writes to console.error.
+   */
   readonly onError?: ((storeId: string, error: LinealError) => void) | undefined;
   /** Stops the worker. */
   readonly signal?: AbortSignal | undefined;
@@ -91,9 +94,11 @@ class SnapshotWorker {
     const { signal } = controller;
     setMaxListeners(0, signal);
     const consumers = Array.from({ length: this.#concurrency }, () => this.#consumeQueue(signal));
+    const pages = readStorePages(this.#endpoint, true, { prefix: this.options.prefix, signal }, (cause) =>
+      this.#reportError("", wrapError("invalid", "read the feed of stores", cause)),
+    );
     try {
-      for await (const { stores } of readStorePages(this.#endpoint, true, { prefix: this.options.prefix, signal }))
-        for (const head of stores) this.#recordHead(head);
+      for await (const { stores } of pages) for (const head of stores) this.#recordHead(head);
     } catch (error) {
       if (!signal.aborted) throw error;
     } finally {
@@ -133,9 +138,12 @@ class SnapshotWorker {
     this.#notifier.notify();
   }
 
+  #reportError(storeId: string, error: LinealError): void {
+    const { onError = () => console.error("snapshot of store %j failed:", storeId, error) } = this.options;
+    runCallback(() => onError(storeId, error));
+  }
+
   async #consumeQueue(signal: AbortSignal): Promise<void> {
-    const { onError = (storeId, error) => console.error("snapshot of store %j failed:", storeId, error) } =
-      this.options;
     while (!signal.aborted) {
       const [store] = this.#queue;
       if (!store) {
@@ -152,7 +160,7 @@ class SnapshotWorker {
         this.#scheduleIfDue(store);
         continue;
       }
-      if (!hasCode(error, "store_deleted")) runCallback(() => onError(store.storeId, error));
+      if (!hasCode(error, "store_deleted")) this.#reportError(store.storeId, error);
       const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** store.failureCount++, MAX_RETRY_DELAY_MS);
       store.retryTimer = setTimeout(() => this.#scheduleIfDue(store), delayMs);
     }
