@@ -24,6 +24,9 @@ func (db *DB) findRefusals(keys *memoryIndex, queries []lookup.EventQuery) error
 // ListMarks returns the sequence numbers of the marked events of a store, in ascending order.
 func (db *DB) ListMarks(group uint64, storeID string) ([]uint64, error) {
 	return readState(db, group, func(reader stateReader) (seqs []uint64, err error) {
+		if err := db.checkPostponed(group, storeID); err != nil {
+			return nil, err
+		}
 		prefix := reader.space.buildKey(tableOutcome, storeID, eventlog.MarkClientID)
 		err = scanValues(reader, prefix, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
 			seq, err := eventlog.ParseMarkID(string(key[len(prefix) : len(key)-1]))

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,9 +28,11 @@ type ApplyRequest struct {
 	// Missing. The caller passes that to LoadState and repeats the request.
 	MayDefer bool
 	Missing  []MissingState
+	// If MayPostpone, a commit to a damaged store gets StatusPostponed instead of failing the request.
+	MayPostpone bool
 }
 
-// Status is the result of one commit or deletion. It is the same on every replica.
+// Status is the result of one commit or deletion. Except for StatusPostponed, it is the same on every replica.
 type Status int
 
 // Only StatusCommitted and StatusDeleted change a store.
@@ -45,10 +48,12 @@ const (
 	StatusTermMismatch
 	// StatusInvalid means that the commit's block does not match its cursors, or that a name is malformed.
 	StatusInvalid
+	// StatusPostponed means that the commit's store is damaged; see postponed.go.
+	StatusPostponed
 )
 
 func (s Status) String() string {
-	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid"}[s]
+	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged"}[s]
 }
 
 // ApplyResult is the result of one commit or deletion.
@@ -103,8 +108,9 @@ const maxRetainedEventCount = 1 << 16
 type operation struct {
 	// result has the status that the operation gets unless the store's head refuses it.
 	result ApplyResult
-	// store is loaded, or nil if its name is invalid.
+	// store is nil if its name is invalid. It is loaded unless damage is set.
 	store  *activeStore
+	damage error
 	commit *eventlog.Commit
 	// The operation's events and tombstones are application.events[eventStart:eventEnd].
 	eventStart, eventEnd int
@@ -120,6 +126,8 @@ type application struct {
 	dueSize    int
 	operations []operation
 	events     []indexedEvent
+	// postponedCount orders the postponed commits of one entry.
+	postponedCount uint64
 }
 
 func (a *application) reset() {
@@ -167,8 +175,11 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 			defer current.store.mutex.Unlock()
 			if events := a.events[current.eventStart:]; request.MayDefer && current.store.needsRead(events) {
 				request.Missing = append(request.Missing, MissingState{storeID, slices.Clone(events)})
-			} else if err := a.loadOperation(&current); err != nil {
-				return fmt.Errorf("store %q: %w", storeID, err)
+			} else if current.damage = a.loadOperation(&current); current.damage != nil {
+				// A deletion needs nothing of its store.
+				if !errors.Is(current.damage, eventlog.ErrCorrupt) || status == StatusCommitted && !request.MayPostpone {
+					return fmt.Errorf("store %q: %w", storeID, current.damage)
+				}
 			}
 		}
 		a.operations = append(a.operations, current)
@@ -188,6 +199,9 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 }
 
 func (a *application) loadOperation(current *operation) error {
+	if err := a.db.checkPostponed(current.store.space.group, current.store.id); err != nil {
+		return err
+	}
 	if err := current.store.load(a.db); err != nil {
 		return err
 	}
@@ -227,11 +241,14 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	switch {
-	case result.Status == StatusDeleted && !store.head.IsDeleted:
+	case result.Status == StatusDeleted && (!store.isLoaded || !store.head.IsDeleted):
 		a.deleteStore(store)
 	case result.Status != StatusCommitted:
-	case store.head.IsDeleted:
+	case store.isLoaded && store.head.IsDeleted:
 		result.Status = StatusRefusedDeleted
+	case current.damage != nil || a.db.checkPostponed(result.Group, store.id) != nil:
+		result.Status = StatusPostponed
+		a.postponeCommit(current)
 	case current.commit.Block.Start != store.head.Cursor:
 		result.Status = StatusHeadMismatch
 	case current.eventStart < current.eventEnd:
@@ -281,8 +298,11 @@ func (a *application) deleteStore(store *activeStore) {
 	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark, tableConflict, tableID} {
 		a.batch.deletePrefix(store.space.buildKey(table, store.id))
 	}
-	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty}
-	store.index, store.buffered = memoryIndex{reader: store.index.reader, storeID: store.id}, nil
+	if _, wasPostponed := a.db.postponed.LoadAndDelete(storeKey{store.space.group, store.id}); wasPostponed {
+		a.batch.deletePrefix(buildPostponedPrefix(store.space.group, store.id))
+	}
+	store.head = headRecord{Head: Head{Cursor: eventlog.StartCursor(store.id), IsDeleted: true}, isDirty: store.head.isDirty || !store.isLoaded}
+	store.index, store.buffered, store.isLoaded = memoryIndex{reader: stateReader{a.db.engine, store.space}, storeID: store.id}, nil, true
 	store.ids, store.tail, store.bufferedSize, store.writeTime = idIndex{}, tailProgress{}, 0, a.now
 	store.resetCount++
 }

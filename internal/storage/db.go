@@ -118,7 +118,9 @@ type DB struct {
 	mergeBuffer      []byte
 	dueGroups        []uint64
 
-	active        activeStores
+	active activeStores
+	// postponed maps the storeKey of each store with postponed commits to the error of its reads.
+	postponed     sync.Map
 	openSnapshots sync.Map // a set of *Snapshot
 }
 
@@ -212,6 +214,9 @@ func (db *DB) recoverGroups() error {
 		}
 		// Damage here delays only maintenance, and reads of the group report it.
 		if err := db.scheduleDirtyStores(space); err != nil && !errors.Is(err, eventlog.ErrCorrupt) {
+			return wrapGroupError(group, err)
+		}
+		if err := db.recoverPostponed(space); err != nil {
 			return wrapGroupError(group, err)
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	fieldHardState  = 'h'
 	fieldInstalling = 'i'
 	fieldMetadata   = 'm'
+	fieldPostponed  = 'p' // store, entry index, ordinal
 	fieldTruncated  = 't'
 	fieldTombstone  = 'z' // the last field, because removal deletes those before it
 )

@@ -72,6 +72,9 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 // lockLoadedStore returns a locked store that has its head and the sources of events in memory.
 // It reads them without the store's mutex, for which Apply would wait. It requires generationMutex.
 func (db *DB) lockLoadedStore(space space, storeID string, events []indexedEvent) (*activeStore, error) {
+	if err := db.checkPostponed(space.group, storeID); err != nil {
+		return nil, err
+	}
 	for {
 		store := db.lockStore(space, storeID)
 		isCurrent, err := store.loadUnlocked(db)

@@ -97,6 +97,8 @@ type raftWrite struct {
 	db          *DB
 	logBounds   map[uint64]logBounds
 	generations map[uint64]uint32
+	// emptiedGroups lists those of generations whose stores are replaced.
+	emptiedGroups []uint64
 }
 
 // buildEntryKey returns a key that is valid until the next call.
@@ -125,6 +127,9 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 		return fmt.Errorf("write %d Raft updates: %w", len(updates), err)
 	}
 	maps.Copy(db.logBounds, write.logBounds)
+	for _, group := range write.emptiedGroups {
+		db.forgetPostponed(group)
+	}
 	for _, group := range slices.Sorted(maps.Keys(write.generations)) {
 		db.generations[group] = write.generations[group]
 		delete(db.installers, group)
@@ -172,8 +177,13 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 	if update.Remove {
 		w.DeleteRange(groupPrefix(spaceGroup, group), groupKey(group, fieldTombstone))
 	}
+	keepsStores := update.Bootstrap != nil && update.Bootstrap.KeepsStores
+	if !keepsStores && w.db.checkGroupPostponed(group) != nil {
+		w.deletePrefix(groupKey(group, fieldPostponed))
+		w.emptiedGroups = append(w.emptiedGroups, group)
+	}
 	switch installer := update.Install; {
-	case update.Bootstrap != nil && update.Bootstrap.KeepsStores:
+	case keepsStores:
 		deleteStagedState(w.batch, current)
 	case installer == nil:
 		w.deletePrefix(groupPrefix(spaceState, group))

@@ -49,6 +49,9 @@ func (db *DB) OpenSnapshot(group uint64) (*Snapshot, error) {
 	if snapshot.Applied, err = snapshot.reader.readApplied(); err == nil {
 		snapshot.ConfState, err = snapshot.reader.readConfState()
 	}
+	if err == nil {
+		err = db.checkGroupPostponed(group)
+	}
 	if err != nil {
 		return nil, snapshot.wrapError(errors.Join(err, snapshot.Close()))
 	}

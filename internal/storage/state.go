@@ -171,6 +171,9 @@ func (db *DB) ReadValues(group uint64) ([]Value, error) {
 // ReadHead returns the applied head of a store. An unknown store is empty.
 func (db *DB) ReadHead(group uint64, storeID string) (Head, error) {
 	return readState(db, group, func(reader stateReader) (Head, error) {
+		if err := db.checkPostponed(group, storeID); err != nil {
+			return Head{}, err
+		}
 		if head, _, isLoaded := db.readBuffered(group, storeID); isLoaded {
 			return head, nil
 		}

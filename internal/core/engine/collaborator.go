@@ -19,7 +19,12 @@ func (c collaborator) StartRead(partition, readID uint64) {
 
 func (c collaborator) IsCongested(partition uint64) bool { return c.Host.IsCongested(partition) }
 
-func (c collaborator) Resign(partition uint64, err error) { c.Host.ReportDamage(partition, err) }
+func (c collaborator) Resign(partition, term uint64, err error) { c.Host.Resign(partition, term, err) }
+
+func (c collaborator) ReportDamage(partition uint64, err error) (isDiscarded bool) {
+	c.Host.ReportDamage(partition, err)
+	return !c.Host.Leadership(partition).IsReady
+}
 
 func (c collaborator) FindLeader(partition uint64) *peerwire.Location { return c.findLeader(partition) }
 

@@ -53,7 +53,8 @@ func (f *fixture) Propose(_, _ uint64, data []byte) bool {
 
 func (*fixture) StartRead(_, _ uint64)                     {}
 func (*fixture) IsCongested(uint64) bool                   { return false }
-func (f *fixture) Resign(_ uint64, err error)              { f.t.Fatal(err) }
+func (f *fixture) Resign(_, _ uint64, err error)           { f.t.Fatal(err) }
+func (f *fixture) ReportDamage(_ uint64, err error) bool   { f.t.Fatal(err); return false }
 func (*fixture) FindLeader(uint64) *peerwire.Location      { return nil }
 func (*fixture) SendToRelay(uint64, *peerwire.LeaderBatch) {}
 func (f *fixture) ReadStore(read *StoreRead)               { f.reads = append(f.reads, read) }

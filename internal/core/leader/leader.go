@@ -32,8 +32,11 @@ type Cluster interface {
 	ReadStore(read *StoreRead)
 	// IsCongested reports whether a partition's replication cannot keep up.
 	IsCongested(partition uint64) bool
-	// Resign ends this node's term, in which err has occurred.
-	Resign(partition uint64, err error)
+	// Resign ends this node's term, in which err has occurred. It keeps the replica.
+	Resign(partition, term uint64, err error)
+	// ReportDamage reports a read that has found damage. It returns whether the replica is
+	// discarded, which ends the term. Otherwise the intact stores stay in service.
+	ReportDamage(partition uint64, err error) (isDiscarded bool)
 	// FindLeader returns this node's knowledge of a partition's leader.
 	FindLeader(partition uint64) *peerwire.Location
 	// SendToRelay may lose, delay, duplicate or reorder batches.

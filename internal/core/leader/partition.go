@@ -145,12 +145,10 @@ func (l *Leader) detachAll(target *partition) {
 	}
 }
 
-func (l *Leader) failPartition(failed *partition, err error) {
-	if !failed.isFailed {
-		failed.isFailed, failed.isServing = true, false
-		l.detachAll(failed)
-		l.config.Cluster.Resign(failed.id, err)
-	}
+// failPartition stops serving a term that is about to end.
+func (l *Leader) failPartition(failed *partition) {
+	failed.isFailed, failed.isServing = true, false
+	l.detachAll(failed)
 }
 
 // getOpenEntry returns an unproposed entry to which the caller adds one result of the
@@ -265,6 +263,10 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
 		l.closeDeletedStore(owner, result.StoreID)
 	default:
-		l.failPartition(owner, fmt.Errorf("entry %d was refused for store %q with status %v", result.Entry.Index, result.StoreID, result.Status))
+		// The store's Sequencer is ahead of the log, so a new term must start from the applied state.
+		if !owner.isFailed {
+			l.failPartition(owner)
+			l.config.Cluster.Resign(owner.id, owner.term, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))
+		}
 	}
 }

@@ -2,8 +2,11 @@ package leader
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
@@ -13,6 +16,8 @@ const (
 	// MaxStoreReadCount bounds the outstanding reads of a node. A store has at most one.
 	MaxStoreReadCount = 32
 	headRetryDelay    = 100 * time.Millisecond
+	// Damage can pass too, if it is a read error.
+	damagedHeadRetryDelay = time.Second
 )
 
 // StoreRead is a disk task that reads the head of a store, or answers a lookup of its Sequencer.
@@ -60,12 +65,20 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	}
 	target.isReading = false
 	l.markStoreDirty(target)
-	if errors.Is(read.Err, eventlog.ErrCorrupt) {
-		l.failPartition(owner, read.Err)
+	isDamaged := errors.Is(read.Err, eventlog.ErrCorrupt)
+	if isDamaged && l.config.Cluster.ReportDamage(owner.id, read.Err) {
+		l.failPartition(owner)
 	}
 	switch {
 	case read.Lookup != nil:
 		target.sequencer.CompleteLookup(read.Err)
+	case isDamaged:
+		l.failHeadWaiters(target, read.Err)
+		if target.headRetryTime = now.Add(damagedHeadRetryDelay); len(target.subscriptions) == 0 {
+			l.timers.setDeadline(target, time.Time{})
+			target.updateReservation()
+			delete(owner.stores, target.id)
+		}
 	case read.Err != nil:
 		target.headRetryTime = now.Add(headRetryDelay)
 	case read.head.IsDeleted:
@@ -75,8 +88,8 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 		target.head, target.hasHead, target.headWaiters = read.head.Cursor, true, nil
 		// The resets come first, because a subscriber without one gets no message for its devices.
 		l.sendResets(target)
-		for _, resume := range waiting {
-			resume(now)
+		for _, waiter := range waiting {
+			waiter.resume(now)
 		}
 	}
 }
@@ -92,11 +105,31 @@ func (l *Leader) readHead(now time.Time, target *store) time.Time {
 	return time.Time{}
 }
 
+// headWaiter is an input that needs the head of its store.
+type headWaiter struct {
+	// request is nil for the input of a device.
+	request *request
+	resume  func(now time.Time)
+}
+
+// failHeadWaiters answers the requests for a store whose head is unreadable. Its devices keep waiting.
+func (l *Leader) failHeadWaiters(target *store, cause error) {
+	target.headWaiters = slices.DeleteFunc(target.headWaiters, func(waiter headWaiter) bool {
+		if failed := waiter.request; failed != nil && failed.isPending() {
+			l.removeRequest(failed)
+			l.send(failed.attachment.session, &peerwire.LeaderMessage{Id: failed.id, Body: &peerwire.LeaderMessage_Failure{
+				Failure: fmt.Sprintf("its only replica is damaged (%+.300q); see lineal status", cause.Error()),
+			}})
+		}
+		return waiter.request != nil
+	})
+}
+
 // awaitHead calls resume once the head of s is known, in the order of the calls, unless s is discarded before.
-func (s *store) awaitHead(now time.Time, resume func(now time.Time)) {
+func (s *store) awaitHead(now time.Time, waiting *request, resume func(now time.Time)) {
 	if s.hasHead {
 		resume(now)
 	} else {
-		s.headWaiters = append(s.headWaiters, resume)
+		s.headWaiters = append(s.headWaiters, headWaiter{waiting, resume})
 	}
 }

@@ -57,7 +57,7 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return
 	}
-	target.awaitHead(now, func(now time.Time) {
+	target.awaitHead(now, added, func(now time.Time) {
 		if added.isPending() {
 			added.origin.ID = l.newID()
 			target.partition.appends[added.origin.ID] = added
@@ -149,7 +149,7 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 
 func (l *Leader) answerHeadRead(owner *partition, read *request) {
 	if target := l.getStore(owner, read.storeID); !target.hasHead {
-		target.headWaiters = append(target.headWaiters, func(time.Time) { l.answerHeadRead(owner, read) })
+		target.headWaiters = append(target.headWaiters, headWaiter{read, func(time.Time) { l.answerHeadRead(owner, read) }})
 	} else if read.isPending() {
 		l.answerRequest(read, &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
 	}

@@ -33,7 +33,7 @@ type store struct {
 	// head is confirmed. Until hasHead, the store has no sequencer and its subscribers have no reset.
 	head               eventlog.Cursor
 	hasHead, isReading bool
-	headWaiters        []func(now time.Time)
+	headWaiters        []headWaiter
 	headRetryTime      time.Time
 }
 
@@ -127,7 +127,7 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 	if target.hasHead {
 		l.sequenceDeviceInput(now, source, input)
 	} else if input.GetMessage().GetPush() != nil { // Without a sequencer, there is no offer to answer.
-		target.awaitHead(now, func(now time.Time) {
+		target.awaitHead(now, nil, func(now time.Time) {
 			if source.isActive() {
 				l.sequenceDeviceInput(now, source, input)
 			}
@@ -149,7 +149,7 @@ func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
 		target.sequencer.Disconnect(origin)
 		l.markStoreDirty(target)
 	} else if len(target.headWaiters) > 0 {
-		target.headWaiters = append(target.headWaiters, func(time.Time) { l.disconnectOrigin(target, origin) })
+		target.headWaiters = append(target.headWaiters, headWaiter{resume: func(time.Time) { l.disconnectOrigin(target, origin) }})
 	}
 }
 

@@ -370,6 +370,7 @@ type LeaderMessage struct {
 	//	*LeaderMessage_DeviceOutput
 	//	*LeaderMessage_StoreDeleted
 	//	*LeaderMessage_Response
+	//	*LeaderMessage_Failure
 	Body          isLeaderMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -473,6 +474,15 @@ func (x *LeaderMessage) GetResponse() *Response {
 	return nil
 }
 
+func (x *LeaderMessage) GetFailure() string {
+	if x != nil {
+		if x, ok := x.Body.(*LeaderMessage_Failure); ok {
+			return x.Failure
+		}
+	}
+	return ""
+}
+
 type isLeaderMessage_Body interface {
 	isLeaderMessage_Body()
 }
@@ -501,6 +511,11 @@ type LeaderMessage_Response struct {
 	Response *Response `protobuf:"bytes,7,opt,name=response,proto3,oneof"`
 }
 
+type LeaderMessage_Failure struct {
+	// Ends a request that had no effect, with the reason. A relay of version 0.2.0 waits for its timeout instead.
+	Failure string `protobuf:"bytes,20,opt,name=failure,proto3,oneof"`
+}
+
 func (*LeaderMessage_AttachedTerm) isLeaderMessage_Body() {}
 
 func (*LeaderMessage_Detached) isLeaderMessage_Body() {}
@@ -512,6 +527,8 @@ func (*LeaderMessage_DeviceOutput) isLeaderMessage_Body() {}
 func (*LeaderMessage_StoreDeleted) isLeaderMessage_Body() {}
 
 func (*LeaderMessage_Response) isLeaderMessage_Body() {}
+
+func (*LeaderMessage_Failure) isLeaderMessage_Body() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,7 +1384,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x0fdisconnected_id\x18\a \x01(\x04H\x00R\x0edisconnectedId\x123\n" +
 	"\arequest\x18\b \x01(\v2\x17.lineal.peer.v1.RequestH\x00R\arequest\x123\n" +
 	"\bwithdraw\x18\t \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\bwithdrawB\x06\n" +
-	"\x04body\"\xee\x02\n" +
+	"\x04body\"\x8a\x03\n" +
 	"\rLeaderMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\rattached_term\x18\x02 \x01(\x04H\x00R\fattachedTerm\x126\n" +
@@ -1375,7 +1392,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x06update\x18\x04 \x01(\v2\x11.lineal.v1.UpdateH\x00R\x06update\x12C\n" +
 	"\rdevice_output\x18\x05 \x01(\v2\x1c.lineal.peer.v1.DeviceOutputH\x00R\fdeviceOutput\x12<\n" +
 	"\rstore_deleted\x18\x06 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\fstoreDeleted\x126\n" +
-	"\bresponse\x18\a \x01(\v2\x18.lineal.peer.v1.ResponseH\x00R\bresponseB\x06\n" +
+	"\bresponse\x18\a \x01(\v2\x18.lineal.peer.v1.ResponseH\x00R\bresponse\x12\x1a\n" +
+	"\afailure\x18\x14 \x01(\tH\x00R\afailureB\x06\n" +
 	"\x04body\"\a\n" +
 	"\x05Empty\"A\n" +
 	"\x06Attach\x12\x1c\n" +
@@ -1529,6 +1547,7 @@ func file_lineal_peer_v1_link_proto_init() {
 		(*LeaderMessage_DeviceOutput)(nil),
 		(*LeaderMessage_StoreDeleted)(nil),
 		(*LeaderMessage_Response)(nil),
+		(*LeaderMessage_Failure)(nil),
 	}
 	file_lineal_peer_v1_link_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Append)(nil),

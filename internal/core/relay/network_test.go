@@ -163,7 +163,9 @@ func (s leaderSide) StartRead(partition, readID uint64) {
 
 func (s leaderSide) IsCongested(uint64) bool { return false }
 
-func (s leaderSide) Resign(_ uint64, err error) { require.NoError(s.t, err) }
+func (leaderSide) ReportDamage(uint64, error) bool { return true }
+
+func (s leaderSide) Resign(_, _ uint64, err error) { require.NoError(s.t, err) }
 
 func (s leaderSide) SendToRelay(_ uint64, batch *peerwire.LeaderBatch) {
 	s.transmit(func() { s.relay.Receive(s.now, s.nodeID, batch) })

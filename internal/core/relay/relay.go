@@ -300,6 +300,10 @@ func (r *Relay) receiveMessage(now time.Time, source *link, message *peerwire.Le
 		}
 	case *peerwire.LeaderMessage_Response:
 		r.receiveResponse(source, id, body.Response)
+	case *peerwire.LeaderMessage_Failure:
+		if failed := r.requests[id]; failed != nil && failed.route.link == source {
+			r.failRequest(failed, body.Failure, backend.ErrUnavailable)
+		}
 	case *peerwire.LeaderMessage_AttachedTerm:
 		if route := source.routes[id]; route != nil {
 			r.completeAttachment(route, body.AttachedTerm)

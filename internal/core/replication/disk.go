@@ -102,7 +102,8 @@ func (d *Disk) applyEntries(task *Task) (err error) {
 	requests := make([]storage.ApplyRequest, len(task.applies))
 	for index, item := range task.applies {
 		requests[index] = storage.ApplyRequest{
-			Group: item.group, Entries: item.entries, Applied: getEntryID(item.getLastEntry()), ConfState: item.confState, MayDefer: !item.wasDeferred,
+			Group: item.group, Entries: item.entries, Applied: getEntryID(item.getLastEntry()), ConfState: item.confState,
+			MayDefer: !item.wasDeferred, MayPostpone: item.isOnlyCopy,
 		}
 		if item.group == MetadataGroup {
 			if item.values, err = decodeValues(item.entries); err != nil {

@@ -158,6 +158,15 @@ func (e *election) stepDown() {
 	r.process()
 }
 
+// Resign ends term, in which cause has occurred, if this node leads group in it. The replica keeps its data and campaigns again.
+func (h *Host) Resign(group, term uint64, cause error) {
+	if r := h.replicas.get(group); r != nil && r.leader != nil && r.leader.term == term {
+		h.logger.Error("the leader of a group starts a new term after an error", "group", group, "error", cause)
+		r.election.restartTerm()
+		r.markDirty()
+	}
+}
+
 // restartTerm makes a leader campaign again, which discards what it believed about its followers.
 func (e *election) restartTerm() {
 	r := e.replica

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -134,11 +136,28 @@ func (h *Host) ReportDamage(group uint64, damage error) {
 	if r == nil || !r.hasData {
 		return
 	}
-	if len(r.members.voters) == 1 && r.members.hasVoter(r.id) {
-		h.logger.Error("the only replica of a group is damaged", "group", group, "error", damage)
-		return
+	if !r.isOnlyVoter() {
+		r.discard(damage)
+	} else if r.damage == nil {
+		h.logger.Error("the only replica of a group is damaged; its intact stores stay in service", "group", group, "error", damage)
+		r.damage = damage
 	}
-	r.discard(damage)
+}
+
+func (r *replica) isOnlyVoter() bool { return len(r.members.voters) == 1 && r.members.hasVoter(r.id) }
+
+// isDamage distinguishes wrong or missing data from errors such as a lack of file descriptors.
+func isDamage(err error) bool {
+	return errors.Is(err, eventlog.ErrCorrupt) || errors.Is(err, errDiverged) || errors.Is(err, raft.ErrUnavailable)
+}
+
+// reportReadError is ReportDamage for the error of a read that can be repeated.
+func (h *Host) reportReadError(group uint64, err error) {
+	if isDamage(err) {
+		h.ReportDamage(group, err)
+	} else {
+		h.logger.Warn("cannot read a replica", "group", group, "error", err)
+	}
 }
 
 // discard replaces r by an empty replica. Its data is deleted only once a

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -62,7 +60,7 @@ func (d *Disk) Load() (StoredState, error) {
 			group.members = membership{}
 		}
 		if err := d.loadGroup(state, &group); err != nil {
-			if !slices.ContainsFunc([]error{eventlog.ErrCorrupt, errDiverged, raft.ErrUnavailable}, func(target error) bool { return errors.Is(err, target) }) {
+			if !isDamage(err) {
 				return StoredState{}, fmt.Errorf("load Raft group %d: %w", state.Group, err)
 			}
 			group.damage = err

@@ -58,6 +58,8 @@ type replica struct {
 	isFetching        bool
 	incoming          *incomingSnapshot
 	checkpoint        checkpoint
+	// damage is the first that was found while the replica was the only voter.
+	damage error
 }
 
 // isEmpty reports whether r has no log. Such a replica writes nothing: after a

@@ -168,7 +168,7 @@ func (o *readChunksOperation) complete(h *Host) {
 	}
 	if o.err != nil {
 		h.snapshotSender.end(t, raft.SnapshotFailure)
-		h.ReportDamage(o.group, o.err)
+		h.reportReadError(o.group, o.err)
 		return
 	}
 	sentCount := len(t.unacknowledged)

@@ -82,7 +82,8 @@ type GroupStatus struct {
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
 	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
 	CanAssert    bool     `json:"can_assert,omitempty"`
-	Damage       string   `json:"damage,omitempty"`
+	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
+	Damage string `json:"damage,omitempty"`
 }
 
 // Load counts what a leader has proposed in its term.
@@ -187,6 +188,9 @@ func (r *replica) describe() GroupStatus {
 		status.State = StateFollower
 	default:
 		status.State = StateElecting
+	}
+	if r.damage != nil && r.isOnlyVoter() {
+		status.Damage = r.damage.Error()
 	}
 	return status
 }

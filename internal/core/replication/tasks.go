@@ -77,6 +77,7 @@ type applyItem struct {
 	confState *raftpb.ConfState
 	// An item that needs the disk is deferred once, and waits while isLoading.
 	wasDeferred, isLoading bool
+	isOnlyCopy             bool
 	// Set by Disk.Run.
 	missing         []storage.MissingState
 	values          []storage.Value
@@ -235,6 +236,7 @@ func (q *taskQueues) startApplyTask() {
 	task := &Task{Worker: ApplyWorker}
 	q.applyingReplicas = slices.DeleteFunc(q.applyingReplicas, func(r *replica) bool {
 		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
+			r.pendingApplies[0].isOnlyCopy = r.isOnlyVoter() || r.reset != nil
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
 		}
@@ -328,12 +330,12 @@ func (q *taskQueues) completeApply(item *applyItem) {
 	r.truncateBusyLog(item.checkpointIndex)
 }
 
-func (*taskQueues) completeLoad(item *applyItem) {
+func (q *taskQueues) completeLoad(item *applyItem) {
 	item.isLoading, item.missing = false, nil
 	switch r := item.replica; {
 	case item.view == nil || r.isClosed:
 	case item.damage != nil:
-		r.discard(item.damage)
+		q.host.reportReadError(r.group, item.damage)
 	default:
 		r.checkpoint.publishDigest(item.getLastEntry().GetIndex(), item.hash)
 	}
@@ -356,7 +358,7 @@ func (q *taskQueues) completeFetch(item *fetchItem) {
 		return
 	}
 	if item.err != nil {
-		q.host.ReportDamage(r.group, item.err)
+		q.host.reportReadError(r.group, item.err)
 		return
 	}
 	r.log.fetched = item.entries

@@ -144,6 +144,10 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 }
 
 func (a *appender) proposeAppend(now time.Time, from Origin, items []*item) {
+	// Turn holders do not wait for canPropose, and together they could exceed eventlog.MaxPlainSize.
+	if !a.log.canPropose() {
+		a.log.closeBatch()
+	}
 	firstSeq := a.log.proposedHead.Seq + 1
 	for _, appended := range items {
 		a.chains.supersedeItem(now, appended.record.Key())

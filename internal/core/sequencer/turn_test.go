@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 func TestTurnIsValidAfterALongWait(t *testing.T) {
@@ -24,4 +26,37 @@ func TestTurnIsValidAfterALongWait(t *testing.T) {
 	runLine("append client=last events=(e) wait")
 	require.Contains(t, runLine("sleep ms=%d", int64(absentCount)*defaultTurnTimeout.Milliseconds()), "queue [last/turn]")
 	require.Contains(t, runLine("append client=last base=1 events=(e) turn"), "last: committed")
+}
+
+func TestTurnHoldersTogetherStayWithinTheSizeOfACommit(t *testing.T) {
+	const holderCount, eventCount = 6, 4
+	store := newTestStore()
+	appendEvents := func(holder int, baseSeq uint64, firstCounter, dataSize int) {
+		name := fmt.Sprint("holder", holder)
+		var records []byte
+		for counter := range eventCount {
+			records = eventlog.AppendRecord(records, &eventlog.Event{
+				ClientID: name, ID: fmt.Sprint("e.", firstCounter+counter), Type: "t", Data: make([]byte, dataSize), ConflictKeys: eventlog.Scope{name},
+			})
+		}
+		store.sequencer.Append(store.now, store.getOrigin(name), AppendRequest{Records: records, BaseSeq: baseSeq, WaitForTurn: true, Turn: store.turns[name]})
+	}
+	// The second push of each holder is stale, and gets a turn.
+	for _, firstCounter := range []int{0, eventCount} {
+		for holder := range holderCount {
+			appendEvents(holder, 0, firstCounter, 1)
+			store.flush(t, true)
+		}
+	}
+	require.Len(t, store.turns, holderCount)
+	for holder := range holderCount {
+		appendEvents(holder, store.head.Seq, eventCount, 1_000_000)
+	}
+	store.flush(t, false)
+	proposedCount := 0
+	for _, commit := range store.outstanding {
+		require.LessOrEqual(t, commit.Block.PlainSize, eventlog.MaxPlainSize)
+		proposedCount += commit.Block.EventCount()
+	}
+	require.Equal(t, holderCount*eventCount, proposedCount)
 }

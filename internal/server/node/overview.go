@@ -291,13 +291,19 @@ func (m *MemberStatus) listProblems() (problems []string) {
 		report("cannot reach node %d directly, and sends through node %d.", detour.To, detour.Via)
 	}
 	counts, awaited := map[replication.ReplicaState]int{}, map[uint64]bool{}
-	damage := ""
+	damage, partlyReadableCount := "", 0
 	for _, replica := range m.TroubledReplicas {
 		counts[replica.State]++
 		for _, nodeID := range replica.AwaitedNodes {
 			awaited[nodeID] = true
 		}
-		damage = cmp.Or(damage, replica.Damage)
+		if damage = cmp.Or(damage, replica.Damage); replica.Damage != "" && replica.State == replication.StateLeader {
+			partlyReadableCount++
+		}
+	}
+	if partlyReadableCount > 0 {
+		report("has damage in %d partitions that have no other replica (%.300q). Their damaged stores get 503, and the others stay in service. "+
+			"Export those, or restore a backup.", partlyReadableCount, damage)
 	}
 	if count := counts[replication.StateComparing]; count > 0 && len(awaited) == 0 {
 		report("has restarted, and %d of its replicas wait for first contact with their peers. If the node runs with --join, start a node that it names.", count)

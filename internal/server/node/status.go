@@ -46,7 +46,7 @@ type ReplicaCounts struct {
 	Leaderless int `json:"leaderless"`
 	// Recovering replicas may not vote yet.
 	Recovering int `json:"recovering"`
-	// Degraded replicas lead a group that has a missing, unreachable or lagging member.
+	// Degraded replicas lead a group that has a missing, unreachable or lagging member, or unreadable stores.
 	Degraded int `json:"degraded"`
 	// MaxLag is the largest number of entries that a replica has received but not applied.
 	MaxLag uint64 `json:"max_lag"`
@@ -136,7 +136,7 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		if !isLeader && group.State != replication.StateFollower && group.State != replication.StateElecting {
 			counts.Recovering++
 		}
-		if isLeader && (len(group.LaggingNodes) > 0 || len(group.Voters) < expectedVoterCount) {
+		if isLeader && (len(group.LaggingNodes) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
 			counts.Degraded++
 		}
 		if counts != before {

@@ -22,10 +22,15 @@ func (fs checksumFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs checksumFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if extension := filepath.Ext(name); err != nil || extension != ".sst" && extension != ".blob" {
+	if err != nil || !isTableFile(name) {
 		return file, err
 	}
 	return checksumFile{file}, nil
+}
+
+func isTableFile(name string) bool {
+	extension := filepath.Ext(name)
+	return extension == ".sst" || extension == ".blob"
 }
 
 type checksumFile struct{ vfs.File }

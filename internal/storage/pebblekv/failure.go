@@ -25,6 +25,9 @@ type failureMonitor struct {
 	failed chan struct{}
 	err    error
 	damage atomic.Pointer[error]
+	// compactionDamage is the damage that has stopped compactions.
+	compactionDamage atomic.Pointer[error]
+	isStalled        atomic.Bool
 
 	logMutex    sync.Mutex
 	lastLogTime time.Time
@@ -104,12 +107,19 @@ func (m *failureMonitor) logError(message string, err error) {
 // flush or compaction without delay, and stall writes in the end.
 func (m *failureMonitor) reportBackgroundError(err error) {
 	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
-		// A failed read is damage, which is fatal only in a compaction.
+		// A failed read is damage, which newEventListener handles.
 		if errors.Is(err, cause) && !pebble.IsCorruptionError(err) {
 			m.fail(err)
 		}
 	}
 	m.logError("storage background operation failed", err)
+}
+
+// failIfStalled fails the engine if writes may be waiting for compactions that have stopped.
+func (m *failureMonitor) failIfStalled() {
+	if damage := m.compactionDamage.Load(); damage != nil && m.isStalled.Load() {
+		m.fail(*damage)
+	}
 }
 
 func (m *failureMonitor) newEventListener() *pebble.EventListener {
@@ -120,13 +130,21 @@ func (m *failureMonitor) newEventListener() *pebble.EventListener {
 			m.logError("storage file "+info.Path+" is damaged", info.Details)
 		},
 		BackgroundError: m.reportBackgroundError,
-		// A compaction that reads a damaged table can never succeed either.
+		// Pebble would repeat a compaction that reads a damaged table for ever. Without compactions,
+		// the intact data stays in service until writes stall.
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if pebble.IsCorruptionError(info.Err) {
-				m.fail(info.Err)
+				damage := convertError(info.Err)
+				m.damage.CompareAndSwap(nil, &damage)
+				m.compactionDamage.CompareAndSwap(nil, &damage)
+				m.logger.Error("storage compactions have stopped at a damaged file", "error", damage)
+				m.failIfStalled()
 			}
 		},
+		WriteStallEnd: func() { m.isStalled.Store(false) },
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			m.isStalled.Store(true)
+			m.failIfStalled()
 			m.logger.Warn("storage writes are stalled", "reason", info.Reason)
 		},
 	}

@@ -84,6 +84,7 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 		return err
 	}
 	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
+	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil }
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{pebbleOptions.FS, &p.isPacing, options.PauseCompaction}
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err

@@ -21,12 +21,15 @@ var mediaErrors = append([]error{syscall.EIO, syscall.EBADMSG}, platformMediaErr
 func (m *failureMonitor) classifyReadError(path string, err error) error {
 	for _, mediaError := range mediaErrors {
 		if errors.Is(err, mediaError) {
-			damage := fmt.Errorf("file %s is unreadable (%w): %w", path, err, eventlog.ErrCorrupt)
-			m.damage.CompareAndSwap(nil, &damage)
-			return fmt.Errorf("%w: %w", pebble.ErrCorruption, damage)
+			return m.recordDamage(fmt.Errorf("file %s is unreadable (%w): %w", path, err, eventlog.ErrCorrupt))
 		}
 	}
 	return err
+}
+
+func (m *failureMonitor) recordDamage(damage error) error {
+	m.damage.CompareAndSwap(nil, &damage)
+	return fmt.Errorf("%w: %w", pebble.ErrCorruption, damage)
 }
 
 // readErrorFS applies classifyReadError to the operations that read files or directories.
@@ -84,6 +87,10 @@ func (f readErrorFile) Read(buffer []byte) (int, error) {
 
 func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.File.ReadAt(buffer, offset)
+	if size < len(buffer) && errors.Is(err, io.EOF) && isTableFile(f.name) {
+		// Pebble reads only within the size that it knows. The error must not wrap io.EOF, which ends streams.
+		return size, f.monitor.recordDamage(fmt.Errorf("file %s is truncated: it ends before offset %d: %w", f.name, offset+int64(len(buffer)), eventlog.ErrCorrupt))
+	}
 	return size, f.monitor.classifyReadError(f.name, err)
 }
 

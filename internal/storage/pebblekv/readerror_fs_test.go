@@ -2,6 +2,9 @@ package pebblekv
 
 import (
 	"errors"
+	"io"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -80,4 +83,47 @@ func TestOnlyMediaErrorsAreDamage(t *testing.T) {
 			require.Equal(t, isDamage, errors.Is(err, eventlog.ErrCorrupt), "%v", err)
 		}
 	}
+}
+
+func TestTableThatIsTruncatedWhileOpenIsDamage(t *testing.T) {
+	directory := t.TempDir()
+	engine, err := Open(directory, Options{Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer engine.Close()
+	const keyCount = 100
+	for index := range keyCount {
+		require.NoError(t, writeKey(engine, index, false))
+	}
+	require.NoError(t, engine.db.Flush())
+	_, _, err = engine.Get([]byte(buildKey(0)))
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Truncate(paths[0], 100))
+
+	_, _, err = engine.Get([]byte(buildKey(keyCount / 2)))
+	require.ErrorIs(t, err, eventlog.ErrCorrupt)
+	require.NotErrorIs(t, err, io.EOF)
+	require.ErrorContains(t, engine.Damage(), paths[0])
+}
+
+func TestDamagedTableStopsOnlyCompactions(t *testing.T) {
+	files := vfs.NewMem()
+	engine := mustOpenPebble(t, files)
+	require.NoError(t, writeKey(engine, 0, true))
+	require.NoError(t, engine.db.Flush())
+	names, err := files.List(testDirectory)
+	require.NoError(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return filepath.Ext(name) == ".sst" })]
+	flipBit(t, files, files.PathJoin(testDirectory, name), 8000)
+	require.NoError(t, writeKey(engine, 0, true))
+	require.NoError(t, engine.db.Flush())
+	require.Error(t, engine.db.Compact(t.Context(), progressKey, []byte{0xff}, false))
+
+	require.ErrorContains(t, engine.Damage(), name)
+	require.NoError(t, writeKey(engine, 1, true))
+	value, _, err := engine.Get([]byte(buildKey(1)))
+	require.NoError(t, err)
+	require.Equal(t, buildValue(1), value)
 }

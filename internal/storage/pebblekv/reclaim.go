@@ -68,7 +68,7 @@ func (r *reclaimer) isDue() bool {
 			excessSize += uint64(level.TablesSize)
 		}
 	}
-	// A compaction that reads a damaged table stops the node, which could otherwise serve what is intact.
+	// A compaction that reads a damaged table stops all compactions.
 	return excessSize > max(minExcessSize, bottomSize/maxExcessDivisor) && r.Damage() == nil
 }
 

@@ -11,6 +11,26 @@ import (
 type gatedScheduler struct {
 	pebble.CompactionScheduler
 	isStarted atomic.Bool
+	// isStopped, if set, reports that no further compaction may start.
+	isStopped func() bool
+}
+
+// gatedDB allows no compactions once its scheduler is stopped, also not for a grant that is passed on.
+type gatedDB struct {
+	pebble.DBForCompaction
+	scheduler *gatedScheduler
+}
+
+func (d gatedDB) GetAllowedWithoutPermission() int {
+	if isStopped := d.scheduler.isStopped; isStopped != nil && isStopped() {
+		return 0
+	}
+	return d.DBForCompaction.GetAllowedWithoutPermission()
+}
+
+// Register implements pebble.CompactionScheduler.
+func (s *gatedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
+	s.CompactionScheduler.Register(goroutineCount, gatedDB{db, s})
 }
 
 // newGatedScheduler wraps the only scheduler that Pebble exports. It lacks the default's
