@@ -10,7 +10,11 @@ import (
 const maxNotifiedNodeCount = 16
 
 // findPossibleHolders implements replication.HolderLookup. An unconfirmed map may be as old as the disk, so any node may hold the group.
-func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown bool) {
+func (m *Manager) findPossibleHolders(group uint64, wasReset bool) (nodeIDs []uint64, isKnown bool) {
+	if wasReset && m.config.MinMapVersion == 0 {
+		// The nodes that the operator has given up may still be in the map.
+		return nil, true
+	}
 	if m.isConfirmed {
 		return m.current.Replicas(group), !m.AwaitsSeeds()
 	}

@@ -5,14 +5,26 @@ import "github.com/wistera/lineal/internal/core/replication/replicationpb"
 // Clusters that are created with the same settings have the same cluster ID, and different entries at
 // the same indexes and terms. Their disks tell them apart: within one cluster, a node has at most one original disk.
 
-// founderDisk is the original disk of the lowest node that is known to have had one. Every envelope
+// FounderDisk is the original disk of the lowest node that is known to have had one. Every envelope
 // carries it, so the nodes of a cluster converge on one value. It is zero if the cluster is older than disk IDs.
-type founderDisk struct {
+type FounderDisk struct {
 	NodeID uint64 `json:"node_id"`
 	DiskID uint64 `json:"disk_id"`
 }
 
-func (f founderDisk) merge(other founderDisk) founderDisk {
+// Contradicts reports whether f and other are from different clusters.
+func (f FounderDisk) Contradicts(other FounderDisk) bool {
+	return f.NodeID != 0 && f.NodeID == other.NodeID && f.DiskID != other.DiskID
+}
+
+// GetFounder returns what this node's envelopes carry.
+func (h *Host) GetFounder() FounderDisk { return h.origin.stored.getFounder(h.nodeID) }
+
+func decodeFounder(envelope *replicationpb.Envelope) FounderDisk {
+	return FounderDisk{envelope.FounderNodeId, envelope.FounderDiskId}
+}
+
+func (f FounderDisk) merge(other FounderDisk) FounderDisk {
 	if other.NodeID != 0 && (f.NodeID == 0 || other.NodeID < f.NodeID) {
 		return other
 	}
@@ -20,23 +32,23 @@ func (f founderDisk) merge(other founderDisk) founderDisk {
 }
 
 // getFounder includes the node's own disk, so it also covers a record from before Founder was stored.
-func (record *nodeRecord) getFounder(nodeID uint64) founderDisk {
+func (record *nodeRecord) getFounder(nodeID uint64) FounderDisk {
 	if record.Origin == originOriginal {
-		return record.Founder.merge(founderDisk{nodeID, record.DiskID})
+		return record.Founder.merge(FounderDisk{nodeID, record.DiskID})
 	}
 	return record.Founder
 }
 
 func (o *diskOrigin) rememberFounder(envelope *replicationpb.Envelope) {
-	if merged := o.next.Founder.merge(founderDisk{envelope.FounderNodeId, envelope.FounderDiskId}); merged != o.next.Founder {
+	if merged := o.next.Founder.merge(decodeFounder(envelope)); merged != o.next.Founder {
 		o.next.Founder, o.isChanged = merged, true
 	}
 }
 
 // isForeign reports whether envelope proves that its sender's disk is from another cluster.
 func (o *diskOrigin) isForeign(from uint64, envelope *replicationpb.Envelope) bool {
-	if own := o.next.getFounder(o.host.nodeID); own.NodeID != 0 && own.NodeID == envelope.FounderNodeId {
-		return own.DiskID != envelope.FounderDiskId
+	if o.next.getFounder(o.host.nodeID).Contradicts(decodeFounder(envelope)) {
+		return true
 	}
 	// One of the two may have been wiped while their cluster was created, so each must know the other with another disk.
 	knownID := o.next.PeerDiskIDs[from]

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
@@ -46,6 +47,29 @@ func TestDiskOfAClusterWithTheSameSettingsIsRefused(t *testing.T) {
 			waitForConvergence(t, c, 0)
 		})
 	}
+}
+
+func TestInitialNodesCreateNoClusterBesideAJoinedNodeThatKnowsOnlyTheFounder(t *testing.T) {
+	c := startCluster(t, 4, 3, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	joined := c.GetNode(4)
+	c.GetNode(2).Host.SendControl(joined.ID, []byte("request"))
+	c.GetNode(2).Wake()
+	c.Run(time.Second)
+	for _, n := range c.Nodes[:3] {
+		n.Crash(true)
+	}
+	c.Run(time.Second)
+	c.UseDefaultCreationDelay()
+	founder := c.GetNode(1)
+	restartWithDisk(founder, kv.NewMemory())
+	c.Run(100 * time.Millisecond)
+	joined.Host.SendControl(founder.ID, []byte("request"))
+	joined.Wake()
+	c.Run(100 * time.Millisecond)
+	unmountDisks(c.Nodes[1:3]...)
+	c.Run(30 * time.Second)
+	require.True(t, c.FindLeader(0) == nil, "a second cluster has a leader")
 }
 
 func TestKnownBugOldDisksOnAMajorityStopTheGroup(t *testing.T) {

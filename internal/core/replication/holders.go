@@ -7,19 +7,19 @@ import "slices"
 // replica also awaits the nodes that may hold the group now: those that the placement layer names, and those that these name.
 
 // HolderLookup returns the nodes that would know a newer membership of group. isKnown is false
-// while the node has been told of peers whose IDs it has not learned.
-type HolderLookup func(group uint64) (nodeIDs []uint64, isKnown bool)
+// while the node has been told of peers whose IDs it has not learned. wasReset means that an
+// operator has reset the group, and may have given up nodes for that.
+type HolderLookup func(group uint64, wasReset bool) (nodeIDs []uint64, isKnown bool)
 
 // SetHolderLookup must precede the first Flush.
 func (h *Host) SetHolderLookup(findPossibleHolders HolderLookup) {
 	h.findPossibleHolders = findPossibleHolders
 }
 
-// needsHolders is false after a reset, with which an operator has given up the nodes that do not answer.
 func (c *recovery) needsHolders() bool {
 	r := c.replica
 	members := r.getNewestMembership()
-	if r.host.findPossibleHolders == nil || !c.isComparing || len(members.voters) > 2 || !members.hasVoter(r.id) || r.id.creationIndex() >= ResetGap {
+	if r.host.findPossibleHolders == nil || !c.isComparing || len(members.voters) > 2 || !members.hasVoter(r.id) {
 		return false
 	}
 	return !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
@@ -28,13 +28,18 @@ func (c *recovery) needsHolders() bool {
 	})
 }
 
+func (c *recovery) findPossibleHolders() (nodeIDs []uint64, isKnown bool) {
+	r := c.replica
+	return r.host.findPossibleHolders(r.group, r.id.creationIndex() >= ResetGap)
+}
+
 // listPossibleHolders omits the learners, because exclusion.go decides which of them are awaited.
 func (c *recovery) listPossibleHolders() []uint64 {
 	if !c.needsHolders() {
 		return nil
 	}
 	r := c.replica
-	nodeIDs, _ := r.host.findPossibleHolders(r.group)
+	nodeIDs, _ := c.findPossibleHolders()
 	nodeIDs = slices.Clone(nodeIDs)
 	for _, answer := range c.answers {
 		nodeIDs = append(nodeIDs, answer.SuccessorNodes...)
@@ -47,6 +52,6 @@ func (c *recovery) hasUnknownHolders() bool {
 	if !c.needsHolders() {
 		return false
 	}
-	_, isKnown := c.replica.host.findPossibleHolders(c.replica.group)
+	_, isKnown := c.findPossibleHolders()
 	return !isKnown
 }

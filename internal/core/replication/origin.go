@@ -37,7 +37,7 @@ type nodeRecord struct {
 	Origin  replicationpb.DiskOrigin `json:"origin"`
 	// PeerDiskIDs holds the disk ID under which this node first knew each peer.
 	PeerDiskIDs map[uint64]uint64 `json:"peer_disk_ids"`
-	Founder     founderDisk       `json:"founder,omitzero"`
+	Founder     FounderDisk       `json:"founder,omitzero"`
 	// HasConflict: the last start ended with ErrSecondCluster.
 	HasConflict bool `json:"has_conflict,omitempty"`
 }
@@ -122,7 +122,7 @@ func (o *diskOrigin) fillHeader(to uint64, envelope *replicationpb.Envelope) {
 	if envelope.ReceiverDiskId == 0 && slices.Contains(o.host.peers.removedNodes, to) {
 		envelope.ReceiverDiskId = unknownDiskID
 	}
-	founder := o.stored.getFounder(o.host.nodeID)
+	founder := o.host.GetFounder()
 	envelope.FounderNodeId, envelope.FounderDiskId = founder.NodeID, founder.DiskID
 }
 
@@ -167,7 +167,7 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	case origin != originUndecided || o.next.Origin == originUpgraded:
 		// A cluster that is older than its records has no new initial node.
 		diskID = unknownDiskID
-	case o.next.Origin == originAdded && o.host.knowsOfCommits():
+	case o.next.Origin == originAdded && (o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
 		// The cluster exists, and this node has lost its record of the peer's first disk.
 	case knownID == 0 && len(o.initialNodes) > 0:
 		// A node that has joined records no undecided disk, because checkPeer takes its word as proof.
@@ -191,6 +191,8 @@ func (o *diskOrigin) recordConfirmation(from uint64, envelope *replicationpb.Env
 	case o.next.Origin != originUndecided:
 	case envelope.DiskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED:
 		// A node of an earlier version confirms nothing, and shows that the cluster is being upgraded.
+		o.next.Origin, o.isChanged = originAdded, true
+	case decodeFounder(envelope).Contradicts(FounderDisk{o.host.nodeID, o.next.DiskID}):
 		o.next.Origin, o.isChanged = originAdded, true
 	case envelope.ReceiverDiskId == 0:
 	case envelope.ReceiverDiskId != o.next.DiskID:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 // ErrForeignDirectory means that the data directory is not from the cluster that the node was told to join.
@@ -13,10 +14,11 @@ var ErrForeignDirectory = errors.New("the data directory belongs to another clus
 
 // Identity answers a Request of KindIdentify.
 type Identity struct {
-	// ClusterID, NodeID and Incarnation are zero while the node waits to join.
-	ClusterID   string `json:"cluster_id,omitempty"`
-	NodeID      uint64 `json:"node_id,omitempty"`
-	Incarnation uint64 `json:"incarnation,omitempty"`
+	// ClusterID, NodeID, Incarnation and Founder are zero while the node waits to join.
+	ClusterID   string                  `json:"cluster_id,omitempty"`
+	NodeID      uint64                  `json:"node_id,omitempty"`
+	Incarnation uint64                  `json:"incarnation,omitempty"`
+	Founder     replication.FounderDisk `json:"founder,omitzero"`
 	// HasSeed: the node's map lists one of Request.SeedAddresses.
 	HasSeed bool `json:"has_seed,omitempty"`
 	// IsNew: the node waits to join, and has no sign of an earlier membership.
@@ -28,12 +30,14 @@ func ListUnknownSeeds(current *placement.Map, seedAddresses []string, ownAddress
 	return slices.DeleteFunc(slices.Clone(seedAddresses), func(address string) bool { return address == ownAddress || current.HasPeerAddress(address) })
 }
 
-// CheckSeed compares the answer of the seed at address with own, whose Incarnation is 0 before the engine runs.
+// CheckSeed compares the answer of the seed at address with own, whose Incarnation and Founder are zero before the engine runs.
 func (own Identity) CheckSeed(address string, seed Identity) error {
 	switch {
 	case seed.ClusterID == "":
 	case seed.ClusterID != own.ClusterID:
 		return fmt.Errorf("%w: it is from cluster %s, and the node at %s is in cluster %s", ErrForeignDirectory, own.ClusterID, address, seed.ClusterID)
+	case own.Founder.Contradicts(seed.Founder):
+		return fmt.Errorf("%w: the node at %s is in one that was created with the same settings", ErrForeignDirectory, address)
 	case seed.NodeID == own.NodeID && seed.Incarnation != own.Incarnation:
 		return fmt.Errorf("%w, or is a copy: it is that of node %d, which runs at %s", ErrForeignDirectory, own.NodeID, address)
 	}

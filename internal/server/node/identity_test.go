@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,11 +153,43 @@ func TestJoinRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
 	staging.Restart(0)
 	requireNoAcknowledgement(t, staging.Node(0))
 	production.Restart(0)
+	require.ErrorIs(t, waitForFailure(staging, 0), startup.ErrForeignDirectory)
+}
+
+func TestJoinRefusesTheDirectoryOfASingleNodeWithTheSameSettings(t *testing.T) {
+	t.Parallel()
+	var productionAddress string
+	growSingleNode(t, func(config *node.Config) {
+		if config.InitialNodes != nil {
+			// Without a peer address, every single node has the same cluster ID.
+			config.InitialNodes = []placement.Node{{ID: 1}}
+		}
+		productionAddress = config.DialAddresses[2]
+	})
+	var seedAddresses []string
+	staging := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		config.InitialNodes, config.SeedAddresses = nil, seedAddresses
+	}})
+	seedAddresses = []string{productionAddress}
+	staging.Restart(0)
+	require.ErrorContains(t, waitForFailure(staging, 0), "created with the same settings")
+}
+
+func waitForFailure(c *testcluster.Cluster, index int) error {
 	select {
-	case <-staging.Node(0).Done():
+	case <-c.Node(index).Done():
 	case <-time.After(testcluster.Timeout):
 	}
-	require.ErrorIs(t, staging.TryStop(0), startup.ErrForeignDirectory)
+	return c.TryStop(index)
+}
+
+func TestDamagedPeerFileStopsOnlyANodeWithoutData(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: usePeerFile})
+	require.NoError(t, os.WriteFile(c.DataDirectory(0)+node.PeerFileExtension, []byte("{"), 0o600))
+	c.Restart(0)
+	wipeDisks(t, c, 0)
+	require.ErrorContains(t, c.TryRestart(0), "read the peer file")
 }
 
 // drainInitialNodes moves an event from the three initial nodes to three that join.
@@ -173,7 +206,12 @@ func drainInitialNodes(c *testcluster.Cluster) {
 
 func TestEmptyInitialNodeJoinsItsGrownClusterAgain(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3, Configure: usePeerFile})
+	isMoved := false
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3, Configure: func(config *node.Config) {
+		if usePeerFile(config); isMoved && config.NodeID == 2 {
+			config.PeerAddress = strings.Replace(config.DialAddresses[2], "127.0.0.1", "localhost", 1)
+		}
+	}})
 	drainInitialNodes(c)
 	waitForPeerFiles(c, 0, 1, 2)
 	for index := 3; index < 6; index++ {
@@ -184,6 +222,7 @@ func TestEmptyInitialNodeJoinsItsGrownClusterAgain(t *testing.T) {
 	defer cancel()
 	require.ErrorContains(t, c.TryRestartContext(ctx, 0), c.DataDirectory(0)+node.PeerFileExtension)
 
+	isMoved = true
 	for _, index := range []int{3, 4, 5, 0, 1, 2} {
 		c.Restart(index)
 	}

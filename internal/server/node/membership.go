@@ -58,12 +58,10 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 	if err != nil {
 		return startup.Member{}, err
 	}
-	m.peerRecord, err = findPeerRecord(config, func(record *peerRecord) bool {
+	var peerFileErr error
+	m.peerRecord, peerFileErr = findPeerRecord(config, func(record *peerRecord) bool {
 		return initial == nil || (record.ClusterID == initial.ClusterID && record.NodeID == config.NodeID)
 	})
-	if err != nil {
-		return startup.Member{}, err
-	}
 	settings.HasGrown = initial != nil && m.peerRecord != nil
 	stored, err := m.disk.open(func() error {
 		ctx, cancel := context.WithTimeout(ctx, config.StartTimeout)
@@ -73,6 +71,11 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 	})
 	if err != nil {
 		return startup.Member{}, err
+	}
+	if peerFileErr != nil && initial != nil && stored.Placement == nil {
+		return startup.Member{}, fmt.Errorf("the data directory is empty, and it is unknown whether the cluster exists: %w", peerFileErr)
+	} else if peerFileErr != nil {
+		m.logger.Warn("ignoring the peer file", "error", peerFileErr)
 	}
 	member, err := settings.Resume(m.disk.db, stored, initial)
 	switch {
@@ -97,6 +100,8 @@ func (m *Membership) joinCluster(ctx context.Context, request startup.Request) (
 	target := fmt.Sprintf("at %s (--join must name a running node)", strings.Join(m.config.SeedAddresses, ", "))
 	if len(m.config.InitialNodes) > 0 {
 		// An initial node waits for its peers without a timeout, whether or not it has data.
+		// The cluster admits it under its listed address, and learns of another one afterwards.
+		request.Node.PeerAddress = cmp.Or(m.peerRecord.ListedAddress, request.Node.PeerAddress)
 		target = "again (" + m.peerRecord.describe() + ")"
 		m.logger.Warn("the data directory is empty, so the node must join its cluster " + target)
 	} else {

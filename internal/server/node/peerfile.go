@@ -25,10 +25,12 @@ const (
 // peerRecord is the content of Config.PeerFile. It outlives the data directory, and so tells a node
 // whose directory is empty or old that its cluster has nodes that its settings do not name.
 type peerRecord struct {
-	Version       int      `json:"version"`
-	ClusterID     string   `json:"cluster_id"`
-	NodeID        uint64   `json:"node_id"`
-	PeerAddress   string   `json:"peer_address"`
+	Version     int    `json:"version"`
+	ClusterID   string `json:"cluster_id"`
+	NodeID      uint64 `json:"node_id"`
+	PeerAddress string `json:"peer_address"`
+	// ListedAddress is this node's address in the map, which lags behind a change of PeerAddress.
+	ListedAddress string   `json:"listed_address"`
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
 	Peers         []string `json:"peers"`
 	// MapVersion is that of the map with which the other fields last changed.
@@ -43,7 +45,7 @@ func (r *peerRecord) describe() string {
 
 func (r *peerRecord) hasSameContent(other *peerRecord) bool {
 	return r.ClusterID == other.ClusterID && r.NodeID == other.NodeID && r.PeerAddress == other.PeerAddress &&
-		slices.Equal(r.SeedAddresses, other.SeedAddresses) && slices.Equal(r.Peers, other.Peers)
+		r.ListedAddress == other.ListedAddress && slices.Equal(r.SeedAddresses, other.SeedAddresses) && slices.Equal(r.Peers, other.Peers)
 }
 
 // findPeerRecord returns the record of this node that isRelevant accepts, or nil. The data directory may
@@ -88,9 +90,10 @@ func readPeerRecord(path string) (*peerRecord, error) {
 
 // writePeerRecord stores the other nodes of current, newest first, unless Config.InitialNodes names them all.
 func writePeerRecord(config *Config, current *placement.Map) error {
+	self, _ := current.FindNode(config.NodeID)
 	record := peerRecord{
 		Version: peerFileVersion, ClusterID: current.ClusterID, NodeID: config.NodeID, PeerAddress: config.PeerAddress, SeedAddresses: config.SeedAddresses,
-		MapVersion: current.Version,
+		ListedAddress: self.PeerAddress, MapVersion: current.Version,
 	}
 	hasUnnamedPeer := false
 	for _, member := range slices.Backward(current.Nodes()) {

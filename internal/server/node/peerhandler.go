@@ -88,7 +88,10 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return nil, fmt.Errorf("decode a starting node's request: %w", err)
 	}
 	if request.Kind == startup.KindIdentify {
-		identity := h.membership.describeIdentity()
+		identity, err := h.membership.describeIdentity(ctx)
+		if err != nil {
+			return nil, err
+		}
 		identity.HasSeed = slices.ContainsFunc(request.SeedAddresses, h.placement.Load().HasPeerAddress)
 		return json.Marshal(identity)
 	}

@@ -54,15 +54,21 @@ func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([
 	return answers, nil
 }
 
-func (m *Membership) describeIdentity() startup.Identity {
-	return startup.Identity{ClusterID: m.placement.Load().ClusterID, NodeID: m.config.NodeID, Incarnation: m.loop.engine.Host.Incarnation()}
+func (m *Membership) describeIdentity(ctx context.Context) (startup.Identity, error) {
+	return runOnLoop(ctx, m.loop, func(time.Time) startup.Identity {
+		host := m.loop.engine.Host
+		return startup.Identity{ClusterID: m.placement.Load().ClusterID, NodeID: host.NodeID(), Incarnation: host.Incarnation(), Founder: host.GetFounder()}
+	})
 }
 
 // checkSeeds asks the seeds that the stored map does not list, until one of them confirms it. It stops
 // the node if one is in another cluster. Meanwhile a node that is alone in its map acknowledges nothing.
 func (m *Membership) checkSeeds() {
-	own := m.describeIdentity()
 	for isFirst, interval := true, time.Duration(0); len(m.unknownSeeds) > 0 && m.sleep(interval); isFirst = false {
+		own, err := m.describeIdentity(m.ctx)
+		if err != nil {
+			return
+		}
 		// The request must precede the answers, or a seed that started in between would be missed.
 		hasJoinRequest := m.hasJoinRequest.Load()
 		answers, err := m.identifySeeds(m.ctx, own)
