@@ -3,24 +3,26 @@ package client
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
-// deliverEffects runs the callbacks, and only then lets the checkpoint pass their
-// events. It runs on the sync goroutine, which holds the mutex before and after.
+// deliverEffects runs the callbacks, and lets the checkpoint pass the events of each that
+// has returned. It runs on the sync goroutine, which holds the mutex before and after.
 // Only Open and messages from a node cause such effects.
 func (s *Store) deliverEffects() {
 	for index := 0; index < len(s.undelivered); index++ {
 		effects := s.undelivered[index]
-		if s.runCallbacks(&effects); s.callbackErr != nil {
-			return // Sync has stopped, and the next Open repeats these effects.
+		if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 && !s.isCallbackBehind() {
+			s.repeatCallback("OnConfirmed", func() { s.options.OnConfirmed(effects.Confirmed) })
 		}
-		if effects.Checkpoint != nil {
-			s.own.add(effects.Checkpoint.OwnEvents, s.options.RecoverySize)
-			s.resolveReceipts(effects.Checkpoint.Outcomes)
-			s.addCheckpoint(effects.Checkpoint)
+		if s.callbackErr == nil && effects.Checkpoint != nil {
+			s.deliverCheckpoint(*effects.Checkpoint)
+		}
+		if s.callbackErr != nil {
+			return // Sync has stopped, and the next Open repeats the remaining calls.
 		}
 	}
 	clear(s.undelivered)
@@ -28,14 +30,23 @@ func (s *Store) deliverEffects() {
 	s.recordProgress()
 }
 
-func (s *Store) runCallbacks(effects *syncstate.Effects) {
-	if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 && !s.isCallbackBehind() {
-		s.repeatCallback("OnConfirmed", func() { s.options.OnConfirmed(effects.Confirmed) })
+// deliverCheckpoint keeps each outcome deferred in the storage until OnOutcome has returned for it.
+func (s *Store) deliverCheckpoint(checkpoint syncstate.Checkpoint) {
+	s.own.add(checkpoint.OwnEvents, s.options.RecoverySize)
+	outcomes := checkpoint.Outcomes
+	if s.options.OnOutcome == nil {
+		s.resolveReceipts(outcomes)
+		s.addCheckpoint(&checkpoint)
+		return
 	}
-	if s.options.OnOutcome != nil && effects.Checkpoint != nil {
-		for _, outcome := range effects.Checkpoint.Outcomes {
-			s.repeatCallback("OnOutcome", func() { s.options.OnOutcome(outcome) })
+	checkpoint.Outcomes, checkpoint.DeferredOutcomes = nil, slices.Concat(outcomes, checkpoint.DeferredOutcomes)
+	s.addCheckpoint(&checkpoint)
+	for index, outcome := range outcomes {
+		if s.repeatCallback("OnOutcome", func() { s.options.OnOutcome(outcome) }); s.callbackErr != nil {
+			return
 		}
+		s.resolveReceipts(outcomes[index : index+1])
+		s.addCheckpoint(&syncstate.Checkpoint{Cursor: checkpoint.Cursor, ViewSize: checkpoint.ViewSize, Outcomes: outcomes[index : index+1]})
 	}
 }
 

@@ -42,6 +42,8 @@ type saveState struct {
 	checkpoint      *summedCheckpoint
 	isCheckpointDue bool
 	isSaving        bool
+	// deliveredCursor is that of the latest addCheckpoint. The machine's may be ahead, by events that wait for a callback.
+	deliveredCursor Cursor
 	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
 	savedSeq   uint64
 	storageErr error
@@ -67,7 +69,7 @@ func (s *Store) addToGroup(receipts []*Receipt) *commitGroup {
 }
 
 func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
-	if s.database == nil {
+	if s.deliveredCursor = checkpoint.Cursor; s.database == nil {
 		s.forgetOutcomes(checkpoint.Outcomes)
 		return
 	}
@@ -81,7 +83,7 @@ func (s *Store) openCheckpoint() *summedCheckpoint {
 		return &summedCheckpoint{}
 	}
 	if s.checkpoint == nil {
-		s.checkpoint = &summedCheckpoint{Checkpoint: syncstate.Checkpoint{Cursor: s.machineStatus.Cursor}}
+		s.checkpoint = &summedCheckpoint{Checkpoint: syncstate.Checkpoint{Cursor: s.deliveredCursor}}
 		time.AfterFunc(checkpointDelay, s.requestCheckpoint)
 	}
 	return s.checkpoint

@@ -62,9 +62,6 @@ func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retain
 
 func (s *Store) setCallbackCursor(cursor Cursor) {
 	s.header.CallbackCursor = cursor
-	// A checkpoint must not pass undelivered effects. Their own will include the cursor.
-	if len(s.undelivered) == 0 {
-		s.openCheckpoint()
-	}
+	s.openCheckpoint()
 	s.notifyChange()
 }

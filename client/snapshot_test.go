@@ -2,14 +2,18 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
@@ -354,4 +358,57 @@ func TestWorkerSurvivesAFailingStoreAndLostParts(t *testing.T) {
 		_, err := viewsnapshot.DecompressPart(partID, data)
 		return err
 	}))
+}
+
+func TestSnapshotNeverTakesTheCheckpointPastACallback(t *testing.T) {
+	for _, isDownloadComplete := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDownloadComplete=", isDownloadComplete), func(t *testing.T) {
+			f := newSnapshotFixture(t)
+			confirm(t, f.writer, newSlotEvents(3000, slotCount)...)
+			f.publishSnapshot(1)
+			isCallbackRunning, maySearch, mayFail := make(chan struct{}), make(chan struct{}), make(chan struct{})
+			f.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+				isHeld := isPartRequest(request) && !isDownloadComplete
+				if isHeld {
+					<-request.Context().Done()
+				} else if strings.Contains(request.URL.Path, "/snapshots/") {
+					<-maySearch
+				}
+				return isHeld
+			})
+			var delivered []client.Event
+			addDelivered := func(records []client.Record) {
+				for _, record := range records {
+					delivered = append(delivered, record.Event)
+				}
+			}
+			announceCallback := sync.OnceFunc(func() { close(isCallbackRunning) })
+			device := f.openDevice(client.Options{OnConfirmed: func(records []client.Record) {
+				if len(delivered) > 0 {
+					announceCallback()
+					<-mayFail
+					panic("bug")
+				}
+				addDelivered(records)
+			}})
+			receiveValue(t, isCallbackRunning)
+			require.Eventually(t, func() bool { return !device.HasOpenCheckpoint() }, time.Minute, 10*time.Millisecond)
+			close(maySearch)
+			// A complete download ends the connection.
+			waitForStatus(t, device, func(status client.Status) bool {
+				return status.IsLoadingSnapshot && (status.URL == "") == isDownloadComplete
+			})
+			close(mayFail)
+			require.NoError(t, device.Close())
+
+			f.setIntercept(nil)
+			device = f.openDevice(client.Options{StartOffline: true, OnConfirmed: addDelivered})
+			require.EqualValues(t, len(delivered), device.Status().Cursor.Seq)
+			device.GoOnline()
+			f.checkView(device)
+			waitForStatus(t, device, func(status client.Status) bool { return status.CallbackLag == 0 })
+			require.NoError(t, device.Close())
+			require.True(t, assert.ObjectsAreEqual(readLog(t, f.server), delivered), "OnConfirmed got %d events", len(delivered))
+		})
+	}
 }

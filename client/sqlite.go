@@ -174,7 +174,14 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	if checkpoint.Recovery != nil {
 		t.saveProperty(recoveryProperty, checkpoint.Recovery)
 	}
+	isFinal := map[string]bool{}
+	for _, outcome := range checkpoint.Outcomes {
+		isFinal[outcome.Event.ID] = true
+	}
 	for _, outcome := range checkpoint.DeferredOutcomes {
+		if isFinal[outcome.Event.ID] {
+			continue
+		}
 		t.execute(`UPDATE pending SET outcome_kind = ?, outcome_record = ?, outcome_seq = ?, outcome_is_replaced = ?,
 			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, eventlog.AppendRecord(nil, &outcome.Event), outcome.Event.Seq,
 			outcome.IsReplaced, outcome.Reason, outcome.Event.ID)

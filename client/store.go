@@ -143,6 +143,7 @@ func openStore(options Options) (*Store, error) {
 		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
+	s.deliveredCursor = s.machineStatus.Cursor
 	s.loadOwnEvents(state.own)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
