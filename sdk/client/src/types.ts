@@ -209,7 +209,7 @@ export interface Status {
   readonly isViewOutdated: boolean;
   /** Whether a snapshot of the view is being downloaded. catchUpProgress is then the share of its bytes. */
   readonly isLoadingSnapshot: boolean;
-  /** The number of events that onConfirmed still lacks after a snapshot. */
+  /** The number of events that onConfirmed still lacks, after a snapshot or because it is slow. */
   readonly callbackLag: number;
   /** The number of commits without an outcome. */
   readonly pendingCount: number;

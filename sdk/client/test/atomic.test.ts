@@ -1,9 +1,15 @@
-import { expect, test } from "vitest";
+import { createServer } from "node:http";
+import { expect, onTestFinished, test } from "vitest";
+import { WebSocketServer } from "ws";
+import { TIME_SLICE_MS } from "../src/async.js";
+import { advanceCursor, getHash, getStartCursor } from "../src/eventlog/cursor.js";
+import { createRecord } from "../src/eventlog/record.js";
+import { Block, ServerEnvelope, type ServerMessage, Welcome } from "../src/generated/lineal/v1/sync_pb.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { createStoreId } from "./support/server.js";
+import { createStoreId, listenOnLoopback } from "./support/server.js";
 
 const getNode = shareNode("--allowed-origins=*");
 
@@ -91,4 +97,40 @@ describeBrowsers(({ loadPage }) => {
     expect(await follower.evaluate(() => tab.store.query((view) => view.scan("job/")))).toEqual([["job/1", "other"]]);
     expect(await readServerLog(storeId, getNode().url)).toHaveLength(1);
   });
+});
+
+test("a slow device never shows a part of a commit that spans the messages of one envelope", async () => {
+  const storeId = createStoreId();
+  const messages: ServerMessage[] = [{ body: { $case: "welcome", value: Welcome.decode(new Uint8Array()) } }];
+  for (let start = getStartCursor(storeId); start.seq < 3;) {
+    const { bytes } = createRecord({
+      clientId: "other",
+      id: `e.${start.seq}`,
+      type: "note",
+      dataJson: "0",
+      conflictKeys: null,
+    });
+    const end = advanceCursor(start, bytes, 1);
+    const range = {
+      startSeq: BigInt(start.seq),
+      startHash: getHash(start),
+      endSeq: BigInt(end.seq),
+      endHash: getHash(end),
+    };
+    messages.push({ body: { $case: "block", value: { ...Block.decode(new Uint8Array()), ...range, data: bytes } } });
+    start = end;
+  }
+  const server = createServer();
+  onTestFinished(() => server.close().closeAllConnections());
+  new WebSocketServer({ server }).on("connection", (socket) =>
+    socket.send(ServerEnvelope.encode({ messages }).finish()),
+  );
+  const seqs: number[] = [];
+  await openDevice(storeId, await listenOnLoopback(server), {
+    reduce() {
+      for (const endTime = performance.now() + TIME_SLICE_MS; performance.now() <= endTime;);
+    },
+  }).then((store) => store.subscribe(() => seqs.push(store.getStatus().seq)));
+  await expect.poll(() => seqs).toContain(3);
+  expect(seqs.filter((seq) => seq % 3 !== 0)).toEqual([]);
 });

@@ -71,3 +71,45 @@ test("sync pauses for a callback that hangs, and resumes after it", async () => 
   release();
   await expect.poll(() => eventCount).toBe(30);
 });
+
+test.each(["onConfirmed", "onOutcome"])("close stores the completed calls while %s hangs", async (name) => {
+  const storeId = createStoreId();
+  const [confirmedSeqs, outcomeSeqs]: [number[], number[]] = [[], []];
+  let hangingSeq = 4;
+  let hasHung = false;
+  const receive = async (callbackName: string, seqs: number[], events: LogEvent<Events>[]) => {
+    if (callbackName === name && events.some(({ seq }) => seq === hangingSeq)) {
+      hasHung = true;
+      await new Promise(() => {});
+    }
+    seqs.push(...events.map(({ seq }) => seq));
+  };
+  const options = {
+    storage: sqliteFileStorage(createTemporaryPath()),
+    onConfirmed: (events: LogEvent<Events>[]) => receive("onConfirmed", confirmedSeqs, events),
+    onOutcome: ({ event }: Outcome<Events>) => receive("onOutcome", outcomeSeqs, [event]),
+  };
+  const store = await openDevice(storeId, getNode().url, options);
+  for (const notes of [createNotes(2), createNotes(3, 2), createNotes(1, 5)])
+    await (await store.commitAtomic(notes)).at(-1)?.wait();
+  await expect.poll(() => hasHung).toBe(true);
+  await store.close();
+
+  hangingSeq = 0;
+  await openDevice(storeId, getNode().url, options);
+  const expected = [1, 2, 3, 4, 5, 6];
+  await expect.poll(() => [confirmedSeqs, outcomeSeqs]).toEqual([expected, expected]);
+});
+
+test("the batches that arrive during a call of onConfirmed share the next", async () => {
+  const calls: number[][] = [];
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  const onConfirmed = (events: LogEvent<Events>[]) => calls.push(events.map(({ seq }) => seq)) && released;
+  const store = await openDevice(createStoreId(), getNode().url, { onConfirmed });
+  for (const note of createNotes(4)) await (await store.commit(note)).wait();
+  release();
+  await expect.poll(() => calls).toEqual([[1], [2, 3, 4]]);
+});

@@ -7,7 +7,14 @@ import { sqliteFileStorage } from "../src/node.js";
 import type { Batch } from "../src/storage/database.js";
 import { OwnRows } from "../src/storage/own-rows.js";
 import { OwnLog } from "../src/store/own-log.js";
-import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
+import {
+  createTemporaryPath,
+  discardCheckpoints,
+  openDevice,
+  readServerLog,
+  shareNode,
+  startOwnNode,
+} from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, type Values } from "./support/jobs.js";
 import { FIXTURE_STORE_ID } from "./support/observe.js";
 import { createStoreId, LINEAL_PATH, mintToken } from "./support/server.js";
@@ -48,12 +55,7 @@ async function prepareRecovery(storeId: string, url: string, options: Options): 
 test("an event is not decided on the view from before a lost checkpoint", async () => {
   const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
   await node.seed(storeId, 30_000);
-  // The failure prevents all checkpoints, as a crash would.
-  const crashed = await openDevice(storeId, node.url, {
-    reduce,
-    storage,
-    onConfirmed: () => Promise.reject(new Error()),
-  });
+  const crashed = await openDevice(storeId, node.url, { reduce, storage: discardCheckpoints(storage) });
   await crashed.waitUntilSynced();
   crashed.goOffline();
   await crashed.commit(createClaim("29999"));

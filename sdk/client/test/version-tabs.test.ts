@@ -62,6 +62,23 @@ describeBrowsers(
       await expect.poll(async () => (await listSeqs()).flat()).toEqual([1, 2, 3, 4, 5]);
     });
 
+    test("a hanging onConfirmed of the owner delays no other tab, and the next owner gets its events", async () => {
+      const { storeId, owner } = await openOwner(1);
+      const follower = await openTab(storeId, 1);
+      await owner.evaluate(() => {
+        versionedTab.isCallbackHanging = true;
+      });
+      await getNode().seed(storeId, 1);
+      await waitForSummary(follower, { count: 3, isOwner: false });
+      const kind = await follower.evaluate(async () => {
+        const receipt = await versionedTab.store.commit({ type: "note", data: { index: 9 } });
+        return (await receipt.wait()).kind;
+      });
+      expect(kind).toBe("confirmed");
+      await owner.evaluate(() => versionedTab.store.close());
+      await expect.poll(() => follower.evaluate(() => versionedTab.confirmedSeqs), { timeout: 60_000 }).toEqual([4, 5]);
+    });
+
     test("a tab with a corrected reducer takes over from stopped ones", async () => {
       const storeId = createStoreId();
       await getNode().seed(storeId, 2);

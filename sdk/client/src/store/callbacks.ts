@@ -1,78 +1,120 @@
-import { raceSignal, sleep } from "../async.js";
+import type { StoreOptions } from "../api.js";
+import { Notifier, sleep } from "../async.js";
 import { getMessage, LinealError } from "../errors.js";
+import type { RecordBatch } from "../eventlog/batch.js";
+import type { Resolution } from "../syncstate/pending.js";
 import { getBackoffMs } from "../transport/redial.js";
+import type { Outcome } from "../types.js";
+import type { Replica } from "./replica.js";
+import { measureRecords } from "./retained.js";
 
-/** Sync pauses when this many bytes of events have arrived since the callbacks were last idle. */
+/** Sync pauses while this many bytes of events wait for their calls. */
 const MAX_BACKLOG_SIZE = 4 << 20;
 
-interface Call {
-  readonly name: string;
-  readonly callback: () => unknown;
+type Call = { size: number } & (
+  | { readonly name: "onConfirmed"; readonly batches: RecordBatch[] }
+  | { readonly name: "onOutcome"; readonly resolution: Resolution }
+);
+
+export function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
+  return { kind, event: record.event, isReplaced, reason };
 }
 
 /**
- * Runs onConfirmed and onOutcome one at a time, and repeats a call that throws or rejects.
- * A checkpoint may be taken only while the queue is idle.
+ * Runs onConfirmed and onOutcome one at a time, and repeats a call that throws or rejects. It records each
+ * completed call in the replica, so a checkpoint may be taken at any time.
  */
 export class CallbackQueue {
   /** The failure of the current call. */
   error: LinealError | undefined;
-  /** Stays false if signal aborts before the last call has succeeded. */
-  isIdle = true;
-  #calls: Call[] = [];
+  /** The current call and the waiting ones. It stays as it is once signal has aborted. */
+  readonly #calls: Call[] = [];
   #backlogSize = 0;
-  #drained: Promise<void> = Promise.resolve();
+  readonly #completion = new Notifier();
 
   constructor(
+    readonly options: Pick<StoreOptions, "onConfirmed" | "onOutcome">,
+    readonly replica: Replica,
     readonly signal: AbortSignal,
-    /** Reports a new error, or that the queue has become idle after add returned. */
+    /** Reports a change of error, or a call that has completed after its add returned. */
     readonly onChange: () => void,
   ) {}
+
+  get isIdle(): boolean {
+    return this.#calls.length === 0;
+  }
 
   get isFull(): boolean {
     return this.#backlogSize >= MAX_BACKLOG_SIZE;
   }
 
-  /** Queues a call for size bytes of events. If the queue is idle, the call starts at once. */
-  add(name: string, size: number, callback: () => unknown): void {
-    this.#calls.push({ name, callback });
-    this.#backlogSize += size;
-    if (this.isIdle) this.#drained = this.#runCalls();
+  /** Queues a call of onConfirmed. Batches that wait next to each other share one. */
+  addBatch(batch: RecordBatch): void {
+    const size = measureRecords(batch.records);
+    const last = this.#calls.length > 1 ? this.#calls.at(-1) : undefined;
+    this.replica.unreportedCursor ??= batch.start;
+    if (last?.name === "onConfirmed") {
+      last.batches.push(batch);
+      last.size += size;
+      this.#backlogSize += size;
+    } else this.#addCall({ name: "onConfirmed", batches: [batch], size });
   }
 
-  waitUntilIdle(signal?: AbortSignal): Promise<void> {
-    return raceSignal(this.#drained, signal);
+  /** Queues a call of onOutcome for the replica's next unreported outcome. */
+  addOutcome(resolution: Resolution): void {
+    this.#addCall({ name: "onOutcome", resolution, size: resolution.record.bytes.length });
+  }
+
+  /** Checks condition after each completed call. */
+  async waitUntil(condition: () => boolean, signal?: AbortSignal): Promise<void> {
+    while (!condition()) await this.#completion.waitForChange(this.#completion.version, signal);
+  }
+
+  #addCall(call: Call): void {
+    this.#backlogSize += call.size;
+    if (this.#calls.push(call) === 1) void this.#runCalls();
+  }
+
+  #startCall(call: Call): unknown {
+    const { onConfirmed, onOutcome } = this.options;
+    if (call.name === "onOutcome") return onOutcome?.(toOutcome(call.resolution));
+    return onConfirmed?.(call.batches.flatMap(({ records }) => records.map((record) => record.event)));
   }
 
   async #runCalls(): Promise<void> {
-    this.isIdle = false;
-    let hasWaited = false;
-    // The iterator also visits the calls that are added meanwhile.
-    for (const { name, callback } of this.#calls) {
-      for (let failureCount = 1; ; failureCount++) {
-        if (this.signal.aborted) return;
-        try {
-          const result = callback() as Partial<PromiseLike<unknown>> | undefined;
-          if (result?.then) {
-            hasWaited = true;
-            await (result as PromiseLike<unknown>);
-          }
-          this.#setError(undefined);
-          break;
-        } catch (cause) {
+    let [hasWaited, failureCount] = [false, 0];
+    for (let call = this.#calls[0]; call && !this.signal.aborted; call = this.#calls[0]) {
+      try {
+        const result = this.#startCall(call) as Partial<PromiseLike<unknown>> | undefined;
+        if (result?.then) {
           hasWaited = true;
-          this.#setError(new LinealError("callback", `${name} failed: ${getMessage(cause)}`, { cause }));
-          await sleep(getBackoffMs(failureCount), this.signal).catch(() => {});
+          await (result as PromiseLike<unknown>);
         }
+      } catch (cause) {
+        hasWaited = true;
+        this.error = new LinealError("callback", `${call.name} failed: ${getMessage(cause)}`, { cause });
+        if (!this.signal.aborted) this.onChange();
+        await sleep(getBackoffMs(++failureCount), this.signal).catch(() => {});
+        continue;
       }
+      if (this.signal.aborted) return;
+      [this.error, failureCount] = [undefined, 0];
+      // The call stays queued meanwhile, so that one which onChange adds starts no second loop.
+      this.#recordCompletion(call);
+      if (hasWaited) this.onChange();
+      this.#calls.shift();
+      this.#completion.notify();
     }
-    [this.#calls, this.#backlogSize, this.isIdle] = [[], 0, true];
-    if (hasWaited && !this.signal.aborted) this.onChange();
   }
 
-  #setError(error: LinealError | undefined): void {
-    if (error === this.error || this.signal.aborted) return;
-    this.error = error;
-    this.onChange();
+  #recordCompletion(call: Call): void {
+    this.#backlogSize -= call.size;
+    if (call.name === "onOutcome") {
+      this.replica.completeOutcomes(1);
+      return;
+    }
+    const next = this.#calls.find((other) => other !== call && other.name === "onConfirmed");
+    this.replica.unreportedCursor = next?.name === "onConfirmed" ? next.batches[0]?.start : undefined;
+    this.replica.markUnsaved();
   }
 }

@@ -45,8 +45,10 @@ export class Replica {
   progress: Progress = { headSeq: 0, startSeq: 0, hasSynced: false };
   /** The incomplete view of reducerVersion, while the machine's is outdated. */
   rebuild: Rebuild | undefined;
-  /** The position of onConfirmed, while a snapshot has taken the view past it. */
+  /** The position of onConfirmed, while a snapshot or a stored checkpoint has taken the view past it. */
   callbackCursor: Cursor | undefined;
+  /** The start of the first batch that is queued for onConfirmed. It precedes callbackCursor. */
+  unreportedCursor: Cursor | undefined;
 
   /** The version of the reducer that built the view. */
   #viewVersion = DEFAULT_REDUCER_VERSION;
@@ -59,6 +61,8 @@ export class Replica {
   #unresolved = new IdList();
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
+  /** The outcomes that have left pending and wait for onOutcome. Checkpoints store them as deferred. */
+  #unreported: { key: number; resolution: Resolution }[] = [];
   #resolvedKey = 0;
   /** The sum of the checkpoints since the one at savedSeq. */
   #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
@@ -86,6 +90,15 @@ export class Replica {
 
   get hasUnsavedChanges(): boolean {
     return this.#unsaved !== undefined;
+  }
+
+  get unreportedOutcomeCount(): number {
+    return this.#unreported.length;
+  }
+
+  /** The position up to which onConfirmed has completed, if that precedes the cursor. */
+  get reportedCursor(): Cursor | undefined {
+    return this.unreportedCursor ?? this.callbackCursor;
   }
 
   getDevice(): Device {
@@ -221,7 +234,8 @@ export class Replica {
     this.own = new OwnLog(this.own.maxSize);
     this.rebuild = undefined;
     this.#isViewReplaced = false;
-    this.#unsaved = undefined;
+    this.#unsaved = this.unreportedCursor = undefined;
+    this.#unreported = [];
     this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
     this.applyRows({ ...rows, pending: deleted.concat(rows.pending) }, onResolved);
   }
@@ -236,7 +250,6 @@ export class Replica {
   #takePending(count: number): PendingCommit[] {
     const rows = this.pending.splice(0, count);
     for (const { record } of rows) this.pendingSize -= record.bytes.length;
-    this.#resolvedKey = rows.at(-1)?.key ?? this.#resolvedKey;
     return rows;
   }
 
@@ -245,21 +258,32 @@ export class Replica {
     if (drops.length > 0) this.#drops = this.#drops.concat(drops).slice(-MAX_DROP_COUNT);
   }
 
-  /** Records the result of the owner's machine.flush. */
-  applyEffects({ confirmed, ownEvents, checkpoint }: Effects): void {
+  /** Records the result of the owner's machine.flush. If hasOutcomeCallback, each outcome waits for completeOutcomes. */
+  applyEffects({ confirmed, ownEvents, checkpoint }: Effects, hasOutcomeCallback = false): void {
     if (this.machine.isWelcomed) this.setStoreDeleted(false);
     this.own.add(ownEvents);
     this.#retainBatches(confirmed);
     this.#recordProgress();
     if (!checkpoint) return;
-    this.#takePending(checkpoint.outcomes.length);
     const unsaved = this.markUnsaved();
     unsaved.cursor = checkpoint.cursor;
     for (const [key, value] of checkpoint.viewChanges) unsaved.viewChanges.set(key, value);
     for (const outcome of checkpoint.deferredOutcomes) this.#deferred.set(outcome.record.id, outcome);
-    for (const outcome of checkpoint.outcomes) {
-      this.#deferred.delete(outcome.record.id);
-      unsaved.outcomes.push(outcome);
+    for (const [index, { key, record }] of this.#takePending(checkpoint.outcomes.length).entries()) {
+      this.#deferred.delete(record.id);
+      this.#unreported.push({ key, resolution: checkpoint.outcomes[index] as Resolution });
+    }
+    if (!hasOutcomeCallback) this.completeOutcomes(this.#unreported.length);
+  }
+
+  /** Makes the first count unreported outcomes final in the next checkpoint. */
+  completeOutcomes(count: number): void {
+    const { outcomes } = this.markUnsaved();
+    for (let index = 0; index < count; index++) {
+      const completed = this.#unreported.shift();
+      if (!completed) return;
+      this.#resolvedKey = completed.key;
+      outcomes.push(completed.resolution);
     }
   }
 
@@ -290,12 +314,12 @@ export class Replica {
       progress: this.progress,
       rebuild: this.#takeRebuildUpdate(),
       resolvedKey: this.#resolvedKey,
-      deferred: [...this.#deferred.values()],
+      deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
       own: this.own,
       recovery: hasRecoveryChanged ? recovery : undefined,
       isStoreDeleted: this.isStoreDeleted,
-      callbackCursor: this.callbackCursor,
+      callbackCursor: this.reportedCursor,
     };
   }
 

@@ -1,7 +1,6 @@
 import type { StoreOptions } from "../api.js";
 import { awaitWithTimeout, deriveController, Notifier, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
-import type { RecordBatch } from "../eventlog/batch.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import { canDecodeParts } from "../snapshot/part.js";
@@ -14,12 +13,11 @@ import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { Backfill } from "./backfill.js";
-import { CallbackQueue } from "./callbacks.js";
+import { CallbackQueue, toOutcome } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
-import { measureRecords } from "./retained.js";
 import { Saver } from "./saver.js";
 import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
 import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
@@ -27,11 +25,9 @@ import { Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
 const CALLBACK_GRACE_MS = 1000;
+/** Each checkpoint repeats the outcomes that wait for onOutcome. Beyond this many, it has the delay of a catch-up. */
+const MAX_PROMPT_OUTCOME_COUNT = 1024;
 const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0, passedEvents: [] };
-
-function toOutcome({ kind, record, isReplaced, reason }: Resolution): Outcome {
-  return { kind, event: record.event, isReplaced, reason };
-}
 
 /**
  * Keeps a replica in step with its storage, the other tabs and, while this tab is the owner, the server.
@@ -50,8 +46,6 @@ export class DeviceRuntime {
   #yieldedSeq: number | undefined;
   readonly #tabs: Tabs;
   #syncer: Syncer | undefined;
-  /** Belongs to the latest term as the owner. */
-  #callbacks: CallbackQueue | undefined;
   /** Ends this tab's ownership, or its wait for it. */
   #term: AbortController | undefined;
   #isOwnerSilent = false;
@@ -77,7 +71,6 @@ export class DeviceRuntime {
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
-      canSaveCheckpoint: () => this.#callbacks?.isIdle ?? true,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
@@ -148,18 +141,18 @@ export class DeviceRuntime {
     this.#term = term;
     if (term.signal.aborted) return;
     const { signal } = deriveController(this.stopSignal, term.signal);
-    const callbacks: CallbackQueue = new CallbackQueue(term.signal, () => {
-      if (callbacks.isIdle) this.saver.resumeCheckpoint();
+    const callbackTerm = deriveController(term.signal);
+    const callbacks = new CallbackQueue(this.options, this.replica, callbackTerm.signal, () => {
+      this.#requestCheckpoint(this.replica.hasUnsavedChanges);
       this.#shareLinkState(false);
       this.#publishStatus(false);
     });
-    this.#callbacks = callbacks;
     const backfill = new Backfill(this.replica, new RemoteLog(this.endpoint), this.notifier, signal, {
       flush: () => syncer.flush(),
       deliverBatch: (batch) => {
-        this.#queueConfirmed(batch, callbacks);
+        callbacks.addBatch(batch);
         this.#publishStatus(false);
-        return callbacks.waitUntilIdle(signal);
+        return callbacks.waitUntil(() => !this.replica.unreportedCursor, signal);
       },
     });
     const host: SyncerHost = {
@@ -189,8 +182,12 @@ export class DeviceRuntime {
     // The callbacks for stored outcomes must not run before openStore has returned.
     await yieldToEventLoop();
     if (!signal.aborted) await syncer.run();
-    if (!callbacks.isIdle && !callbacks.error)
-      await awaitWithTimeout(callbacks.waitUntilIdle(), term, CALLBACK_GRACE_MS, () => signal.reason).catch(() => {});
+    if (!callbacks.isIdle && !callbacks.error) {
+      const drained = callbacks.waitUntil(() => callbacks.isIdle);
+      await awaitWithTimeout(drained, callbackTerm, CALLBACK_GRACE_MS, () => signal.reason).catch(() => {});
+    }
+    // The last checkpoint could not cover a later call.
+    callbackTerm.abort();
     if (!term.signal.aborted) await this.saver.saveCheckpoint();
     // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
     term.abort();
@@ -223,23 +220,18 @@ export class DeviceRuntime {
 
   #handleEffects(effects: Effects, callbacks: CallbackQueue): void {
     const { onConfirmed, onOutcome } = this.options;
-    this.replica.applyEffects(effects);
+    this.replica.applyEffects(effects, onOutcome !== undefined);
     const wasCatchingUp = this.#status.state === "catching_up";
     const hasStatusChanged = this.#updateStatus();
     const isCatchingUp = this.#status.state === "catching_up";
-    // The checkpoint that forgets these outcomes is taken in a later task, after the callbacks.
     if (!onConfirmed) this.replica.callbackCursor = undefined;
-    else if (!this.replica.callbackCursor)
-      for (const batch of effects.confirmed) this.#queueConfirmed(batch, callbacks);
+    else if (!this.replica.callbackCursor) for (const batch of effects.confirmed) callbacks.addBatch(batch);
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
       this.#resolveReceipt(resolution.record.id, resolution);
-      if (onOutcome) callbacks.add("onOutcome", resolution.record.bytes.length, () => onOutcome(toOutcome(resolution)));
+      if (onOutcome) callbacks.addOutcome(resolution);
     }
-    // Other tabs see only what is stored, and the timers of a background tab are slow.
     const { checkpoint } = effects;
-    if (checkpoint && this.#tabs.hasPeers && (!isCatchingUp || checkpoint.outcomes.length > 0))
-      this.saver.saveCheckpoint();
-    else if (this.replica.hasUnsavedChanges) this.saver.scheduleCheckpoint(isCatchingUp);
+    this.#requestCheckpoint(checkpoint !== undefined, Boolean(checkpoint?.outcomes.length));
     if (wasCatchingUp && !isCatchingUp) this.saver.expediteCheckpoint();
     this.#saveIfDisconnected();
     this.#shareLinkState(false);
@@ -247,9 +239,13 @@ export class DeviceRuntime {
     this.#yieldAfterReducerError();
   }
 
-  #queueConfirmed({ records }: RecordBatch, callbacks: CallbackQueue): void {
-    const { onConfirmed } = this.options;
-    callbacks.add("onConfirmed", measureRecords(records), () => onConfirmed?.(records.map((record) => record.event)));
+  /** Other tabs see only what is stored, and the timers of a background tab are slow. */
+  #requestCheckpoint(isVisibleToTabs: boolean, hasOutcomes = false): void {
+    const isCatchingUp = this.#status.state === "catching_up";
+    const isLarge = this.replica.unreportedOutcomeCount > MAX_PROMPT_OUTCOME_COUNT;
+    if (isVisibleToTabs && this.#tabs.hasPeers && (!isCatchingUp || hasOutcomes) && !isLarge)
+      this.saver.saveCheckpoint();
+    else if (this.replica.hasUnsavedChanges) this.saver.scheduleCheckpoint(isCatchingUp || isLarge);
   }
 
   /** Another tab may have a reducer that accepts the event. */
@@ -356,7 +352,7 @@ export class DeviceRuntime {
       hasSynced: progress.hasSynced || state === "live",
       isViewOutdated,
       isLoadingSnapshot: snapshotProgress !== undefined,
-      callbackLag: cursor.seq - (this.replica.callbackCursor ?? cursor).seq,
+      callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       passedEvents: link.passedEvents,

@@ -17,8 +17,6 @@ const QUOTA_RETRY_DELAY_MS = 1000;
 
 export interface SaverHost {
   isOwner(): boolean;
-  /** Whether the callbacks have received every event that a checkpoint would pass. */
-  canSaveCheckpoint(): boolean;
   /** Receives the result of each transaction. With isReload, that is all rows. */
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
   /** Must end the ownership at once. */
@@ -101,11 +99,6 @@ export class Saver {
     return this.refresh();
   }
 
-  /** Starts the checkpoint that has waited for canSaveCheckpoint, if there is one. */
-  resumeCheckpoint(): void {
-    if (this.#isCheckpointDue) this.refresh();
-  }
-
   /** Runs task between two transactions, unless the storage has failed. It never rejects, and a full quota is no failure. */
   runExclusively(task: (database: Database) => Promise<unknown>): Promise<unknown> {
     const { database } = this.state;
@@ -125,10 +118,9 @@ export class Saver {
 
   async #runTransaction(): Promise<void> {
     const commits = this.#commits.splice(0);
-    const isCheckpointReady = this.#isCheckpointDue && this.host.canSaveCheckpoint();
-    const checkpoint = isCheckpointReady && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
+    const checkpoint = this.#isCheckpointDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
     this.#next = undefined;
-    if (isCheckpointReady) this.#isCheckpointDue = false;
+    this.#isCheckpointDue = false;
     if (!(await this.#saveChanges(commits, checkpoint))) {
       this.host.onOwnershipLost();
       this.#isReloadDue = true;

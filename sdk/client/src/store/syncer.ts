@@ -270,7 +270,7 @@ export class Syncer {
       });
     }
     const { callbacks } = this.host;
-    if (callbacks.isFull) await callbacks.waitUntilIdle(signal);
+    await callbacks.waitUntil(() => !callbacks.isFull, signal);
     await this.host.prepareConnection(signal);
   }
 
@@ -294,7 +294,8 @@ export class Syncer {
       for (let message = connection.takeMessage(); message; message = connection.takeMessage()) {
         this.#observeMessage(connection, message);
         this.machine.receive(now, message);
-        if (performance.now() - now >= TIME_SLICE_MS) break;
+        // An atomic commit may span several messages of one envelope.
+        if (!connection.isInsideEnvelope && performance.now() - now >= TIME_SLICE_MS) break;
       }
       this.flush();
       this.host.snapshots.checkBacklog(connection.signal, () => void this.#downloadSnapshot(connection));
@@ -309,9 +310,9 @@ export class Syncer {
   #waitForCallbacks(connection: Connection): Promise<void> {
     const controller = deriveController(connection.signal);
     const createError = () => new LinealError("callback", "sync waits for the promise of onConfirmed or onOutcome");
-    return awaitWithTimeout(this.host.callbacks.waitUntilIdle(), controller, CALLBACK_TIMEOUT_MS, createError).finally(
-      () => controller.abort(),
-    );
+    const { callbacks } = this.host;
+    const hasRoom = callbacks.waitUntil(() => !callbacks.isFull, controller.signal);
+    return awaitWithTimeout(hasRoom, controller, CALLBACK_TIMEOUT_MS, createError).finally(() => controller.abort());
   }
 
   /** Ends the session once the event is marked, so that the next one starts without a backoff. */

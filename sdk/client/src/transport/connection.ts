@@ -42,6 +42,11 @@ export class Connection {
     return this.#controller.signal;
   }
 
+  /** Whether takeMessage has yet to return some messages of the current envelope. */
+  get isInsideEnvelope(): boolean {
+    return this.#messages.length > 0;
+  }
+
   async dial(server: Server): Promise<void> {
     const { url } = this.attempt;
     throwIfAborted(this.signal);

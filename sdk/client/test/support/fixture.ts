@@ -62,3 +62,21 @@ export function failAfter(storage: StorageBackend, allowedCount: number): Storag
     },
   };
 }
+
+/** Stores commits and no checkpoint, which leaves what a crash before the first one would. */
+export function discardCheckpoints(storage: StorageBackend): StorageBackend {
+  return {
+    async open(initialRows) {
+      const database = await storage.open(initialRows);
+      return {
+        runBatch: (batch) =>
+          database.runBatch(
+            batch.needsOwnership
+              ? { ...batch, append: { pending: batch.append.pending ?? [] }, deleteThrough: {} }
+              : batch,
+          ),
+        close: () => database.close(),
+      };
+    },
+  };
+}

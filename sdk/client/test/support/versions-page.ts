@@ -6,6 +6,7 @@ import { createApp } from "./versioned-app.js";
 class VersionedTab {
   store!: Store<Events, Values>;
   readonly confirmedSeqs: number[] = [];
+  isCallbackHanging = false;
   readonly observedViews = new Set<string>();
 
   async open(storeId: string, url: string, reducerVersion: number, failedSeq: number): Promise<void> {
@@ -21,7 +22,10 @@ class VersionedTab {
       },
       // A rebuild must download the log.
       retainedSize: 0,
-      onConfirmed: (events) => void this.confirmedSeqs.push(...events.map((event) => event.seq)),
+      onConfirmed: (events) =>
+        this.isCallbackHanging
+          ? new Promise(() => {})
+          : void this.confirmedSeqs.push(...events.map((event) => event.seq)),
     });
     this.#observeView();
     this.store.subscribe(() => this.#observeView());
