@@ -18,7 +18,7 @@ A lookup can be stale when it returns, so the sequencer records which of its IDs
 | A follower loaded a cold store within Apply | Apply defers that group to one of four load lanes. A store stays in memory for 2 min after a write, so that a leader rarely needs this. |
 | A checkpoint's digest read all heads of its partition | It runs on a load lane, in a view. |
 
-Still open: replacing a replica waits for running reads of any group, and holds the log lane meanwhile.
+Replacing a replica also waited for running reads; see [K26](k026-replacement-waits-for-reads.md).
 
 **Cost.** Three alternating runs of 12 s in key scope, on four server cores of a busy machine. Latency was dominated by that machine's noise.
 

@@ -170,7 +170,7 @@ func (db *DB) checkpointAll() error {
 }
 
 // readBuffered returns the head of a loaded store and its commits that the engine
-// lacks, which are immutable. It requires generationMutex.
+// lacks, which are immutable. It must run within readState.
 func (db *DB) readBuffered(group uint64, storeID string) (head Head, commits []bufferedCommit, isLoaded bool) {
 	store := db.active.find(group, storeID)
 	if store == nil {

@@ -38,7 +38,7 @@ func (db *DB) findConflicts(group uint64, storeID string, queries []lookup.Confl
 			search.queries[hash] = append(search.queries[hash], query)
 		}
 	}
-	indexedSeq, err := readState(db, group, search.searchIndex)
+	indexedSeq, err := readStateOnce(db, group, search.searchIndex)
 	if err != nil {
 		return err
 	}

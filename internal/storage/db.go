@@ -103,10 +103,12 @@ type DB struct {
 	joinedData  []byte
 	application application
 
-	// generationMutex is held for reading while a state machine is read, so that a
-	// snapshot installation does not delete it meanwhile. Writers also hold stateMutex.
+	// generationMutex guards the following fields, and is held while a state machine is replaced.
+	// Writers also hold stateMutex. No disk read holds it, because Raft's writes would wait for that.
 	generationMutex sync.RWMutex
 	generations     map[uint64]uint32
+	// replacementCounts tells a read whether its state machine was deleted meanwhile.
+	replacementCounts map[uint64]uint64
 
 	// checkpointMutex guards checkpointIndexes, which WriteRaft reads without waiting for Apply.
 	checkpointMutex   sync.Mutex
@@ -143,6 +145,7 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 		installers:        map[uint64]*Installer{},
 		buffers:           map[uint64]*groupBuffer{},
 		generations:       map[uint64]uint32{},
+		replacementCounts: map[uint64]uint64{},
 		checkpointIndexes: map[uint64]uint64{},
 		active:            activeStores{stores: map[storeKey]*activeStore{}},
 	}
@@ -226,12 +229,30 @@ func (db *DB) recoverGroups() error {
 // getSpace requires stateMutex or generationMutex.
 func (db *DB) getSpace(group uint64) space { return space{group, db.generations[group]} }
 
-// readState calls read with the current state machine of group.
-func readState[T any](db *DB, group uint64, read func(stateReader) (T, error)) (T, error) {
+func (db *DB) getCurrentSpace(group uint64) (_ space, replacementCount uint64) {
 	db.generationMutex.RLock()
 	defer db.generationMutex.RUnlock()
-	result, err := read(stateReader{db.engine, db.getSpace(group)})
-	return result, wrapGroupError(group, err)
+	return db.getSpace(group), db.replacementCounts[group]
+}
+
+// readStateOnce calls read with the current state machine of group. If that is replaced meanwhile,
+// read may have seen anything, even damage, and the error is errStoreRemoved.
+func readStateOnce[T any](db *DB, group uint64, read func(stateReader) (T, error)) (result T, _ error) {
+	space, countBefore := db.getCurrentSpace(group)
+	candidate, err := read(stateReader{db.engine, space})
+	if _, countAfter := db.getCurrentSpace(group); countAfter != countBefore {
+		return result, errStoreRemoved
+	}
+	return candidate, err
+}
+
+// readState repeats readStateOnce until it has read one state machine, so read must have no effects.
+func readState[T any](db *DB, group uint64, read func(stateReader) (T, error)) (T, error) {
+	for {
+		if result, err := readStateOnce(db, group, read); !errors.Is(err, errStoreRemoved) {
+			return result, wrapGroupError(group, err)
+		}
+	}
 }
 
 func (db *DB) writeSynced(key, value []byte) error {

@@ -207,7 +207,7 @@ func (i *idIndex) startSearch(events []indexedEvent, queries []lookup.EventQuery
 	return search
 }
 
-// finishSearch returns the events that have the hashes of search. It requires generationMutex.
+// finishSearch returns the events that have the hashes of search.
 func (db *DB) finishSearch(store *activeStore, search idSearch) (candidates []loggedQuery, err error) {
 	addCandidates := func(entry idEntry) {
 		for _, query := range search.queries[entry.hash] {

@@ -70,13 +70,15 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 }
 
 // lockLoadedStore returns a locked store that has its head and the sources of events in memory.
-// It reads them without the store's mutex, for which Apply would wait. It requires generationMutex.
-func (db *DB) lockLoadedStore(space space, storeID string, events []indexedEvent) (*activeStore, error) {
-	if err := db.checkPostponed(space.group, storeID); err != nil {
+// It reads them without the store's mutex, for which Apply would wait.
+func (db *DB) lockLoadedStore(group uint64, storeID string, events []indexedEvent) (*activeStore, error) {
+	if err := db.checkPostponed(group, storeID); err != nil {
 		return nil, err
 	}
 	for {
-		store := db.lockStore(space, storeID)
+		db.generationMutex.RLock()
+		store := db.lockStore(db.getSpace(group), storeID)
+		db.generationMutex.RUnlock()
 		isCurrent, err := store.loadUnlocked(db)
 		if isCurrent && err == nil {
 			isCurrent, err = store.loadSourcesUnlocked(events)
@@ -172,10 +174,8 @@ func (s *activeStore) needsRead(events []indexedEvent) bool {
 // LoadState reads what a deferred ApplyRequest lacks, and delays no Apply meanwhile.
 // The repeated request reports any error.
 func (db *DB) LoadState(group uint64, missing []MissingState) {
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
 	for _, state := range missing {
-		if store, err := db.lockLoadedStore(db.getSpace(group), state.storeID, state.events); err == nil {
+		if store, err := db.lockLoadedStore(group, state.storeID, state.events); err == nil {
 			store.mutex.Unlock()
 		}
 	}
@@ -183,8 +183,6 @@ func (db *DB) LoadState(group uint64, missing []MissingState) {
 
 // loadForMaintenance saves changeStore from loading store while Apply waits.
 func (db *DB) loadForMaintenance(store *activeStore) error {
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if isCurrent, err := store.loadUnlocked(db); isCurrent {

@@ -28,7 +28,8 @@ func ignoreRemoval(err error) error {
 func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) (err error) {
 	if len(batch.Events) > 0 {
 		var candidates []loggedQuery
-		if candidates, err = db.findOutcomes(group, storeID, batch.Events); err == nil {
+		candidates, err = readStateOnce(db, group, func(stateReader) ([]loggedQuery, error) { return db.findOutcomes(group, storeID, batch.Events) })
+		if err == nil {
 			err = db.readRecords(group, storeID, batch.Events, candidates)
 		}
 	}
@@ -60,9 +61,7 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 	for index := range queries {
 		events[index] = newIndexedEvent(queries[index].Key, 0)
 	}
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
-	store, err := db.lockLoadedStore(db.getSpace(group), storeID, events)
+	store, err := db.lockLoadedStore(group, storeID, events)
 	if err != nil {
 		return nil, err
 	}

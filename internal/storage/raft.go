@@ -123,6 +123,11 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 			return wrapGroupError(updates[index].Group, err)
 		}
 	}
+	// A running read must be marked as outdated before it can miss a key.
+	for group := range write.generations {
+		db.replacementCounts[group]++
+		db.active.removeGroup(group)
+	}
 	if err := db.engine.Write(&write.Batch, false); err != nil {
 		return fmt.Errorf("write %d Raft updates: %w", len(updates), err)
 	}
@@ -135,7 +140,6 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 		delete(db.installers, group)
 		db.discardBuffer(group)
 		db.setCheckpointIndex(group, 0)
-		db.active.removeGroup(group)
 		// An error delays only maintenance, and reads of the group report it.
 		_ = db.scheduleDirtyStores(db.getSpace(group))
 	}

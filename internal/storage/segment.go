@@ -68,16 +68,16 @@ func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize 
 		if isLoaded && afterSeq >= head.Seq {
 			return nil, nil
 		}
-		list := blockList{remainingSize: maxSize}
+		list, endSeq := blockList{remainingSize: maxSize}, afterSeq
 		if len(buffered) == 0 || afterSeq < buffered[0].Start.Seq {
 			if err := reader.scanSegments(storeID, afterSeq, list.add); err != nil || len(list.blocks) == 0 {
 				return nil, err
 			}
-			afterSeq = list.blocks[len(list.blocks)-1].End.Seq
+			endSeq = list.blocks[len(list.blocks)-1].End.Seq
 		}
 		for index := 0; index < len(buffered) && !list.isFull; index++ {
 			// A checkpoint since readBuffered moves whole commits, so none overlaps the list.
-			if buffered[index].End.Seq > afterSeq {
+			if buffered[index].End.Seq > endSeq {
 				_, _ = list.add(&buffered[index].segment)
 			}
 		}

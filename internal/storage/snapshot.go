@@ -63,16 +63,16 @@ func (db *DB) OpenView(group uint64) (*Snapshot, error) {
 	if err := db.lockAndCheckpoint(group); err != nil {
 		return nil, err
 	}
-	return readState(db, group, func(reader stateReader) (*Snapshot, error) {
-		view, err := db.engine.NewView()
-		if err != nil {
-			return nil, err
-		}
-		reader.Reader = view
-		snapshot := &Snapshot{db: db, view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
-		db.openSnapshots.Store(snapshot, nil)
-		return snapshot, nil
-	})
+	db.generationMutex.RLock()
+	defer db.generationMutex.RUnlock()
+	view, err := db.engine.NewView()
+	if err != nil {
+		return nil, wrapGroupError(group, err)
+	}
+	reader := stateReader{view, db.getSpace(group)}
+	snapshot := &Snapshot{db: db, view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
+	db.openSnapshots.Store(snapshot, nil)
+	return snapshot, nil
 }
 
 // Close releases the view.

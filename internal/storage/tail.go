@@ -65,17 +65,15 @@ func (r *run) getEnd() eventlog.Cursor { return r.segments[len(r.segments)-1].En
 
 // readRun returns the engine's segments from event afterSeq+1 to the end of its block.
 func (db *DB) readRun(store *activeStore, afterSeq uint64) (result run, err error) {
-	db.generationMutex.RLock()
-	defer db.generationMutex.RUnlock()
-	if store.isRemoved.Load() {
-		return result, nil
-	}
 	err = stateReader{db.engine, store.space}.scanSegments(store.id, afterSeq, func(current *segment) (bool, error) {
 		if result.addSegment(current, db.options.BlockSize) {
 			result.segments[len(result.segments)-1].Data = bytes.Clone(current.Data)
 		}
 		return !result.isComplete, nil
 	})
+	if store.isRemoved.Load() {
+		return run{}, nil
+	}
 	return result, err
 }
 
