@@ -28,7 +28,12 @@ func ignoreRemoval(err error) error {
 func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) (err error) {
 	if len(batch.Events) > 0 {
 		var candidates []loggedQuery
-		candidates, err = readStateOnce(db, group, func(stateReader) ([]loggedQuery, error) { return db.findOutcomes(group, storeID, batch.Events) })
+		for err = errStoreRemoved; errors.Is(err, errStoreRemoved); {
+			for index, query := range batch.Events {
+				batch.Events[index] = lookup.EventQuery{Key: query.Key, NeedsRecordHash: query.NeedsRecordHash}
+			}
+			candidates, err = readStateOnce(db, group, func(stateReader) ([]loggedQuery, error) { return db.findOutcomes(group, storeID, batch.Events) })
+		}
 		if err == nil {
 			err = db.readRecords(group, storeID, batch.Events, candidates)
 		}

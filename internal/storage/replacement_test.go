@@ -51,11 +51,9 @@ func TestReplacementOfAReplicaWaitsForNoRead(t *testing.T) {
 			require.NotEmpty(t, blocks)
 		},
 		"lookup": func(t *testing.T, db *DB) {
-			if outcome, _, err := findOutcome(db, testGroup, "store", buildCounterKey(1)); err != nil {
-				require.ErrorIs(t, err, errStoreRemoved)
-			} else {
-				require.EqualValues(t, 1, outcome.Seq)
-			}
+			outcome, _, err := findOutcome(db, testGroup, "store", buildCounterKey(1))
+			require.NoError(t, err)
+			require.EqualValues(t, 1, outcome.Seq)
 		},
 		"maintenance": func(t *testing.T, db *DB) {
 			_, _, err := db.rewriteTail(db.active.activate(space{group: testGroup}, "store"), false)
