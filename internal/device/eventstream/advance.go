@@ -128,14 +128,15 @@ func (s *step) rollBack(keptCount int) bool {
 }
 
 func (s *step) confirm(record *eventlog.Record) bool {
-	isMatch := s.filter.Matches(&record.Event)
 	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.contains(record.ID)
+	// An event that was shown needs its final message, even if its replacement has left the filter.
+	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
-	case isOpen && isMatch && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
+	case isOpen && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
 		s.shown.Remove(record.ID)
 		s.digestSum -= s.digests[0]
 		s.digests, s.shownRecords = s.digests[1:], nil
-	case isMatch || (isOpen && s.shown.contains(record.ID)):
+	case isMatch:
 		if !s.rollBack(0) {
 			return false
 		}

@@ -169,7 +169,8 @@ func (m *model) applyMessage(t *rapid.T, message Message, device *Device) {
 	require.Equal(t, m.cursors[seq], position.Confirmed)
 	for _, passed := range m.log[m.seq:seq] {
 		isDelivered := message.Kind == Confirmed && passed.Seq == uint64(seq)
-		require.Equal(t, isDelivered, m.filter.Matches(&passed.Event), "event %d", passed.Seq)
+		isExpected := m.filter.Matches(&passed.Event) || (passed.ClientID == "own" && m.isOpen[passed.ID])
+		require.Equal(t, isExpected, isDelivered, "event %d", passed.Seq)
 		if passed.ClientID == "own" {
 			m.isOpen[passed.ID] = false
 		}

@@ -61,8 +61,11 @@ export function* advancePosition(
     yield* step.rollBack(0);
   }
   for (const record of confirmed) {
-    const isMatch = matchesFilter(record, filter);
-    if (device && position.open.ranges.length > 0) yield* step.settleShownEvents(record, isMatch, device);
+    const hasOpenEvents = position.open.ranges.length > 0;
+    const isOpen = hasOpenEvents && record.clientId === device?.clientId && position.open.has(record.id);
+    // An event that was shown needs its final message, even if its replacement has left the filter.
+    const isMatch = isOpen || matchesFilter(record, filter);
+    if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);
     position.confirmed = advanceCursor(position.confirmed, record.bytes, 1);
     if (isMatch) yield step.createMessage({ kind: "confirmed", event: record.event });
     else step.hasSkipped = true;
@@ -125,13 +128,12 @@ class Step {
   }
 
   /** Prepares for a confirmed record: it is the first shown event, or it displaces them. */
-  *settleShownEvents(record: LogRecord, isMatch: boolean, device: Device): Generator<Message> {
+  *settleShownEvents(record: LogRecord, isOpen: boolean): Generator<Message> {
     const { position } = this;
-    const isOpen = record.clientId === device.clientId && position.open.has(record.id);
-    if (isOpen && isMatch && position.digests[0] === computeDigest(record)) {
+    if (isOpen && position.digests[0] === computeDigest(record)) {
       position.shown.remove(record.id);
       position.digestSum = BigInt.asUintN(64, position.digestSum - (position.digests.shift() as bigint));
-    } else if (isMatch || (isOpen && position.shown.has(record.id))) {
+    } else {
       yield* this.rollBack(0);
     }
     if (isOpen) position.open.remove(record.id);
