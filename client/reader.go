@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -46,8 +47,9 @@ func (r *Reader) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Me
 				return err
 			}
 		}
+		read := &streamRead{Reader: r, consumer: c, isLive: options.IsLive}
 		for {
-			if err = r.follow(c, options.IsLive); err == nil {
+			if err = read.follow(); err == nil {
 				return c.signal(MessageCaughtUp, "")
 			}
 			if err = c.waitAfterFailure(r.endpoint, err); err != nil {
@@ -57,33 +59,50 @@ func (r *Reader) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Me
 	})
 }
 
-func (r *Reader) follow(c *consumer, isLive bool) (err error) {
-	if c.position == nil {
-		if c.position, err = r.resolvePosition(c.ctx, Head); err != nil {
+// streamRead is the state of one stream that outlasts its attempts.
+type streamRead struct {
+	*Reader
+	consumer *consumer
+	isLive   bool
+	// untilSeq is the end of a bounded stream, once a node has reported the head.
+	untilSeq *uint64
+}
+
+func (r *streamRead) follow() error {
+	c := r.consumer
+	if c.position != nil {
+		// A cursor from a stream with pending events needs their rollback.
+		if err := c.advance(nil, nil); err != nil {
 			return err
 		}
 	}
-	// A cursor from a stream with pending events needs their rollback.
-	if err := c.advance(nil, nil); err != nil {
-		return err
+	if c.position == nil || (!r.isLive && r.untilSeq == nil) {
+		head, err := r.resolvePosition(c.ctx, Head)
+		if err != nil {
+			return err
+		}
+		if c.position = cmp.Or(c.position, head); !r.isLive {
+			// The next request reports a cursor beyond the head as a history mismatch.
+			r.untilSeq = new(max(head.Confirmed.Seq, c.position.Confirmed.Seq))
+		}
 	}
 	// The stored blocks are the cheapest way to the head, but only the event
 	// stream can filter on the server.
 	if c.filter.IsEmpty() {
-		if err := r.followBlocks(c); err != nil || !isLive {
+		if err := r.followBlocks(c); err != nil || !r.isLive {
 			return err
 		}
 	}
-	return r.followEvents(c, isLive)
+	return r.followEvents(c)
 }
 
-func (r *Reader) followBlocks(c *consumer) error {
-	query := apiwire.Query{}.ResumeAt(c.position.Confirmed)
+func (r *streamRead) followBlocks(c *consumer) error {
+	query := apiwire.Query{UntilSeq: r.untilSeq}.ResumeAt(c.position.Confirmed)
 	return r.endpoint.readRecords(c.ctx, query, func(_ eventlog.Block, records []Record) error { return c.advance(records, nil) })
 }
 
-func (r *Reader) followEvents(c *consumer, isLive bool) error {
-	query := apiwire.Query{Filter: c.filter, IsUntilHead: !isLive}.ResumeAt(c.position.Confirmed)
+func (r *streamRead) followEvents(c *consumer) error {
+	query := apiwire.Query{Filter: c.filter, UntilSeq: r.untilSeq}.ResumeAt(c.position.Confirmed)
 	for message, err := range r.endpoint.getAPI().Stream(c.ctx, r.endpoint.storeID, query) {
 		if err != nil {
 			return err
@@ -97,7 +116,7 @@ func (r *Reader) followEvents(c *consumer, isLive bool) error {
 		}
 		if err == nil && message.Kind == apiwire.KindStale {
 			err = c.signal(MessageStale, "the node is unreachable or has lost the majority")
-		} else if err == nil && message.Kind == apiwire.KindCaughtUp && isLive {
+		} else if err == nil && message.Kind == apiwire.KindCaughtUp && r.isLive {
 			err = c.signal(MessageCaughtUp, "")
 		}
 		if err != nil {

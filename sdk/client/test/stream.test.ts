@@ -1,5 +1,5 @@
 import { describe, expect, test } from "vitest";
-import { createReader, HEAD, type Message, type PageOptions, type Reader } from "../src/index.js";
+import { createReader, type Filter, HEAD, type Message, type PageOptions, type Reader } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, shareNode, startOwnNode } from "./support/fixture.js";
 import { collect, createNotes, type Events, listEvents, readThrough } from "./support/jobs.js";
@@ -160,3 +160,21 @@ test("a reader reports a dead node as stale and continues without a gap", async 
   expect(listSeqs(await readThrough(stream, "caught_up"))).toEqual([3, 4]);
   await stream.return();
 });
+
+test.each([{ types: [] }, { types: ["note"] }])(
+  "a reader's bounded stream keeps its end after a failure: %j",
+  async (filter) => {
+    const [storeId, node] = [createStoreId(), getNode()];
+    await node.seed(storeId, 3);
+    let hasFailed = false;
+    const fetchWithFailure = async (url: string, init: RequestInit) => {
+      const response = await fetch(url, init);
+      if (hasFailed || url.includes("/head")) return response;
+      hasFailed = true;
+      await Promise.all([node.seed(storeId, 2), response.body?.cancel()]);
+      return new Response("", response);
+    };
+    const reader = createReader<Events>(storeId, { urls: [node.url], fetch: fetchWithFailure });
+    expect(listSeqs(await collect(reader.stream({ filter: filter as Filter<Events> })))).toEqual([1, 2, 3]);
+  },
+);

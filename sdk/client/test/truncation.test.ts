@@ -2,6 +2,7 @@ import { expect, test } from "vitest";
 import { formatCursor, getStartCursor } from "../src/eventlog/cursor.js";
 import { Endpoint } from "../src/transport/endpoint.js";
 import { RemoteLog } from "../src/transport/remote-log.js";
+import { collect } from "./support/jobs.js";
 
 const start = getStartCursor("crew");
 
@@ -21,7 +22,53 @@ test("a truncated page is requested again", async () => {
 
 test("a range that ends early is an error", async () => {
   await expect(createLog([""]).readBatches(start, undefined, undefined).next()).rejects.toThrow("ended at seq 0");
-  await expect(createLog([""]).readMessages(start, false, undefined, undefined).next()).rejects.toThrow(
-    "ended at seq 0",
-  );
+  await expect(createLog([""]).readMessages(start, 5, undefined, undefined).next()).rejects.toThrow("ended at seq 0");
+});
+
+const formatSeq = (seq: number) => formatCursor({ ...start, seq });
+const createEvent = (seq: number) => ({
+  seq,
+  client_id: "a",
+  id: `e${seq}`,
+  type: "t",
+  data: 0,
+  cursor: formatSeq(seq),
+});
+const formatPage = (seqs: number[], endSeq: number) =>
+  JSON.stringify({ events: seqs.map(createEvent), cursor: formatSeq(endSeq), has_more: false });
+
+test.each([
+  {
+    startSeq: 0,
+    gaps: [
+      [2, 3],
+      [1, 3],
+      [1, 2],
+      [1, 1, 2, 3],
+    ],
+    expected: [1, 2, 3],
+  },
+  {
+    startSeq: 3,
+    gaps: [
+      [2, 1],
+      [3, 1],
+      [3, 2],
+      [3, 3, 2, 1],
+    ],
+    expected: [3, 2, 1],
+  },
+])("a page from seq $startSeq with a gap or a repeat is requested again", async ({ startSeq, gaps, expected }) => {
+  for (const seqs of gaps) {
+    const log = createLog([formatPage(seqs, 3 - startSeq), formatPage(expected, 3 - startSeq)]);
+    const { messages } = await log.readPage({ ...start, seq: startSeq }, startSeq > 0, 10, undefined, undefined);
+    expect(messages.map(({ cursor }) => cursor)).toEqual(expected.map(formatSeq));
+  }
+});
+
+test("an event stream with a gap is an error, unless it has a filter", async () => {
+  const body = [1, 3].map((seq) => `id: ${formatSeq(seq)}\ndata: ${JSON.stringify(createEvent(seq))}\n\n`).join("");
+  const readMessages = (types: string[]) => collect(createLog([body]).readMessages(start, 3, { types }, undefined));
+  await expect(readMessages([])).rejects.toThrow("1 events between seq 1 and seq 3");
+  expect(await readMessages(["t"])).toHaveLength(2);
 });

@@ -60,7 +60,7 @@ export async function* readPages(
     }
   }
   if (!options.isLive) return;
-  for await (const groups of groupAvailable(log.readMessageGroups(cursor, true, undefined, parseEvent, signal))) {
+  for await (const groups of groupAvailable(log.readMessageGroups(cursor, Infinity, undefined, parseEvent, signal))) {
     const entries = groups.flat().flatMap(({ event, cursor }) => (event ? [{ event, cursor }] : []));
     yield* splitPages(entries, options.clientId, 0);
   }

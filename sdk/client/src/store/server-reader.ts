@@ -2,7 +2,7 @@ import type { Reader, Server } from "../api.js";
 import { LinealError } from "../errors.js";
 import { areCursorsEqual } from "../eventlog/cursor.js";
 import { advancePosition, isFilterEmpty } from "../eventstream/advance.js";
-import { createPosition, formatPosition } from "../eventstream/token.js";
+import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, StreamOptions, Untyped } from "../types.js";
@@ -35,9 +35,18 @@ export class ServerReader implements Reader {
   }
 
   async *#followWithRetries(consumer: Consumer, options: StreamOptions): AsyncGenerator<Message | Iterable<Message>> {
+    let untilSeq = options.isLive ? Infinity : undefined;
     for (;;) {
       try {
-        yield* this.#follow(consumer, options);
+        // A cursor from a stream with pending events needs their rollback.
+        if (consumer.position) yield advancePosition(consumer.position, []);
+        if (!consumer.position || untilSeq === undefined) {
+          const head = await this.#log.readHead(options.signal);
+          consumer.position ??= createPosition(head);
+          // The next request reports a cursor beyond the head as a history mismatch.
+          untilSeq ??= Math.max(head.seq, consumer.position.confirmed.seq);
+        }
+        yield* this.#follow(consumer, consumer.position, untilSeq, options);
         yield consumer.reportFreshness();
         return;
       } catch (error) {
@@ -48,20 +57,22 @@ export class ServerReader implements Reader {
 
   async *#follow(
     consumer: Consumer,
-    { filter, isLive = false, signal }: StreamOptions,
+    position: Position,
+    untilSeq: number,
+    { filter, isLive, signal }: StreamOptions,
   ): AsyncGenerator<Message | Iterable<Message>> {
-    consumer.position ??= createPosition(await this.#log.readHead(signal));
-    const { position } = consumer;
-    // A cursor from a stream with pending events needs their rollback.
-    yield advancePosition(position, []);
     // The stored blocks are the cheapest way to the head, but only the event stream can filter on the server.
     if (isFilterEmpty(filter)) {
-      for await (const { records } of this.#log.readBatches(position.confirmed, undefined, signal)) {
+      for await (const { records } of this.#log.readBatches(
+        position.confirmed,
+        isLive ? undefined : untilSeq,
+        signal,
+      )) {
         yield advancePosition(position, records);
       }
       if (!isLive) return;
     }
-    for await (const { kind, cursor, event } of this.#log.readMessages(position.confirmed, isLive, filter, signal)) {
+    for await (const { kind, cursor, event } of this.#log.readMessages(position.confirmed, untilSeq, filter, signal)) {
       const hasMoved = !areCursorsEqual(cursor, position.confirmed);
       position.confirmed = cursor;
       if (event) yield { kind: "confirmed", event, cursor: formatPosition(position) };

@@ -11,6 +11,7 @@ import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
 import { Block } from "../generated/lineal/v1/sync_pb.js";
 import type { Filter, LogEvent, Page } from "../types.js";
+import { checkPage, checkStep } from "./continuity.js";
 import { HttpClient, type Parameters } from "./http.js";
 
 /** A message of an event stream. One without an event is a signal. */
@@ -45,8 +46,8 @@ export class RemoteLog extends HttpClient {
       ["limit", limit],
       ["event_cursors", "true"],
     ];
-    const { text } = await this.requestJson("events", parameters, signal);
-    return decodeResponse(() => {
+    return this.requestValue({ resource: "events", parameters, signal }, (text) => {
+      const endSeq = parseCursor(JSON.parse(text).cursor).seq;
       const members = splitMembers(text);
       const messages = splitElements(members.get("events") ?? "")
         .map(splitMembers)
@@ -55,6 +56,13 @@ export class RemoteLog extends HttpClient {
           event: decodeJsonRecord(event).event,
           cursor: parseMember(event, "cursor"),
         }));
+      checkPage(
+        cursor.seq,
+        messages.map(({ event }) => event.seq),
+        endSeq,
+        isBackward,
+        filter,
+      );
       return { messages, cursor: parseMember(members, "cursor"), isEnd: !parseMember(members, "has_more") };
     });
   }
@@ -92,37 +100,39 @@ export class RemoteLog extends HttpClient {
     } while (cursor.seq < untilSeq);
   }
 
-  /** Yields the messages of one event stream. It throws if that is stale, or ends before the head or while isLive. */
+  /** Yields the messages of one event stream. It throws if that is stale, has a gap or ends before untilSeq, which may be Infinity. */
   async *readMessages(
     cursor: Cursor,
-    isLive: boolean,
+    untilSeq: number,
     filter: Filter | undefined,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RemoteMessage, void> {
     const parseEvent = (json: string) => decodeJsonRecord(splitMembers(json)).event;
-    for await (const messages of this.readMessageGroups(cursor, isLive, filter, parseEvent, signal)) yield* messages;
+    for await (const messages of this.readMessageGroups(cursor, untilSeq, filter, parseEvent, signal)) yield* messages;
   }
 
   /** Is like readMessages, but yields the messages that arrived together, with their events from parseEvent. */
   async *readMessageGroups<Event>(
     cursor: Cursor,
-    isLive: boolean,
+    untilSeq: number,
     filter: Filter | undefined,
     parseEvent: (json: string) => Event,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RemoteMessage<Event>[], void> {
     const parameters: Parameters = [
       ...encodeStart(cursor, filter),
-      ["until", isLive ? "never" : "head"],
+      untilSeq === Infinity ? ["until", "never"] : ["until_seq", untilSeq],
       ["signals", "true"],
     ];
-    const { headers, body } = await this.request("stream", parameters, signal);
-    const untilSeq = isLive ? Infinity : Number(headers.get("Lineal-Head-Seq"));
+    const { body } = await this.request("stream", parameters, signal);
     try {
       for await (const texts of splitServerSentEvents(body)) {
         const messages = decodeResponse(() => texts.flatMap((text) => decodeMessage(text, parseEvent) ?? []));
         const staleIndex = messages.findIndex(({ kind }) => kind === "stale");
-        cursor = messages.at(-1)?.cursor ?? cursor;
+        for (const message of messages) {
+          checkStep(cursor.seq, message.cursor.seq, message.kind === "message" ? 1 : 0, filter);
+          cursor = message.cursor;
+        }
         yield staleIndex < 0 ? messages : messages.slice(0, staleIndex);
         // Another node may still reach a majority.
         if (staleIndex >= 0)
