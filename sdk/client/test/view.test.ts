@@ -58,7 +58,7 @@ test("values that JSON changes are the same before and after a restart", async (
     },
   };
   const store = await openUntyped({ ...options, server: { urls: [getNode().url] } });
-  const receipt = await store.commit({ type: "set", dataJson: "[-0,1e999,-1e-999]" });
+  const receipt = await store.commit({ type: "set", dataJson: '[-0,1e999,-1e-999,{"a":-1e999,"b":null}]' });
   expect(await receipt.wait()).toMatchObject({ kind: "confirmed" });
   await store.close();
   const reopened = await openUntyped(options);
@@ -67,7 +67,7 @@ test("values that JSON changes are the same before and after a restart", async (
   );
   expect(before).toBe(after);
   expect(reopened.query((view) => view.get("undefinedMember"))).toStrictEqual({ kept: 1, list: [{}] });
-  expect(reopened.query((view) => view.get("data"))).toEqual([0, null, 0]);
+  expect(reopened.query((view) => view.get("data"))).toEqual([0, Infinity, 0, { a: -Infinity, b: null }]);
 });
 
 test("a value that is not JSON data is refused, also inside a frozen object", () => {
@@ -78,7 +78,7 @@ test("a value that is not JSON data is refused, also inside a frozen object", ()
     new Map(),
     Object("text"),
     NaN,
-    [Infinity],
+    [NaN],
     1n,
     () => {},
     [undefined],
@@ -94,7 +94,7 @@ test("a payload is stored without a copy, unless JSON encoding changes it", () =
   const payload = parseJson('{"lines":[{"count":0}],"note":null}');
   expect(normalizeValue(payload)).toBe(payload);
   expect(normalizeValue(parseJson('{"lines":[{"count":-0}]}'))).toStrictEqual({ lines: [{ count: 0 }] });
-  expect(normalizeValue(parseJson('{"lines":[{"count":1e999}]}'))).toStrictEqual({ lines: [{ count: null }] });
+  expect(normalizeValue(parseJson('{"lines":[{"count":1e999}]}'))).toStrictEqual({ lines: [{ count: Infinity }] });
   const deepest = parseJson(`${'[{"a":'.repeat(500)}0${"}]".repeat(500)}`);
   expect(normalizeValue(deepest)).toBe(deepest);
   expect(() => normalizeValue([deepest])).toThrow("deeper than 1000 levels");

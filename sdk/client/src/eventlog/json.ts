@@ -9,9 +9,30 @@ export function parseJson(text: string): Json {
   return Object.freeze(Number.isFinite(depth) ? (new NormalizedMark(value, depth) as unknown as Json) : value);
 }
 
-/** Returns the depth of value, or Infinity if it holds a number that JSON encoding would change. */
+/** Is like JSON.stringify, but writes an infinite number as 1e999 or -1e999 instead of null. */
+export function formatJson(value: Json): string {
+  const text = JSON.stringify(value);
+  return text.includes("null") && hasInfinity(value) ? formatWithInfinity(value) : text;
+}
+
+function hasInfinity(value: Json | undefined): boolean {
+  if (typeof value === "object" && value !== null) return Object.values(value).some(hasInfinity);
+  return value === Infinity || value === -Infinity;
+}
+
+function formatWithInfinity(value: Json): string {
+  if (typeof value === "number") return String(value).replace("Infinity", "1e999");
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(formatWithInfinity).join()}]`;
+  const members = Object.entries(value).flatMap(([key, member]) =>
+    member === undefined ? [] : `${JSON.stringify(key)}:${formatWithInfinity(member)}`,
+  );
+  return `{${members.join()}}`;
+}
+
+/** Returns the depth of value, or Infinity if it holds -0, which formatJson would change. */
 function freezeParsed(value: Json): number {
-  if (typeof value === "number") return Number.isFinite(value) && !Object.is(value, -0) ? 0 : Infinity;
+  if (typeof value === "number") return Object.is(value, -0) ? Infinity : 0;
   if (typeof value !== "object" || value === null) return 0;
   const depth = freezeMembers(value) + 1;
   Object.freeze(value);

@@ -2,7 +2,7 @@
 import { LinealError, wrapError } from "../errors.js";
 import { areBytesEqual, concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { hashBytes } from "../eventlog/cursor.js";
-import { parseJson } from "../eventlog/json.js";
+import { formatJson, parseJson } from "../eventlog/json.js";
 import { ByteReader, ByteWriter } from "../structure/buffers.js";
 import { StructureDecoder } from "../structure/decoder.js";
 import { sortKeys } from "../syncstate/keys.js";
@@ -61,7 +61,7 @@ export function* splitView(view: ReadonlyMap<string, Json>): Generator<Part, voi
     const [value, startOffset] = [view.get(key) as Json, writer.size];
     const keySize = writeString(writer, key);
     const crc = hashBytes(writer.bytes.subarray(writer.size - keySize, writer.size)).low;
-    const valueSize = writeString(writer, JSON.stringify(value));
+    const valueSize = writeString(writer, formatJson(value));
     entries.push([key, value]);
     const { bytes, size } = writer;
     if (size > MAX_PART_SIZE)

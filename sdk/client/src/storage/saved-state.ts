@@ -19,6 +19,7 @@ import { getMessage } from "../errors.js";
 import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
+import { formatJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import type { Progress } from "../store/progress.js";
@@ -141,7 +142,7 @@ export async function encodeInitialRows(
     progress,
   };
   return {
-    device: [JSON.stringify({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
+    device: [formatJson({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
     view: await encodeViewRows(view, true, header),
     pending: encodePendingRows(pending),
   };

@@ -1,5 +1,5 @@
 import { yieldToEventLoop } from "../async.js";
-import { parseJson } from "../eventlog/json.js";
+import { formatJson, parseJson } from "../eventlog/json.js";
 import type { StoredView, ViewChanges } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
 import type { Batch, LogName, Row, RowValue } from "./database.js";
@@ -50,7 +50,7 @@ export async function encodeViewRows<Header>(
     const changes: string[] = [];
     for (let size = 0; index < entries.length && changes.length < VIEW_ROW_KEY_COUNT && size < VIEW_ROW_SIZE; index++) {
       const entry = entries[index] as (typeof entries)[number];
-      const change = JSON.stringify(entry[1] === undefined ? [entry[0]] : entry);
+      const change = formatJson(entry[1] === undefined ? [entry[0]] : [entry[0], entry[1]]);
       changes.push(change);
       size += change.length;
     }

@@ -1,6 +1,7 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { StoreOptions } from "../api.js";
 import { LinealError } from "../errors.js";
+import { formatJson } from "../eventlog/json.js";
 import type { Database } from "../storage/database.js";
 import type { Identity } from "../storage/saved-state.js";
 
@@ -32,7 +33,7 @@ export async function adoptIdentity(
   }
   const identity = { ...stored, clientId, isChosen: true, formerClientId: stored.clientId };
   await database.runBatch({
-    append: { device: [JSON.stringify(identity)] },
+    append: { device: [formatJson(identity)] },
     deleteThrough: { device: 1 },
     readAfter: {},
     needsOwnership: true,

@@ -7,7 +7,7 @@ import { checkKey } from "./keys.js";
 const MAX_VALUE_DEPTH = 1000;
 
 /**
- * Returns a frozen copy of value that JSON encoding does not change, or throws if value is not JSON data.
+ * Returns a frozen copy of value that formatJson preserves, or throws if value is not JSON data.
  * It shares the parts that are earlier results or payloads, so an update costs only its new objects.
  */
 export function normalizeValue(value: unknown, parentCount = 0): Json {
@@ -24,9 +24,6 @@ export function normalizeValue(value: unknown, parentCount = 0): Json {
     if (typeof member === "string") continue;
     if (member === undefined && typeof key === "string") {
       delete copy[key];
-    } else if ((member === Infinity || member === -Infinity) && Object.isFrozen(value)) {
-      // A valid payload can hold 1e999. Storing that payload must not stop sync on every device.
-      copy[key] = null;
     } else {
       const normalized = normalizeValue(member, parentCount + 1);
       if (!Object.is(normalized, member)) copy[key] = normalized;
@@ -46,8 +43,9 @@ export function normalizeEntries(
 function normalizePrimitive(value: unknown): Json {
   // JSON.stringify writes -0 as 0.
   if (value === 0) return 0;
-  if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value))
-    return value as Json;
+  // A valid payload can hold 1e999, which parses as Infinity; see formatJson.
+  const isNumber = typeof value === "number" && !Number.isNaN(value);
+  if (value === null || typeof value === "string" || typeof value === "boolean" || isNumber) return value as Json;
   throw new TypeError(`${typeof value === "number" ? value : typeof value} is not a JSON value`);
 }
 
