@@ -16,7 +16,7 @@ type jwtFlags struct {
 	JWTSecret     string `name:"jwt-secret" xor:"jwt-secret" help:"Shared secret of HS256 tokens, at least 32 bytes. Prefer the variable or --jwt-secret-file: other users can see flags."`
 	JWTSecretFile string `name:"jwt-secret-file" xor:"jwt-secret" type:"existingfile" help:"File with the shared secret."`
 	JWTIssuer     string `name:"jwt-issuer" help:"The \"iss\" claim of tokens."`
-	JWTAudience   string `name:"jwt-audience" help:"The \"aud\" claim of tokens. By default, a token must have none, or \"lineal\"."`
+	JWTAudience   string `name:"jwt-audience" help:"The \"aud\" claim of tokens. The default is \"lineal\", which a token that is signed with the secret may omit."`
 }
 
 func (f *jwtFlags) loadAuthConfig() (auth.Config, error) {

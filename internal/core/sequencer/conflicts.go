@@ -127,3 +127,22 @@ func (s *scopeSet) covers(scope eventlog.Scope) bool {
 	}
 	return true
 }
+
+// uniteScopes returns the scope of a push with each key once, since every key is looked up in the queue.
+func uniteScopes(records []eventlog.Record) eventlog.Scope {
+	if len(records) == 1 {
+		return records[0].ConflictKeys
+	}
+	united, isIncluded := eventlog.Scope{}, map[string]bool{}
+	for index := range records {
+		if records[index].ConflictKeys.IsWholeStore() {
+			return nil
+		}
+		for _, key := range records[index].ConflictKeys {
+			if !isIncluded[key] {
+				united, isIncluded[key] = append(united, key), true
+			}
+		}
+	}
+	return united
+}

@@ -37,23 +37,16 @@ type rebaseQueue struct {
 // isBlocked reports that an event with scope may not pass them, and isDependent
 // that it depends on one.
 func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
-	if !scope.IsWholeStore() && q.byScope.wholeStoreCount == 0 {
-		isDependent = slices.ContainsFunc(scope, func(key string) bool {
-			return slices.ContainsFunc(q.byScope.findItems(key), func(queued *item) bool { return queued.isUnproposedOutside(own) })
-		})
-		return isDependent, isDependent
+	isOutside := func(queued *item) bool { return queued.isUnproposedOutside(own) }
+	// The scope of an append can have 65,536 keys, so it is never compared with an item's.
+	if slices.ContainsFunc(scope, func(key string) bool { return slices.ContainsFunc(q.byScope.findItems(key), isOutside) }) {
+		return true, true
 	}
-	for index := len(q.items) - 1; index >= 0; index-- {
-		queued := q.items[index]
-		switch {
-		case !queued.isUnproposedOutside(own):
-		case queued.turn != nil && !queued.turn.scopes.blocks(scope):
-		case queued.turn != nil:
-			return true, !scope.IsEmpty()
-		case scope.DependsOn(queued.scope):
-			return true, true
-		case queued.scope.IsWholeStore():
-			return true, false // scope is empty
+	if scope.IsWholeStore() || q.byScope.wholeStoreCount > 0 {
+		for _, queued := range slices.Backward(q.items) {
+			if isOutside(queued) && (scope.IsWholeStore() || queued.scope.IsWholeStore()) {
+				return true, !scope.IsEmpty()
+			}
 		}
 	}
 	return false, false

@@ -202,10 +202,8 @@ func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
 		return
 	}
 	pending := &pendingAppend{from: from, request: request, records: records, scope: eventlog.Scope{}}
-	for index := 0; index < len(records) && request.Import == nil && !pending.scope.IsWholeStore(); index++ {
-		if pending.scope = append(pending.scope, records[index].ConflictKeys...); records[index].ConflictKeys.IsWholeStore() {
-			pending.scope = nil
-		}
+	if request.Import == nil {
+		pending.scope = uniteScopes(records)
 	}
 	if !s.index.holdAppend(pending) {
 		s.appends.executeAppend(now, pending)

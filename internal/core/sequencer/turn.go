@@ -244,8 +244,10 @@ func (t *turnTable) expireTurns(now time.Time) {
 func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
 	used.link.turnUsage.recordUse(now.Sub(used.startTime), t.config.MaxTimeout)
 	t.removeTurn(used)
+	var written scopeSet
+	written.add(scope)
 	for _, queued := range t.queue.items {
-		if queued.turn == nil && queued.scope.DependsOn(scope) {
+		if queued.turn == nil && written.isDependencyOf(queued.scope) {
 			t.queue.invalidateItem(queued)
 		}
 	}

@@ -95,11 +95,6 @@ type Grant struct {
 	shareName string
 }
 
-// IsExpired reports whether the rights of g have ended at now.
-func (g *Grant) IsExpired(now time.Time) bool {
-	return !g.ExpiresAt.IsZero() && !now.Before(g.ExpiresAt)
-}
-
 // GetShareName returns the name under which a node limits the memory of a token across stores. It is
 // the same for tokens with the same subject and permissions, is no store ID, and is empty for an administrator.
 func (g *Grant) GetShareName() string { return g.shareName }

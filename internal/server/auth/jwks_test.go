@@ -105,7 +105,7 @@ func TestNonconformingKeysDoNotAffectOthers(t *testing.T) {
 		fmt.Sprintf(`{"kty":"EC","kid":"shared","crv":"P-256","x":%q,"y":%q}`, encodeBase64(point[1:33]), encodeBase64(point[33:])),
 		formatTestKey("unusual", `,"x5c":"text","key_ops":["other"]`), formatTestKey("encryption", `,"use":"enc"`),
 	), http.NotFound)
-	withoutKeyID, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"exp": time.Now().Add(time.Hour).Unix(), "lineal": AllPermissions()}).SignedString(curveKey)
+	withoutKeyID, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"aud": "lineal", "exp": time.Now().Add(time.Hour).Unix(), "lineal": AllPermissions()}).SignedString(curveKey)
 	require.NoError(t, err)
 	for index, testCase := range []struct {
 		token      string

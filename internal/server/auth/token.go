@@ -40,16 +40,11 @@ type Config struct {
 	Secret []byte
 	// JWKSURL serves the public keys for RSA, ECDSA and EdDSA tokens.
 	JWKSURL string
-	// Issuer and Audience, if set, must match the claims "iss" and "aud". Without
-	// Audience, a token must name no audience, or DefaultAudience (RFC 7519, section 4.1.3).
+	// Issuer and Audience, if set, must match the claims "iss" and "aud". Without Audience, a token
+	// must name DefaultAudience. Only one that is signed with Secret may then name no audience.
 	Issuer, Audience string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-}
-
-type claims struct {
-	jwt.RegisteredClaims
-	Permissions Permissions `json:"lineal"`
 }
 
 // Authenticator verifies tokens. A nil Authenticator grants everything.
@@ -119,12 +114,13 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 		return nil, fmt.Errorf("token has %d bytes, maximum %d: %w", len(token), MaxTokenSize, ErrUnauthenticated)
 	}
 	var content claims
-	_, err := a.parser.ParseWithClaims(token, &content, a.findKey)
+	parsed, err := a.parser.ParseWithClaims(token, &content, a.findKey)
 	if err == nil && !time.Now().Before(content.ExpiresAt.Time) {
 		// The parser applies its leeway to the expiry too.
 		err = jwt.ErrTokenExpired
 	}
-	if err == nil && len(content.Audience) > 0 && !slices.Contains(content.Audience, a.audience) {
+	// A provider also signs tokens for other services.
+	if err == nil && (content.Audience != nil || !isSignedWithSecret(parsed)) && !slices.Contains(content.Audience, a.audience) {
 		err = fmt.Errorf(`claim "aud" is %q, expected %q or the node's --jwt-audience`, []string(content.Audience), a.audience)
 	}
 	if err == nil {
@@ -136,9 +132,18 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	return newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time), nil
 }
 
+func isSignedWithSecret(token *jwt.Token) bool {
+	_, isHMAC := token.Method.(*jwt.SigningMethodHMAC)
+	return isHMAC
+}
+
 // findKey is called only for an algorithm that New enabled.
 func (a *Authenticator) findKey(token *jwt.Token) (any, error) {
-	if _, isHMAC := token.Method.(*jwt.SigningMethodHMAC); isHMAC {
+	if _, hasExtensions := token.Header["crit"]; hasExtensions {
+		// RFC 7515, section 4.1.11.
+		return nil, errors.New(`header "crit" requires extensions, and a node supports none`)
+	}
+	if isSignedWithSecret(token) {
 		return a.secret, nil
 	}
 	return a.findPublicKey(token)

@@ -44,7 +44,9 @@ type connection struct {
 	socket      socket
 	websocket   *gws.Conn
 	reservation memory.Reservation
-	isFailed    atomic.Bool
+	// anonymous lists the connection until it has shown a token.
+	anonymous anonymousEntry
+	isFailed  atomic.Bool
 	// cancelHandshake is set during the handshake.
 	cancelHandshake atomic.Pointer[context.CancelFunc]
 
@@ -66,6 +68,9 @@ type connection struct {
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
 	expiryTimer   *time.Timer
+	// expiresAt and shareName are those of the current token.
+	expiresAt time.Time
+	shareName string
 	// hasForwarded means that the leader may hold state for the connection.
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
@@ -235,6 +240,10 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
 			return nil
 		}
+	}
+	// The message may have waited above, and the timer can be late on a busy or paused node.
+	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {
+		return errTokenExpired
 	}
 	if c.writableTypes != nil {
 		wire.RefuseVersions(message, c.writableTypes.CheckType)

@@ -27,7 +27,11 @@ const (
 	maxFieldCount = eventlog.MaxPushEventCount + 16
 
 	envelopeMessagesField = 1
+	originalScopeField    = 3
 )
+
+// versionsFields maps the fields ClientMessage.push and replay to their field versions.
+var versionsFields = map[protowire.Number]protowire.Number{2: 3, 3: 6}
 
 var envelopeBuffers = sync.Pool{New: func() any { return new([smallEnvelopeSize + 1]byte) }}
 
@@ -45,7 +49,7 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 	}
 	buffer := envelopeBuffers.Get().(*[smallEnvelopeSize + 1]byte)
 	defer envelopeBuffers.Put(buffer)
-	envelope, reservation := buffer[:0], c.gateway.memory.incoming.NewReservation(c.socket.storeID)
+	envelope, reservation := buffer[:0], c.gateway.memory.incoming.NewGroupReservation(c.socket.storeID, c.shareName)
 	defer reservation.Release()
 	for {
 		size, err := reader.Read(envelope[len(envelope):cap(envelope)])
@@ -97,7 +101,7 @@ func (c *connection) handleStructured(structured *wire.Structured) error {
 	if plainSize > wire.MaxClientEnvelopeSize {
 		return fmt.Errorf("structured message has plain_size=%d, maximum %d: %w", plainSize, wire.MaxClientEnvelopeSize, eventlog.ErrTooLarge)
 	}
-	reservation := c.gateway.memory.incoming.NewReservation(c.socket.storeID)
+	reservation := c.gateway.memory.incoming.NewGroupReservation(c.socket.storeID, c.shareName)
 	defer reservation.Release()
 	if plainSize > smallEnvelopeSize {
 		if err := reservation.GrowTo(2 * plainSize); err != nil {
@@ -121,10 +125,30 @@ func checkFieldCount(message []byte) error {
 		return nil
 	}
 	fieldCount := 0
-	return visitFields(message, func(_ protowire.Number, body []byte) error {
-		return visitFields(body, func(protowire.Number, []byte) error {
+	return visitFields(message, func(bodyField protowire.Number, body []byte) error {
+		versionsField := versionsFields[bodyField]
+		return visitFields(body, func(field protowire.Number, value []byte) error {
 			if fieldCount++; fieldCount > maxFieldCount {
 				return fmt.Errorf("push has more than %d events: %w", eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
+			}
+			if field == versionsField {
+				return checkKeyCount(value)
+			}
+			return nil
+		})
+	})
+}
+
+// checkKeyCount bounds the original scope of an encoded version, the only list inside one.
+func checkKeyCount(version []byte) error {
+	keyCount := 0
+	return visitFields(version, func(field protowire.Number, scope []byte) error {
+		if field != originalScopeField {
+			return nil
+		}
+		return visitFields(scope, func(protowire.Number, []byte) error {
+			if keyCount++; keyCount > eventlog.MaxKeyCount {
+				return fmt.Errorf("original_scope has more than %d keys: %w", eventlog.MaxKeyCount, eventlog.ErrTooLarge)
 			}
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -26,4 +27,16 @@ func FuzzDecodeEnvelope(f *testing.F) {
 			require.True(t, proto.Equal(expected, decoded))
 		}
 	})
+}
+
+func TestOriginalScopeIsBoundedBeforeItIsDecoded(t *testing.T) {
+	versions := []*wire.Version{{OriginalScope: &wire.Scope{Keys: make([]string, 100_000)}}}
+	for _, message := range []*wire.ClientMessage{
+		{Body: &wire.ClientMessage_Push{Push: &wire.Push{Versions: versions}}},
+		{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Versions: versions}}},
+	} {
+		encoded, err := message.MarshalVT()
+		require.NoError(t, err)
+		require.ErrorIs(t, decodeMessage(encoded, func(*wire.ClientMessage, int) error { return nil }), eventlog.ErrTooLarge)
+	}
 }

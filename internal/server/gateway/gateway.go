@@ -14,6 +14,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -67,7 +68,9 @@ type Gateway struct {
 	shedding   shedding
 	transcoder *transcoder
 	pushWindow admission.PushWindow
-	startTime  time.Time
+	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
+	anonymous, unusedSockets anonymousSockets
+	startTime                time.Time
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
@@ -154,6 +157,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.removeConnection(accepted)
 		return
 	}
+	g.anonymous.add(&accepted.anonymous, accepted.socket.abort)
 	go accepted.runHandshake(earlyhello.Decode(request.Header))
 }
 
@@ -173,7 +177,7 @@ func (g *Gateway) refuseUpgrade(response http.ResponseWriter, status int, code, 
 
 // reserveConnection applies the limits that devices and HTTP readers share. It requires g.mutex.
 func (g *Gateway) reserveConnection(reservation *memory.Reservation, size int) error {
-	if len(g.connections)+g.httpReaderCount >= g.config.MaxConnectionCount {
+	if len(g.connections)+g.httpReaderCount >= g.config.MaxConnectionCount && !g.anonymous.evictOldest() {
 		return fmt.Errorf("%w of %d connections", ErrConnectionLimit, g.config.MaxConnectionCount)
 	}
 	return reservation.GrowTo(size)
@@ -186,7 +190,10 @@ func (g *Gateway) addConnection(added *connection) error {
 		return errDraining
 	}
 	if err := g.reserveConnection(&added.reservation, connectionSize); err != nil {
-		return err
+		if !errors.Is(err, memory.ErrExhausted) || !g.anonymous.evictOldest() {
+			return err
+		}
+		added.reservation.Resize(connectionSize)
 	}
 	g.connections[added] = struct{}{}
 	g.readers.Add(1)
@@ -194,6 +201,7 @@ func (g *Gateway) addConnection(added *connection) error {
 }
 
 func (g *Gateway) removeConnection(removed *connection) {
+	g.anonymous.remove(&removed.anonymous)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.connections, removed)

@@ -81,7 +81,10 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
 	}
 
-	c.clientID, c.order = hello.GetClientId(), hello.GetOrder()
+	if c.clientID = hello.GetClientId(); hello.GetOrder() != nil {
+		// The copy has no unknown fields, which the connection would retain and forward with each push.
+		c.order = &wire.ConnectionOrder{InstanceId: hello.GetOrder().GetInstanceId(), Number: hello.GetOrder().GetNumber()}
+	}
 	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
@@ -97,9 +100,10 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		return err
 	}
 
+	g.anonymous.remove(&c.anonymous)
 	c.socket.setStoreID(storeID)
 	c.reservation.Release()
-	c.reservation = g.memory.connections.NewReservation(storeID)
+	c.reservation = g.memory.connections.NewGroupReservation(storeID, c.shareName)
 	if err := c.reservation.GrowTo(connectionSize); err != nil {
 		return err
 	}
@@ -181,6 +185,7 @@ func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration,
 		return 0, err
 	}
 	c.setWriteRights(grant, storeID)
+	c.expiresAt, c.shareName = grant.ExpiresAt, grant.GetShareName()
 	if c.expiryTimer != nil {
 		c.expiryTimer.Stop()
 	}

@@ -21,7 +21,10 @@ func getMaxSocketCount() int {
 // clients hold their whole share of the process's file descriptors. Devices get a
 // proper refusal well before that, at Config.MaxConnectionCount.
 func (g *Gateway) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics, idleSockets: g.memory.idleSockets, getPeerCount: g.config.GetPeerCount}
+	return &limitedListener{
+		Listener: listener, maxCount: int64(getMaxSocketCount()), metrics: g.metrics, idleSockets: g.memory.idleSockets, getPeerCount: g.config.GetPeerCount,
+		unusedSockets: &g.unusedSockets, anonymous: &g.anonymous,
+	}
 }
 
 type limitedListener struct {
@@ -31,6 +34,8 @@ type limitedListener struct {
 	metrics      *metrics
 	idleSockets  *memory.Use
 	getPeerCount func() int
+
+	unusedSockets, anonymous *anonymousSockets
 }
 
 // getFurtherReserve returns the descriptors that a large cluster needs beyond the fixed reserve.
@@ -49,7 +54,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil || !isTCP {
 			return accepted, err
 		}
-		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() {
+		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() || l.unusedSockets.evictOldest() || l.anonymous.evictOldest() {
 			limitUnsentSize(tcpConn)
 			return &countedConn{TCPConn: tcpConn, listener: l}, nil
 		}
@@ -67,6 +72,7 @@ type countedConn struct {
 
 	mutex      sync.Mutex
 	idleMemory memory.Reservation
+	unused     anonymousEntry
 }
 
 // TrackIdleSocket is the http.Server.ConnState for the connections of LimitListener. It
@@ -79,6 +85,8 @@ func TrackIdleSocket(conn net.Conn, state http.ConnState) {
 	counted.mutex.Lock()
 	defer counted.mutex.Unlock()
 	counted.idleMemory.Release()
+	unusedSockets := counted.listener.unusedSockets
+	unusedSockets.remove(&counted.unused)
 	if state != http.StateNew && state != http.StateIdle {
 		return
 	}
@@ -86,7 +94,14 @@ func TrackIdleSocket(conn net.Conn, state http.ConnState) {
 	counted.idleMemory = counted.listener.idleSockets.NewReservation(state.String())
 	if counted.idleMemory.GrowTo(connectionSize) != nil {
 		counted.listener.metrics.refusals.WithLabelValues("socket_memory").Inc()
-		counted.Close()
+		if state != http.StateNew || !unusedSockets.evictOldest() {
+			counted.Close()
+			return
+		}
+		counted.idleMemory.Resize(connectionSize)
+	}
+	if state == http.StateNew {
+		unusedSockets.add(&counted.unused, func() { counted.Close() })
 	}
 }
 

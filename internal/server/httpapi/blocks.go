@@ -79,8 +79,11 @@ func (e *exchange) retainBlock(ctx context.Context, read blockReader, seq uint64
 		retained.Data = buffer.Data
 		return nil
 	})
-	e.responseMemory.Release()
-	return retained, buffer, err
+	if e.responseMemory.Release(); err != nil {
+		buffer.Release()
+		return eventlog.Block{}, nil, err
+	}
+	return retained, buffer, nil
 }
 
 func (e *exchange) writeBlock(block eventlog.Block) error {

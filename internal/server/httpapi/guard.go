@@ -36,7 +36,7 @@ func GuardOrigin(policy *auth.OriginPolicy, next http.Handler) http.Handler {
 	})
 }
 
-// RequireAdmin passes to next only the requests with the admin right on all stores.
+// RequireAdmin passes to next only the requests with the admin right on all stores, and ends them when their token expires.
 func RequireAdmin(authenticator *auth.Authenticator, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		grant, err := authenticator.AuthenticateRequest(request)
@@ -47,6 +47,8 @@ func RequireAdmin(authenticator *auth.Authenticator, next http.Handler) http.Han
 			WriteError(response, err)
 			return
 		}
-		next.ServeHTTP(response, request)
+		ctx, cancel := WithTokenExpiry(request.Context(), grant)
+		defer cancel()
+		next.ServeHTTP(response, limitBodyToExpiry(request, grant).WithContext(ctx))
 	})
 }

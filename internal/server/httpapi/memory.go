@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -65,7 +66,7 @@ func (e *exchange) prepareBody(ctx context.Context, prepare func() error) error 
 		err := prepare()
 		shortage, isShortage := errors.AsType[*memory.ShortageError](err)
 		if !isShortage {
-			return err
+			return cmp.Or(err, CheckTokenExpiry(e.expiresAt))
 		}
 		waitContext, cancel := context.WithTimeoutCause(ctx, stallTimeout, err)
 		err = e.responseMemory.WaitForSize(waitContext, shortage.Size)

@@ -214,3 +214,16 @@ func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
 		})
 	}
 }
+
+func TestJSONBodyIsBoundedBeforeItIsDecoded(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	// The decoder would report the type of the first element.
+	for path, format := range map[string]string{"outcomes?cursor=" + eventlog.StartCursor(storeID).String(): `{"client_id":"c","ids":[%s0]}`, "snapshots/1": `{"parts":[%s0]}`} {
+		refusal := f.requireError(f.send(http.MethodPost, "/v1/stores/crew/"+path, fmt.Sprintf(format, strings.Repeat("0,", 100_000))), http.StatusRequestEntityTooLarge, wire.CodeTooLarge)
+		require.Contains(t, refusal.Message, "elements and members")
+	}
+	ids := `"` + strings.Repeat(`a,\",`, 20) + `"`
+	body := `{"client_id":"c","ids":[` + strings.Repeat(ids+",", eventlog.MaxPushEventCount-1) + ids + `]}`
+	accepted := f.send(http.MethodPost, "/v1/stores/crew/outcomes?cursor="+eventlog.StartCursor(storeID).String(), body)
+	require.Equal(t, http.StatusOK, accepted.status, accepted.body)
+}

@@ -20,12 +20,17 @@ import (
 // body in a buffer of up to twice its size, and the records, singly and joined.
 const pushMemoryFactor = 4
 
+// pushElementSize is the peak memory of a short conflict key, or of one member of an event.
+const pushElementSize = 64
+
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
 	storeID string
-	request sequencer.AppendRequest
-	records [][]byte
-	results []apiwire.PushResult
+	// shareName is that of the token.
+	shareName string
+	request   sequencer.AppendRequest
+	records   [][]byte
+	results   []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
 }
@@ -39,6 +44,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pending, size := newPendingPush(current.storeID, &push)
+	pending.shareName = current.grant.GetShareName()
 	if size > eventlog.MaxPushSize {
 		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
 	}
@@ -84,7 +90,9 @@ func readPush(request *http.Request, reservation *memory.Reservation) (apiwire.P
 	if err != nil {
 		return apiwire.Push{}, err
 	}
-	if err := reserveBuffer(reservation, pushMemoryFactor*len(body)); err != nil {
+	// A conflict key or an event takes more memory than its shortest encoding.
+	elementCount := min(bytes.Count(body, []byte(",")), eventlog.MaxPushEventCount*eventlog.MaxKeyCount)
+	if err := reserveBuffer(reservation, max(pushMemoryFactor*len(body), pushElementSize*elementCount)); err != nil {
 		return apiwire.Push{}, err
 	}
 	// curl sends a file as its editor saved it.
@@ -183,7 +191,7 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 	// In log order, each block is decoded once.
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(push.results[a].Seq, push.results[b].Seq) })
 	var committed []eventlog.Record
-	reservation := s.memory.requestBodies.NewReservation(push.storeID)
+	reservation := s.memory.requestBodies.NewGroupReservation(push.storeID, push.shareName)
 	defer reservation.Release()
 	for _, index := range indexes {
 		result := push.results[index]

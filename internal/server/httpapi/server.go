@@ -2,8 +2,8 @@
 //
 // Every request is authorized before its body is read, and ends when its token
 // expires. Every read starts from a fresh head, so it includes each event that was
-// acknowledged before it. Requests and their buffers count against their store's share
-// of the memory budget, and a peer that transfers too slowly is disconnected. A Server
+// acknowledged before it. Requests and their buffers count against their store's and their token's
+// share of the memory budget, and a peer that transfers too slowly is disconnected. A Server
 // is safe for concurrent use.
 package httpapi
 
@@ -99,6 +99,8 @@ type exchange struct {
 	storeID  string
 	grant    *auth.Grant
 	query    apiwire.Query
+	// expiresAt, unless it is zero, ends the body of the response.
+	expiresAt time.Time
 	// These are released at the end of the request.
 	requestMemory, responseMemory memory.Reservation
 	// hasResponded means that an error can no longer become the status.
@@ -202,6 +204,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 // request is no exception: its client may have closed only its sending side.
 func (s *Server) serveExchange(current *exchange, endpointName string, handle func(*exchange) error) {
 	current.server = s
+	current.expiresAt, _ = current.request.Context().Deadline() // of RequireAdmin
 	current.requestMemory = s.memory.requestBodies.NewReservation(current.storeID)
 	current.responseMemory = s.memory.responseBodies.NewReservation(current.storeID)
 	defer current.requestMemory.Release()
@@ -270,6 +273,7 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 		return err
 	}
 	defer release()
+	current.request, current.expiresAt = limitBodyToExpiry(current.request, current.grant), current.grant.ExpiresAt
 	ctx := current.request.Context()
 	if current.request.Method == http.MethodPost {
 		// A client that half-closes after its body still gets the outcome. Timeouts bound the work.
@@ -280,8 +284,8 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	defer context.AfterFunc(s.lifetime, func() { cancel(errClosing) })()
 	ctx, cancelExpiry := WithTokenExpiry(ctx, current.grant)
 	defer cancelExpiry()
-	if err = target.handle(ctx, current); err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err = target.handle(ctx, current); err != nil {
+		return cmp.Or(context.Cause(ctx), CheckTokenExpiry(current.expiresAt), err)
 	}
-	return err
+	return nil
 }

@@ -23,6 +23,8 @@ const (
 	// uploadCostFactor converts the plain bytes of an upload, which a node verifies and
 	// forwards, into the bytes of a download that takes as much processor time.
 	uploadCostFactor = 4
+	// partMemberCount is the number of JSON members of a viewsnapshot.PartInfo.
+	partMemberCount = 2
 )
 
 // Snapshots reaches the copies of view snapshots on the replicas of a store.
@@ -54,13 +56,22 @@ func (e *exchange) parsePartID() (id viewsnapshot.PartID, err error) {
 	return id, err
 }
 
-func (e *exchange) readJSON(maxSize int, value any) error {
+// readJSON measures the body before it decodes it. maxListSize bounds the elements of its list with their members.
+func (e *exchange) readJSON(maxSize, maxListSize int, value any) error {
+	const maxOtherMemberCount = 64
 	body, err := readBody(e.request, maxSize, &e.requestMemory)
 	if err != nil {
 		return err
 	}
+	meter := apiwire.JSONMeter{MaxElementCount: maxListSize + maxOtherMemberCount}
+	if _, err := meter.Write(body); err != nil {
+		return err
+	}
+	if err := reserveBuffer(&e.requestMemory, meter.EstimateDecodedSize()); err != nil {
+		return err
+	}
 	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), value); err != nil {
-		return fmt.Errorf("decode the request body (%w): %w", err, eventlog.ErrInvalid)
+		return fmt.Errorf("decode the request body (%.512s): %w", err.Error(), eventlog.ErrInvalid)
 	}
 	return nil
 }
@@ -103,7 +114,7 @@ func (s *Server) servePublication(ctx context.Context, current *exchange) error 
 	}
 	var manifest viewsnapshot.Manifest
 	reducerVersion, err := current.parseReducerVersion()
-	if err = cmp.Or(err, current.readJSON(viewsnapshot.MaxManifestSize, &manifest), manifest.Validate()); err != nil {
+	if err = cmp.Or(err, current.readJSON(viewsnapshot.MaxManifestSize, partMemberCount*viewsnapshot.MaxPartCount, &manifest), manifest.Validate()); err != nil {
 		return err
 	}
 	if manifest.ReducerVersion != reducerVersion {
@@ -187,7 +198,7 @@ func (s *Server) servePart(ctx context.Context, current *exchange) error {
 
 func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	var events apiwire.OutcomeRequest
-	if err := current.readJSON(apiwire.MaxPushBodySize, &events); err != nil {
+	if err := current.readJSON(apiwire.MaxPushBodySize, eventlog.MaxPushEventCount, &events); err != nil {
 		return err
 	}
 	err := eventlog.ValidateName("client_id", events.ClientID)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -105,6 +106,8 @@ type pacedWriter struct {
 	http.ResponseWriter
 	// isContended, unless it is nil, reports whether others wait for the response's memory.
 	isContended func() bool
+	// expiresAt, unless it is zero, ends the transfer.
+	expiresAt time.Time
 }
 
 func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
@@ -118,8 +121,15 @@ func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
 }
 
 func (w pacedWriter) writeChunk(chunk []byte) (int, error) {
-	controller := http.NewResponseController(w.ResponseWriter)
-	_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // If the connection is closed, the write fails too.
+	if err := CheckTokenExpiry(w.expiresAt); err != nil {
+		return 0, err
+	}
+	controller, writeDeadline := http.NewResponseController(w.ResponseWriter), time.Now().Add(stallTimeout)
+	if len(chunk) > unreservedSize {
+		// A small write may finish, so that a stream can still report why it ends.
+		writeDeadline = deadline.Earliest(writeDeadline, w.expiresAt)
+	}
+	_ = controller.SetWriteDeadline(writeDeadline) // If the connection is closed, the write fails too.
 	if w.isContended != nil {
 		stop := callPeriodically(contendedStallTimeout, func() {
 			if w.isContended() {
@@ -155,7 +165,7 @@ func callPeriodically(interval time.Duration, action func()) (stop func()) {
 
 // newBodyWriter returns a writer for a buffer of size bytes.
 func (e *exchange) newBodyWriter(size int) pacedWriter {
-	writer := pacedWriter{ResponseWriter: e.response}
+	writer := pacedWriter{ResponseWriter: e.response, expiresAt: e.expiresAt}
 	if size > unreservedSize {
 		writer.isContended = e.responseMemory.IsContended
 	}

@@ -108,7 +108,7 @@ func TestStalledResponseYieldsContendedMemory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, _ := net.Pipe()
 			startTime := time.Now()
-			_, err := pacedWriter{pipeResponse{Conn: conn}, func() bool { return isContended }}.Write([]byte("x"))
+			_, err := pacedWriter{ResponseWriter: pipeResponse{Conn: conn}, isContended: func() bool { return isContended }}.Write([]byte("x"))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 			require.Equal(t, expectedDuration, time.Since(startTime))
 		})

@@ -79,6 +79,13 @@ func (b *Backend) DeleteStore(ctx context.Context, storeID string) error {
 }
 
 func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (wait func() (*peerwire.Response, error)) {
+	// A withdrawal would come too late for a request whose token has already expired. The timer of ctx can be late.
+	if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline) {
+		return func() (*peerwire.Response, error) {
+			<-ctx.Done()
+			return nil, context.Cause(ctx)
+		}
+	}
 	if verdict := b.health.verdict.Load(); verdict.RefusesRequests() {
 		return func() (*peerwire.Response, error) {
 			return nil, callError(fmt.Sprintf("node %d %s; use another node", b.config.NodeID, verdict.Describe()))

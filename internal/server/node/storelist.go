@@ -93,7 +93,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 			return err
 		}
 		page, err := (&storePoll{storeLister: s, cursor: cursor}).readPage(ctx, limit)
-		if err = cmp.Or(httpapi.CheckTokenExpiry(grant), err); err != nil {
+		if err = cmp.Or(httpapi.CheckTokenExpiry(grant.ExpiresAt), err); err != nil {
 			return err
 		}
 		if len(page.Stores) > 0 || page.HasMore || !cursor.IsFeed || time.Until(endTime) < storePollInterval {
