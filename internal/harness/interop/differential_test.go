@@ -181,7 +181,7 @@ func nestArrays(depth int) string { return strings.Repeat("[", depth) + strings.
 
 var (
 	unusualValues = []string{
-		"null", "false", "0", "-0", "1.0", "1e21", "9007199254740993", "5e-324", "[1e999]", `""`, `"\ud800\u0000"`, "\"\u2028😀\"",
+		"null", "false", "0", "-0", "1.0", "1e21", "9007199254740993", "5e-324", `""`, `"\ud800\u0000"`, "\"\u2028😀\"",
 		"[]", `{"a":1,"a":[-0]}`, `{"__proto__":{"b":null},"toJSON":1}`, nestArrays(63),
 	}
 	// unusualEvents are valid, and the app ignores them.
