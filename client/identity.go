@@ -9,6 +9,9 @@ import (
 // randomIDPattern matches the results of newRandomID.
 var randomIDPattern = regexp.MustCompile(`^[\w-]{12}$`)
 
+// generatedEventIDPattern matches the event IDs that Commit assigns, which no other device draws.
+var generatedEventIDPattern = regexp.MustCompile(`^[\w-]{12}\.\d+$`)
+
 // identityOrigin says where the client ID of a storage came from.
 type identityOrigin struct {
 	// IsChosen reports that the app set the ID. Schema version 2 did not record that.
@@ -29,6 +32,12 @@ func (t *sqliteTransaction) adoptClientID(state, initial *storedState) {
 		state.clientID, state.origin = initial.clientID, identityOrigin{IsChosen: true, FormerClientID: state.clientID}
 		t.execute(`UPDATE device SET client_id = ?`, state.clientID)
 		t.saveProperty(identityProperty, state.origin)
+	}
+	// A copy of the file may have kept the random ID, or replaced it with another.
+	for index := range state.Pending {
+		pending := &state.Pending[index]
+		hasRandomID := pending.Event.ClientID == state.origin.FormerClientID || (!state.origin.IsChosen && randomIDPattern.MatchString(state.clientID))
+		pending.MayHaveOtherClientID = hasRandomID && generatedEventIDPattern.MatchString(pending.Event.ID)
 	}
 }
 

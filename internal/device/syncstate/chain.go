@@ -239,7 +239,10 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	}
 	size := c.size
 	mustWait := func(pending *pendingEvent) bool {
-		return !m.hasReachedBase(pending) || (!m.connection.isInStep() && pending.original.ConflictKeys.IsWholeStore())
+		// Without a conflict, nothing would make the device read a copy's version of the event first.
+		scope := pending.original.ConflictKeys
+		needsHead := scope.IsWholeStore() || (scope.IsEmpty() && pending.metadata.MayHaveOtherClientID)
+		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep())
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
 		if unsent[0].outcome != nil {

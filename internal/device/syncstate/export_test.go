@@ -12,3 +12,5 @@ func (m *Machine) Connect(_ time.Time, token string) {
 	m.Attach(hello)
 	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: hello}})
 }
+
+var ErrQueuedByCopy = errQueuedByCopy

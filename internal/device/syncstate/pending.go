@@ -66,10 +66,7 @@ func (m *Machine) addPending(pending Pending) {
 
 // findUnresolved returns the pending event with this identity, unless it has an outcome.
 func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
-	if !m.IsOwnClient(clientID) {
-		return nil
-	}
-	if found := m.pending.byID[id]; found != nil && found.outcome == nil {
+	if found := m.pending.byID[id]; found != nil && found.outcome == nil && (m.IsOwnClient(clientID) || found.metadata.MayHaveOtherClientID) {
 		return found
 	}
 	return nil
@@ -77,6 +74,10 @@ func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
 
 // resolveConfirmed accepts any version in the log as the event's outcome.
 func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Event) {
+	if logged.ClientID != m.config.ClientID && resolved.sent != nil {
+		// The server sees no duplicate, so the next replay of this chain would commit the event again.
+		m.endChain()
+	}
 	record := eventlog.NewRecord(logged)
 	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.Bytes, GroupID: resolved.metadata.GroupID})
 	original := &resolved.original

@@ -138,7 +138,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	for index := firstIndex; index < len(records); index++ {
 		record := &records[index]
 		m.scratch.confirm(record)
-		if m.recovery == nil && !m.IsOwnClient(record.ClientID) {
+		if m.recovery == nil && !m.IsOwnClient(record.ClientID) && len(m.pending.events) == 0 {
 			continue
 		}
 		m.observeConfirmed(record)

@@ -15,6 +15,9 @@ import (
 // outdated version of this device. That author may be waiting for the version's replay.
 var errCircularWait = errors.New("an earlier queued version of this device is outdated")
 
+// errQueuedByCopy makes an event wait for its queued version with another client ID, of which only one may commit.
+var errQueuedByCopy = errors.New("it is a pending event of this device")
+
 // version is the result of replaying a pending event: itself, a replacement or a tombstone.
 type version struct {
 	record     eventlog.Record
@@ -126,7 +129,12 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		if m.scratch.skipStep(entry.Record, false) {
 			continue
 		}
-		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil {
+		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil && entry.ClientID != m.config.ClientID {
+			if !entry.IsTombstone() {
+				r.failures = append(r.failures, queueFailure{&entry.Event, errQueuedByCopy, false})
+			}
+			continue
+		} else if own != nil {
 			// An attempt from another chain is superseded or makes this chain restart.
 			if own.sent != nil {
 				r.applyThrough(own.position)
@@ -247,7 +255,7 @@ func (m *Machine) dependsOnQueue(scope eventlog.Scope) bool {
 		return false
 	}
 	for _, entry := range m.connection.queue.Entries {
-		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && m.findUnresolved(entry.ClientID, entry.ID) == nil {
+		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && (entry.ClientID != m.config.ClientID || m.findUnresolved(entry.ClientID, entry.ID) == nil) {
 			return true
 		}
 	}

@@ -141,6 +141,9 @@ func (s *scenario) openDevice(c command) {
 		s.saved.Cursor, s.saved.View = s.server.getCursor(seq), new(keyvalue.Table)
 	}
 	s.unsaved = nil
+	for index := range s.saved.Pending {
+		s.saved.Pending[index].MayHaveOtherClientID = c.getNumber("copied") == 1
+	}
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"], RecoveryTimeout: time.Duration(cmp.Or(c.getNumber("hours"), 1)) * time.Hour,
 		Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
@@ -347,7 +350,7 @@ func classifyError(err error) string {
 		return "history_mismatch"
 	case errors.Is(err, syncstate.ErrAwaitingRecovery):
 		return "awaiting_recovery"
-	case errors.Is(err, errConstraint):
+	case errors.Is(err, errConstraint) || errors.Is(err, syncstate.ErrQueuedByCopy):
 		return "reducer"
 	case errors.Is(err, eventlog.ErrCorrupt) || errors.Is(err, eventlog.ErrInvalid):
 		return "corrupt"

@@ -80,6 +80,9 @@ type Metadata struct {
 	BaseSeq *uint64 `json:"base_seq,omitempty"`
 	// GroupID is the ID of the first event of an atomic commit.
 	GroupID string `json:"group_id,omitempty"`
+	// MayHaveOtherClientID is not stored. It reports that a copy of the storage may push the event under
+	// another client ID, so the event ID alone identifies it.
+	MayHaveOtherClientID bool `json:"-"`
 }
 
 // Pending is a committed event whose outcome has not been reported.

@@ -4,8 +4,11 @@ import { LinealError } from "../errors.js";
 import { formatJson } from "../eventlog/json.js";
 import type { Database } from "../storage/database.js";
 import type { Identity } from "../storage/saved-state.js";
+import type { Commit } from "../syncstate/pending.js";
 
 const RANDOM_ID_PATTERN = /^[\w-]{12}$/;
+/** Matches the event IDs that commit assigns, which no other device draws. */
+const GENERATED_EVENT_ID_PATTERN = /^[\w-]{12}\.\d+$/;
 
 /** Returns 72 random bits as 12 characters. */
 export function createRandomId(): string {
@@ -39,4 +42,14 @@ export async function adoptIdentity(
     needsOwnership: true,
   });
   return identity;
+}
+
+/** Marks a commit that was stored before this open if a copy of the storage may have another client ID. */
+export function markCopyableCommit<Row extends Commit>(
+  row: Row,
+  { clientId, formerClientId, isChosen }: Identity,
+): Row {
+  const hasRandomId = row.record.clientId === formerClientId || (!isChosen && RANDOM_ID_PATTERN.test(clientId));
+  if (!hasRandomId || !GENERATED_EVENT_ID_PATTERN.test(row.record.id)) return row;
+  return { ...row, metadata: { ...row.metadata, mayHaveOtherClientId: true } };
 }

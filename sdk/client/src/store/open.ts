@@ -10,7 +10,7 @@ import { normalizeEntries } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
-import { adoptIdentity, createRandomId } from "./identity.js";
+import { adoptIdentity, createRandomId, markCopyableCommit } from "./identity.js";
 import { EventMarks } from "./marks.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
@@ -60,7 +60,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       options.skipEvent?.(event, error) || marks.passEvent(event.seq, error);
     const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
-    replica.applyRows(rows, () => {});
+    replica.applyRows({ ...rows, pending: rows.pending.map((row) => markCopyableCommit(row, identity)) }, () => {});
     let { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
     const lateCommits = selectLateCommits(replica, recoveredCommits);
     if (lateCommits.length > 0) {

@@ -244,8 +244,11 @@ export class Chain {
     const { queue, pending: list } = this.#context;
     const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
+    // Without a conflict, nothing would make the device read a copy's version of the event first.
+    const needsHead = ({ original: { conflictKeys }, metadata }: PendingEvent) =>
+      conflictKeys === null || (isScopeEmpty(conflictKeys) && metadata.mayHaveOtherClientId);
     const canPush = (pending: PendingEvent) =>
-      (queue.isInStep || pending.original.conflictKeys !== null) && this.#context.hasReachedBase(pending);
+      (queue.isInStep || !needsHead(pending)) && this.#context.hasReachedBase(pending);
     let [size, eventCount] = [this.#size, this.#inFlightCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
@@ -391,6 +394,10 @@ export class Chain {
       const own = list.findUnresolved(record.id, record.clientId);
       if (!own) {
         applyRecord(record, false);
+      } else if (record.clientId !== list.clientId) {
+        // Only one of the two may commit, so the event waits for its queued version with another client ID.
+        if (!record.isTombstone)
+          failures.push({ record, cause: "it is a pending event of this device", isCircular: false });
       } else if (own.sent) {
         // Otherwise the entry is from another chain, and is superseded or makes this chain restart.
         applyThrough(own.position);
@@ -443,7 +450,7 @@ export class Chain {
         ({ record }) =>
           !record.isTombstone &&
           dependsOnScope(scope, record.conflictKeys) &&
-          !pending.findUnresolved(record.id, record.clientId),
+          (record.clientId !== pending.clientId || !pending.findUnresolved(record.id)),
       )
     );
   }

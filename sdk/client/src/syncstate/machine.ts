@@ -382,6 +382,8 @@ export class Machine {
 
   /** Accepts any version in the log as the event's outcome. */
   #resolveConfirmed(pending: PendingEvent, record: LogRecord): void {
+    // The server sees no duplicate, so the next replay of this chain would commit the event again.
+    if (record.clientId !== this.#config.clientId && pending.sent) this.#connection.chain.end();
     this.#effects.ownEvents.push(createOwnEvent(record, pending.metadata.groupId));
     const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, pending.original.bytes);
     this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: "" }, record.seq);

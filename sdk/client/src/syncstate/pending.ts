@@ -7,6 +7,8 @@ export interface Metadata {
   readonly baseSeq?: number;
   /** The ID of the first event of an atomic commit. */
   readonly groupId?: string;
+  /** Is not stored. A copy of the storage may push the event under another client ID, so its ID alone identifies it. */
+  readonly mayHaveOtherClientId?: boolean;
 }
 
 /** An event as the app committed it. */
@@ -93,8 +95,9 @@ export class PendingList {
 
   /** Returns the pending event with this identity, unless it has an outcome. */
   findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
-    const found = this.isOwnClient(clientId) ? this.#byId.get(id) : undefined;
-    return found?.resolution ? undefined : found;
+    const found = this.#byId.get(id);
+    if (!found || found.resolution) return undefined;
+    return this.isOwnClient(clientId) || found.metadata.mayHaveOtherClientId ? found : undefined;
   }
 
   /** Reports whether record is an unresolved event of an atomic group, other than its last. */

@@ -148,7 +148,9 @@ class Scenario {
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
     };
-    return new Machine(config, { ...this.#saved, view: new StoredView(new Map(this.#saved.view.values)) });
+    const mayHaveOtherClientId = command.getNumber("copied") === 1;
+    const pending = this.#saved.pending.map((row) => ({ ...row, metadata: { ...row.metadata, mayHaveOtherClientId } }));
+    return new Machine(config, { ...this.#saved, pending, view: new StoredView(new Map(this.#saved.view.values)) });
   }
 
   #recoverDevice(command: Command): void {

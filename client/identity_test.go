@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// commitAndCopy returns the options of a closed file with three pending events, and of its copy with the ID "tablet".
+func commitAndCopy(t *testing.T, scope eventlog.Scope) (original, copied client.Options) {
+	originalPath, copyPath := newPath(t), newPath(t)
+	original = client.Options{Storage: client.SQLite(originalPath)}
+	store, events := openStore(t, nil, original), newNotes(3)
+	for index := range events {
+		events[index].ConflictKeys = scope
+	}
+	commit(t, store, events...)
+	require.NoError(t, store.Close())
+	content, err := os.ReadFile(originalPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(copyPath, content, 0o600))
+	return original, client.Options{Storage: client.SQLite(copyPath), ClientID: "tablet"}
+}
+
+// syncCopies opens both files, at once or one after the other, and expects each event once.
+func syncCopies(t *testing.T, scope eventlog.Scope, isConcurrent bool) {
+	t.Run(fmt.Sprintf("%#v", scope), func(t *testing.T) {
+		server := client.Server{URLs: startCluster(t).URLs()}
+		original, copied := commitAndCopy(t, scope)
+		original.StartOffline, copied.StartOffline = true, true
+		first, second := openStore(t, server.URLs, copied), openStore(t, server.URLs, original)
+		if first.GoOnline(); !isConcurrent {
+			checkConvergence(t, server, first)
+		}
+		second.GoOnline()
+		require.Len(t, checkConvergence(t, server, first, second), 3)
+	})
+}
+
+func TestCopyWithAnotherClientIDAppliesEventsOnce(t *testing.T) {
+	for _, scope := range []eventlog.Scope{nil, {"job"}, {}} {
+		syncCopies(t, scope, false)
+	}
+}
+
+func TestConcurrentCopyWithAnotherClientIDAppliesConflictingEventsOnce(t *testing.T) {
+	for _, scope := range []eventlog.Scope{nil, {"job"}} {
+		syncCopies(t, scope, true)
+	}
+}
+
+func TestKnownBugConcurrentCopyAppliesEventsWithoutConflictsOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "K51")
+	for range 10 {
+		syncCopies(t, eventlog.Scope{}, true)
+	}
+}
