@@ -10,7 +10,7 @@ LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
 GO_TEST_FLAGS ?=
 
 .PHONY: build build-nats build-typescript build-livestore sqlite-addon bench-interfaces demo generate clean
-.PHONY: test test-go test-typescript test-install simulate lint lint-go lint-platforms lint-shell lint-typescript
+.PHONY: test test-go test-typescript test-install test-known-bugs simulate lint lint-go lint-platforms lint-repro lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -52,7 +52,11 @@ simulate: build
 test-install:
 	scripts/check-install.sh
 
-lint: lint-go lint-platforms lint-typescript lint-shell
+# These are expected to fail.
+test-known-bugs: build build-livestore $(SQLITE_ADDON)
+	scripts/test-known-bugs.sh
+
+lint: lint-go lint-platforms lint-typescript lint-shell lint-repro
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
@@ -68,6 +72,11 @@ lint-platforms:
 
 lint-shell:
 	shellcheck .ci/run scripts/*.sh
+
+lint-repro: $(NODE_MODULES)
+	git grep -lz '^#!/usr/bin/env python3' repro | xargs -0 flake8 --select E9,F --extend-ignore F403,F405 repro
+	git grep -lzE '^#!(/usr)?/bin/(env )?(ba)?sh' repro | xargs -0r shellcheck
+	! gofmt -l repro | grep .
 
 lint-typescript: build-livestore
 	npm run lint
