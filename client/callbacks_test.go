@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,25 @@ func TestCheckpointCoversEachCompletedCallback(t *testing.T) {
 	require.NoError(t, device.Close())
 	require.Equal(t, []uint64{1, 2, 3, 4, 5}, confirmedSeqs)
 	require.Equal(t, []uint64{1, 2, 3, 4, 5}, outcomeSeqs)
+}
+
+func TestRefusalStaysOneForACopyThatWouldKeepTheEvent(t *testing.T) {
+	t.Parallel()
+	urls := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()
+	path, copyDirectory := newPath(t), t.TempDir()
+	device := openStore(t, urls, client.Options{Storage: client.SQLite(path), StartOffline: true})
+	commit(t, device, newEvent("note", 0))
+	require.NoError(t, device.Close())
+	// The copy is what a crash before the checkpoint of the outcome leaves.
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(filepath.Dir(path))))
+
+	outcomes := make(chan client.Outcome, 1)
+	sendOutcome := func(outcome client.Outcome) { outcomes <- outcome }
+	openStore(t, urls, client.Options{
+		Storage: client.SQLite(path), OnOutcome: sendOutcome,
+		Reduce: func(client.Transaction, *client.Event) error { return errors.New("out of stock") },
+	})
+	require.Equal(t, client.Refused, receiveValue(t, outcomes).Kind)
+	openStore(t, urls, client.Options{Storage: client.SQLite(filepath.Join(copyDirectory, filepath.Base(path))), OnOutcome: sendOutcome})
+	require.Equal(t, client.Refused, receiveValue(t, outcomes).Kind)
 }

@@ -16,6 +16,10 @@ func (db *DB) findRefusals(keys *memoryIndex, queries []lookup.EventQuery) error
 				return err
 			}
 			query.Outcome.IsRefused = value != nil
+			if value, err = readValue(db.engine, keys.buildOutcomeKey(eventlog.NewFailureKey(query.Key))); err != nil {
+				return err
+			}
+			query.Outcome.IsFailure = value != nil
 		}
 	}
 	return nil

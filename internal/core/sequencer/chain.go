@@ -27,6 +27,8 @@ type item struct {
 	hasSuccessor bool
 	// refusal is the reason for a tombstone that stands for a forbidden event.
 	refusal string
+	// isFailure is wire.Version.IsFailure.
+	isFailure bool
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -185,7 +187,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 		}
 		items[offset] = &item{
 			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(),
-			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal,
+			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, isFailure: pushed.isFailure,
 		}
 		size += len(pushed.record.Bytes)
 	}

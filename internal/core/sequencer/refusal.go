@@ -11,12 +11,12 @@ import (
 // A refusal is a tombstone with which a gateway has replaced a forbidden event. It waits for
 // its author's replay like any other, and is final once it is committed.
 
-// dropList collects the Dropped messages for some tombstones, one for each run with the same refusal.
+// dropList collects the Dropped messages for some tombstones, one for each run with the same cause.
 type dropList []*wire.Dropped
 
-func (l *dropList) addTombstone(eventID, refusal string) {
-	if len(*l) == 0 || (*l)[len(*l)-1].GetRefusal() != refusal {
-		*l = append(*l, &wire.Dropped{Refusal: refusal})
+func (l *dropList) addTombstone(eventID, refusal string, isFailure bool) {
+	if len(*l) == 0 || (*l)[len(*l)-1].GetRefusal() != refusal || (*l)[len(*l)-1].GetIsFailure() != isFailure {
+		*l = append(*l, &wire.Dropped{Refusal: refusal, IsFailure: new(isFailure)})
 	}
 	last := (*l)[len(*l)-1]
 	last.EventIds = append(last.EventIds, eventID)
@@ -28,7 +28,7 @@ func (l *dropList) addDuplicate(retried *item, outcome eventlog.Outcome) {
 	if outcome.IsRefused {
 		refusal = cmp.Or(retried.refusal, wire.EarlierRefusal)
 	}
-	l.addTombstone(retried.record.ID, refusal)
+	l.addTombstone(retried.record.ID, refusal, outcome.IsFailure)
 }
 
 func (t *chainTable) reportDropped(to Origin, drops dropList) {

@@ -63,7 +63,8 @@ func (c *chain) addVersion(pending *pendingEvent, sent *version) {
 	if c.inFlightCount == 0 {
 		c.progressTime = time.Time{}
 	}
-	pending.sent, pending.chainIndex = sent, c.nextIndex
+	pending.setSent(sent)
+	pending.chainIndex = c.nextIndex
 	c.nextIndex++
 	c.eventCount++
 	c.inFlightCount++

@@ -2,8 +2,10 @@ package syncstate
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // pendingEvent is an event from its commit until its outcome is reported.
@@ -17,6 +19,9 @@ type pendingEvent struct {
 	// sent is the version that the open chain has at chainIndex, or nil.
 	sent       *version
 	chainIndex uint64
+	// tombstones holds the latest sent tombstone of each kind, the last one last. The
+	// server may have committed any of them, whatever a later replay has decided.
+	tombstones []*version
 	// outcome is reported once the cursor has reached outcomeSeq, so that the view
 	// shows the events that caused a drop.
 	outcome    *Outcome
@@ -24,6 +29,12 @@ type pendingEvent struct {
 	// localRecord is the version that the app sees, from localStep, or nil after the outcome.
 	localStep   *localStep
 	localRecord *eventlog.Record
+}
+
+func (p *pendingEvent) setSent(sent *version) {
+	if p.sent = sent; sent.dropKind != "" {
+		p.tombstones = append(slices.DeleteFunc(p.tombstones, func(other *version) bool { return other.dropKind == sent.dropKind }), sent)
+	}
 }
 
 // getSentScope returns the scope that the server checks for the sent version.
@@ -85,14 +96,21 @@ func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Even
 	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced}, record.Seq)
 }
 
-func (m *Machine) resolveDropped(resolved *pendingEvent, seq uint64, refusal string) {
+// resolveDropped takes the kind from the server, if that knows it, and the reason from the device's replays.
+func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) {
 	outcome := Outcome{Kind: Dropped, Event: resolved.original.Event, Reason: "an earlier replay dropped the event"}
-	if refusal != "" {
-		outcome.Kind, outcome.Reason = Refused, refusal
-	} else if sent := resolved.sent; sent != nil && sent.record.IsTombstone() {
-		outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
+	if dropped.GetIsFailure() {
+		outcome.Kind, outcome.Reason = Refused, "an earlier replay failed on the event"
 	}
-	m.resolve(resolved, outcome, seq)
+	for _, sent := range resolved.tombstones {
+		if dropped.IsFailure == nil || sent.dropKind == outcome.Kind {
+			outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
+		}
+	}
+	if refusal := dropped.GetRefusal(); refusal != "" {
+		outcome.Kind, outcome.Reason = Refused, refusal
+	}
+	m.resolve(resolved, outcome, dropped.GetSeq())
 }
 
 func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {

@@ -45,7 +45,7 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		m.headSeq = max(m.headSeq, body.Dropped.GetSeq())
 		for _, id := range body.Dropped.GetEventIds() {
 			if dropped := m.findUnresolved(m.config.ClientID, id); dropped != nil {
-				m.resolveDropped(dropped, body.Dropped.GetSeq(), body.Dropped.GetRefusal())
+				m.resolveDropped(dropped, body.Dropped)
 			}
 		}
 	case *wire.ServerMessage_Heartbeat:

@@ -181,7 +181,7 @@ func (r *chainReplay) checkDependencies(own *pendingEvent) {
 
 func (m *Machine) setSentVersion(pending *pendingEvent, sent *version) {
 	m.connection.chain.size += len(sent.record.Bytes) - len(pending.sent.record.Bytes)
-	pending.sent = sent
+	pending.setSent(sent)
 }
 
 // applyThrough applies the sent events up to position, and the rest of the last one's group if it is replayed.
@@ -225,7 +225,7 @@ func (r *chainReplay) replaySentGroup(members group) {
 	m.scratch.repeatCount += len(members)
 	results := m.replaySteps(members)
 	hasChanged := !slices.EqualFunc(members, results, func(member *pendingEvent, result version) bool {
-		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes) && member.sent.isWidened == result.isWidened
+		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes) && member.sent.isWidened == result.isWidened && member.sent.dropKind == result.dropKind
 	})
 	if hasChanged {
 		r.hasOutdatedVersion, r.changedGroups = true, append(r.changedGroups, members)

@@ -102,7 +102,11 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 	case "acknowledge":
 		message.Body = &wire.ServerMessage_Acknowledgement{Acknowledgement: &wire.Acknowledgement{Chain: c.getNumber("chain"), EndIndex: c.getNumber("end")}}
 	case "dropped":
-		message.Body = &wire.ServerMessage_Dropped{Dropped: &wire.Dropped{EventIds: c.words, Seq: c.getNumber("seq")}}
+		dropped := &wire.Dropped{EventIds: c.words, Seq: c.getNumber("seq")}
+		if c.options["failure"] != "" {
+			dropped.IsFailure = new(c.getNumber("failure") == 1)
+		}
+		message.Body = &wire.ServerMessage_Dropped{Dropped: dropped}
 	case "error":
 		message.Body = &wire.ServerMessage_Error{Error: &wire.Error{Code: c.options["code"]}}
 	case "raw":

@@ -319,6 +319,9 @@ func formatVersions(versions []*wire.Version) (texts []string) {
 		if scope := version.GetOriginalScope(); scope != nil {
 			text += "(was" + formatScope(scope.Decode()) + ")"
 		}
+		if version.GetIsFailure() {
+			text += "(failure)"
+		}
 		if version.GetIsIndependent() {
 			text += "(independent)"
 		}

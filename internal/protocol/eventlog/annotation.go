@@ -12,6 +12,7 @@ import (
 const (
 	// refusalSuffix sorts a refusal after its tombstone, which a restore must write first.
 	refusalSuffix = "\x01refused"
+	failureSuffix = "\x01failed"
 	// MarkClientID is the client ID of the keys of NewMarkKey.
 	MarkClientID = "\x01mark"
 )
@@ -27,6 +28,9 @@ func ParseRefusalKey(annotation EventKey) (key EventKey, isRefusal bool) {
 	clientID, isRefusal := strings.CutSuffix(annotation.ClientID, refusalSuffix)
 	return EventKey{clientID, annotation.ID}, isRefusal
 }
+
+// NewFailureKey returns the annotation that the author withdrew the event key because its own functions failed on it.
+func NewFailureKey(key EventKey) EventKey { return EventKey{key.ClientID + failureSuffix, key.ID} }
 
 // TombstoneTally counts the stored tombstones of a store, whose head counts their writes.
 type TombstoneTally struct{ KeyCount, refusalCount uint64 }
@@ -62,7 +66,7 @@ func ValidateTombstoneKey(key EventKey) error {
 		return err
 	}
 	key, _ = ParseRefusalKey(key)
-	tombstone := Event{ClientID: key.ClientID, ID: key.ID}
+	tombstone := Event{ClientID: strings.TrimSuffix(key.ClientID, failureSuffix), ID: key.ID}
 	return tombstone.ValidateIdentity()
 }
 

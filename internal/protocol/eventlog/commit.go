@@ -15,6 +15,8 @@ type Outcome struct {
 	Seq uint64
 	// IsRefused reports that a node, and not the author, has decided on the tombstone.
 	IsRefused bool
+	// IsFailure reports that the author's reducer or rebase function has failed on the event.
+	IsFailure bool
 }
 
 // IsDropped reports whether the event ID has a tombstone.

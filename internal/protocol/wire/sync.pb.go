@@ -1926,6 +1926,8 @@ type Version struct {
 	// Exempts this version from Push.is_speculative: its replay saw no queued event of
 	// another chain in either scope, and the reducer failed on no event.
 	IsIndependent bool `protobuf:"varint,4,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
+	// For a tombstone: the device's own reducer or rebase function has failed on the event.
+	IsFailure bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3" json:"is_failure,omitempty"`
 	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
 	// of index is then set too.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1987,6 +1989,13 @@ func (x *Version) GetOriginalScope() *Scope {
 func (x *Version) GetIsIndependent() bool {
 	if x != nil {
 		return x.IsIndependent
+	}
+	return false
+}
+
+func (x *Version) GetIsFailure() bool {
+	if x != nil {
+		return x.IsFailure
 	}
 	return false
 }
@@ -2473,6 +2482,8 @@ type Dropped struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EventIds []string               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Version.is_failure of the committed tombstones. A leader that predates it sends none.
+	IsFailure *bool `protobuf:"varint,3,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
 	// If not empty, a node has refused the events, for this reason.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2521,6 +2532,13 @@ func (x *Dropped) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *Dropped) GetIsFailure() bool {
+	if x != nil && x.IsFailure != nil {
+		return *x.IsFailure
+	}
+	return false
 }
 
 func (x *Dropped) GetRefusal() string {
@@ -2663,12 +2681,14 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xb1\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xd0\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12%\n" +
-	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\x18\n" +
+	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\x1d\n" +
+	"\n" +
+	"is_failure\x18\x05 \x01(\bR\tisFailure\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusal\"\xdf\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
@@ -2709,11 +2729,14 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"duplicates\"8\n" +
 	"\tDuplicate\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\tR\aeventId\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"R\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x85\x01\n" +
 	"\aDropped\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\tR\beventIds\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal*v\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\"\n" +
+	"\n" +
+	"is_failure\x18\x03 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusalB\r\n" +
+	"\v_is_failure*v\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_ZSTD\x10\x01\x12\x1e\n" +
@@ -2853,6 +2876,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Marks)(nil),
 		(*ServerMessage_Move)(nil),
 	}
+	file_lineal_v1_sync_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

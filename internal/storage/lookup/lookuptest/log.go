@@ -25,7 +25,10 @@ func (l *Log) ApplyCommit(commit eventlog.Commit) error {
 		l.addOutcome(record.Key(), eventlog.Outcome{Seq: record.Seq})
 	}
 	for _, key := range commit.Tombstones {
-		l.addOutcome(key, eventlog.Outcome{IsRefused: slices.Contains(commit.Tombstones, eventlog.NewRefusalKey(key))})
+		l.addOutcome(key, eventlog.Outcome{
+			IsRefused: slices.Contains(commit.Tombstones, eventlog.NewRefusalKey(key)),
+			IsFailure: slices.Contains(commit.Tombstones, eventlog.NewFailureKey(key)),
+		})
 	}
 	return err
 }

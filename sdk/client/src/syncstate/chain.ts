@@ -424,6 +424,8 @@ export class Chain {
   #setSentVersion(pending: PendingEvent, version: Version): void {
     this.#size += version.record.bytes.length - (pending.sent?.record.bytes.length ?? 0);
     pending.sent = version;
+    const { drop } = version;
+    if (drop) pending.sentDrops = [...(pending.sentDrops ?? []).filter(({ kind }) => kind !== drop.kind), drop];
   }
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
@@ -463,17 +465,28 @@ function listSentScopes({ original, sent }: PendingEvent): [Scope, Scope] {
 }
 
 function areVersionsEqual(first: Version, second: Version): boolean {
-  return areBytesEqual(first.record.bytes, second.record.bytes) && first.isWidened === second.isWidened;
+  return (
+    areBytesEqual(first.record.bytes, second.record.bytes) &&
+    first.isWidened === second.isWidened &&
+    first.drop?.kind === second.drop?.kind
+  );
 }
 
 function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
   return group.map((pending, offset) => {
-    const { record } = pending.sent as Version;
+    const { record, drop } = pending.sent as Version;
     const [scope] = listSentScopes(pending);
     const originalScope = areValuesEqual(scope, record.conflictKeys)
       ? undefined
       : { isKeyed: scope !== null, keys: [...(scope ?? [])] };
     const index = BigInt(pending.chainIndex) | (offset < group.length - 1 ? SUCCESSOR_FLAG : 0n);
-    return { index, record: record.bytes, originalScope, isIndependent: false, refusal: "" };
+    return {
+      index,
+      record: record.bytes,
+      originalScope,
+      isIndependent: false,
+      isFailure: drop?.kind === "refused",
+      refusal: "",
+    };
   });
 }

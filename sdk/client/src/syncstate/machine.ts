@@ -372,10 +372,15 @@ export class Machine {
   #resolveDrops(dropped: Dropped): void {
     this.#raiseHead(dropped.seq);
     const refusal = dropped.refusal ? ({ kind: "refused", reason: dropped.refusal } as const) : undefined;
+    const general = dropped.isFailure
+      ? ({ kind: "refused", reason: "an earlier replay failed on the event" } as const)
+      : ({ kind: "dropped", reason: "an earlier replay dropped the event" } as const);
     for (const id of dropped.eventIds) {
       const own = this.#pending.findUnresolved(id);
       if (!own) continue;
-      const cause = refusal ?? own.sent?.drop ?? { kind: "dropped", reason: "an earlier replay dropped the event" };
+      // The kind comes from the server, if that knows it, and the reason from the device's replays.
+      const sent = own.sentDrops?.findLast(({ kind }) => dropped.isFailure === undefined || kind === general.kind);
+      const cause = refusal ?? sent ?? general;
       this.#resolve(own, { ...cause, record: own.original, isReplaced: false }, Number(dropped.seq));
     }
   }

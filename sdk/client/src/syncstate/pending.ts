@@ -48,6 +48,11 @@ export interface PendingEvent {
   /** The version that the open chain has at chainIndex. */
   sent: Version | undefined;
   chainIndex: number;
+  /**
+   * The cause of the latest sent tombstone of each kind, the last one last. The server may have committed any
+   * of them, whatever a later replay has decided.
+   */
+  sentDrops?: readonly NonNullable<Version["drop"]>[];
   /** Is reported once the cursor has reached resolutionSeq, so that the view shows what caused a drop. */
   resolution: Resolution | undefined;
   resolutionSeq: number;

@@ -281,9 +281,9 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
   }
 }
 
-function formatVersion({ index, record, originalScope, isIndependent }: Version): string {
+function formatVersion({ index, record, originalScope, isIndependent, isFailure }: Version): string {
   const scope = originalScope ? `(was${formatScope(originalScope.isKeyed ? originalScope.keys : null)})` : "";
-  const flags = `${isIndependent ? "(independent)" : ""}${index & SUCCESSOR_FLAG ? "&" : ""}`;
+  const flags = `${isFailure ? "(failure)" : ""}${isIndependent ? "(independent)" : ""}${index & SUCCESSOR_FLAG ? "&" : ""}`;
   return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record))}${scope}${flags}`;
 }
 

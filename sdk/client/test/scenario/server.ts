@@ -117,8 +117,10 @@ export class ScriptedServer {
       }
       case "acknowledge":
         return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
-      case "dropped":
-        return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), refusal: "" } };
+      case "dropped": {
+        const isFailure = command.options.has("failure") ? get("failure") === 1n : undefined;
+        return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), isFailure, refusal: "" } };
+      }
       case "error":
         return { $case: "error", value: { ...failure, redirectUrl: "" } };
       case "raw":

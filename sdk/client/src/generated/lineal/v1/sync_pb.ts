@@ -300,6 +300,8 @@ export interface Version {
    * another chain in either scope, and the reducer failed on no event.
    */
   isIndependent: boolean;
+  /** For a tombstone: the device's own reducer or rebase function has failed on the event. */
+  isFailure: boolean;
   /**
    * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
    * of index is then set too.
@@ -392,6 +394,10 @@ export interface Duplicate {
 export interface Dropped {
   eventIds: string[];
   seq: bigint;
+  /** Version.is_failure of the committed tombstones. A leader that predates it sends none. */
+  isFailure?:
+    | boolean
+    | undefined;
   /** If not empty, a node has refused the events, for this reason. */
   refusal: string;
 }
@@ -2248,7 +2254,14 @@ export const Scope: MessageFns<Scope> = {
 };
 
 function createBaseVersion(): Version {
-  return { index: 0n, record: new Uint8Array(0), originalScope: undefined, isIndependent: false, refusal: "" };
+  return {
+    index: 0n,
+    record: new Uint8Array(0),
+    originalScope: undefined,
+    isIndependent: false,
+    isFailure: false,
+    refusal: "",
+  };
 }
 
 export const Version: MessageFns<Version> = {
@@ -2267,6 +2280,9 @@ export const Version: MessageFns<Version> = {
     }
     if (message.isIndependent !== false) {
       writer.uint32(32).bool(message.isIndependent);
+    }
+    if (message.isFailure !== false) {
+      writer.uint32(40).bool(message.isFailure);
     }
     if (message.refusal !== "") {
       writer.uint32(98).string(message.refusal);
@@ -2317,6 +2333,14 @@ export const Version: MessageFns<Version> = {
             }
 
             message.isIndependent = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isFailure = reader.bool();
             continue;
           }
           case 12: {
@@ -2924,7 +2948,7 @@ export const Duplicate: MessageFns<Duplicate> = {
 };
 
 function createBaseDropped(): Dropped {
-  return { eventIds: [], seq: 0n, refusal: "" };
+  return { eventIds: [], seq: 0n, isFailure: undefined, refusal: "" };
 }
 
 export const Dropped: MessageFns<Dropped> = {
@@ -2937,6 +2961,9 @@ export const Dropped: MessageFns<Dropped> = {
         throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
       }
       writer.uint32(16).uint64(message.seq);
+    }
+    if (message.isFailure !== undefined) {
+      writer.uint32(24).bool(message.isFailure);
     }
     if (message.refusal !== "") {
       writer.uint32(98).string(message.refusal);
@@ -2971,6 +2998,14 @@ export const Dropped: MessageFns<Dropped> = {
             }
 
             message.seq = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.isFailure = reader.bool();
             continue;
           }
           case 12: {
