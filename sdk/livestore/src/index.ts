@@ -13,7 +13,7 @@ import {
 import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
-import { findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
+import { findLeader, hasPendingEvents, type Leader, LocalLogVerifier, matchPendingArgs } from "./local-log.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
@@ -116,7 +116,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               pusher.recordPage(page.events, page.cursor);
               if (isLive && page.remainingCount === 0) pusher.setPullState("current");
               yield* setConnected(true);
-              return convertPage(page);
+              return convertPage({ ...page, events: yield* matchPendingArgs(leader, page.events) });
             }),
           );
         }).pipe(Stream.unwrapScoped);

@@ -5,7 +5,7 @@ import { LeaderThreadCtx } from "@livestore/common/leader-thread";
 import { SystemTables } from "@livestore/common/schema";
 import { deepEqual } from "@livestore/utils";
 import { Effect, Option } from "@livestore/utils/effect";
-import { decodeEvent } from "./encoding.js";
+import { decodeEvent, type StoreEvent } from "./encoding.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
 
@@ -29,6 +29,25 @@ export const findLeader: Effect.Effect<Leader | undefined> = Effect.map(
 export function hasPendingEvents({ dbEventlog }: Leader): boolean {
   const head = `(SELECT head FROM ${SystemTables.SYNC_STATUS_TABLE})`;
   return dbEventlog.select(`SELECT 1 ${SYNCED_EVENTS} AND seqNumGlobal > ${head} LIMIT 1`).length > 0;
+}
+
+/**
+ * LiveStore stores absent and null args as {}, so a restart changes such a pending event. Its committed
+ * version must change too, or LiveStore takes that for another event and pushes its own again.
+ */
+export function matchPendingArgs(
+  leader: Leader | undefined,
+  events: readonly StoreEvent[],
+): Effect.Effect<readonly StoreEvent[]> {
+  const hasNoArgs = (event: StoreEvent) => event.clientId === leader?.clientId && (event.args ?? null) === null;
+  if (!leader || !events.some(hasNoArgs)) return Effect.succeed(events);
+  return Effect.map(leader.syncProcessor.syncState.get, ({ pending }) => {
+    const changed = pending.filter(({ seqNum, args }) => seqNum.client === 0 && deepEqual(args, {}));
+    const nameBySeq = new Map(changed.map(({ seqNum, name }) => [seqNum.global, name]));
+    return events.map((event) =>
+      hasNoArgs(event) && nameBySeq.get(event.seqNum) === event.name ? { ...event, args: {} } : event,
+    );
+  });
 }
 
 /** Returns the cursor in an event's metadata, which may be absent or another provider's. */

@@ -131,6 +131,28 @@ test("a confirmed event is not pushed again while a client-only event is pending
   await expectConvergence(storeId, urls, [reopened, other], [["a0", "b0", "a1"]]);
 });
 
+test("an event without args whose acknowledgement is lost applies once after a restart", async () => {
+  const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
+  let isCommitted = false;
+  const first = await openDevice(storeId, "a", {
+    urls,
+    directory,
+    fetch: async (url, init) => {
+      if (init.method !== "POST" && !url.includes("/stream?")) return fetch(url, init);
+      if (init.method === "POST") isCommitted = (await fetch(url, init)).ok;
+      return sleep(2 ** 30, new Response(), { signal: init.signal ?? undefined });
+    },
+  });
+  first.store.commit(events.pinged());
+  await expect.poll(() => isCommitted).toBe(true);
+  await first.close();
+
+  const second = await openDevice(storeId, "a", { urls, directory });
+  await second.waitForHead(1);
+  await expect.poll(async () => (await second.getLeaderState()).pending).toEqual([]);
+  expect((await second.getLeaderState()).upstreamHead.global).toBe(1);
+});
+
 test("stores continue after the leader is killed", async () => {
   const ownCluster = await DevCluster.start();
   onTestFinished(() => ownCluster.destroy());

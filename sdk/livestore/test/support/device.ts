@@ -12,10 +12,12 @@ import { type LinealSyncOptions, makeLinealSync } from "../../src/index.js";
 const notes = State.SQLite.table({ name: "notes", columns: { text: State.SQLite.text() } });
 export const events = {
   noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
+  pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
   draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
 };
 const materializers = State.SQLite.materializers(events, {
   noteAdded: ({ text }) => notes.insert({ text }),
+  pinged: () => [],
   draftChanged: () => [],
 });
 const schema = makeSchema({ events, state: State.SQLite.makeState({ tables: { notes }, materializers }) });
