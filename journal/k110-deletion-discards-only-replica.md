@@ -15,6 +15,8 @@ Status: fixed
 
 A replica whose Raft state is unreadable still stops. Its stores stay on the disk.
 
+**Failed attempt.** Exiting at any stall of writes after that ended the service within seconds, because brief waits for a flush are ordinary.
+
 **Rejected.** Skipping the commit would reuse its sequence numbers after a passing read error. Overwriting the head with a marker would destroy a copy that may be readable later.
 
 **Tests.** `TestDamagedStoreOfASingleNodeCostsNoOtherStore` and `TestDamagedTableStopsOnlyCompactions` fail without the fix. `TestPostponedCommitsAreAppliedOnceTheirStoreIsReadable` and `TestDeletionOrSnapshotEndsTheDamageOfAStore` cover the new state. The original script holds, with and without its control.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,8 @@ import (
 // errorLogInterval limits the log output of a compaction that Pebble retries.
 const errorLogInterval = 10 * time.Second
 
+const maxFlushStallDuration = 10 * time.Second
+
 // failureMonitor converts Pebble's fatal errors into a signal.
 type failureMonitor struct {
 	logger *slog.Logger
@@ -27,7 +30,9 @@ type failureMonitor struct {
 	damage atomic.Pointer[error]
 	// compactionDamage is the damage that has stopped compactions.
 	compactionDamage atomic.Pointer[error]
-	isStalled        atomic.Bool
+	// isStalled is set by stallTimer while writes may wait for compactions. Pebble's mutex guards stallTimer.
+	isStalled  atomic.Bool
+	stallTimer *time.Timer
 
 	logMutex    sync.Mutex
 	lastLogTime time.Time
@@ -141,10 +146,20 @@ func (m *failureMonitor) newEventListener() *pebble.EventListener {
 				m.failIfStalled()
 			}
 		},
-		WriteStallEnd: func() { m.isStalled.Store(false) },
+		WriteStallEnd: func() {
+			m.stallTimer.Stop()
+			m.isStalled.Store(false)
+		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-			m.isStalled.Store(true)
-			m.failIfStalled()
+			// A wait for a flush is brief, but can turn into one for compactions without another event.
+			delay := maxFlushStallDuration
+			if strings.HasPrefix(info.Reason, "L0") {
+				delay = 0
+			}
+			m.stallTimer = time.AfterFunc(delay, func() {
+				m.isStalled.Store(true)
+				m.failIfStalled()
+			})
 			m.logger.Warn("storage writes are stalled", "reason", info.Reason)
 		},
 	}

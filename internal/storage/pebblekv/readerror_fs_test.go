@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -122,6 +123,9 @@ func TestDamagedTableStopsOnlyCompactions(t *testing.T) {
 	require.Error(t, engine.db.Compact(t.Context(), progressKey, []byte{0xff}, false))
 
 	require.ErrorContains(t, engine.Damage(), name)
+	listener := engine.newEventListener()
+	listener.WriteStallBegin(pebble.WriteStallBeginInfo{Reason: "memtable count limit reached"})
+	listener.WriteStallEnd()
 	require.NoError(t, writeKey(engine, 1, true))
 	value, _, err := engine.Get([]byte(buildKey(1)))
 	require.NoError(t, err)
