@@ -185,9 +185,9 @@ func TestLiveStreamSkipsNothingWhileItWaitsForMemory(t *testing.T) {
 }
 
 func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
-	const refusalsMetric = `lineal_memory_refusals_total{use="connections"}`
+	const requestCount = 450
 	for name, pathFormat := range map[string]string{
-		"feed":   "/v1/store-changes?wait_ms=60000&prefix=tenant/%d",
+		"feed":   "/v1/store-changes?wait_ms=60000&limit=1&prefix=tenant/%d",
 		"stores": "/v1/stores/tenant%%2F%d/events?wait_ms=60000",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -197,12 +197,14 @@ func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
 			// Another use holds most of the memory, so that few readers reach their share.
 			account := f.Node(0).Memory()
 			freeSize, _ := account.GetStats()
-			account.AddFixedUse("test", freeSize-8<<20)
+			account.AddFixedUse("test", freeSize-24<<20)
 			token := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("tenant/")}}})
-			f.openStalledRequests(200, func(index int) string {
-				return fmt.Sprintf("GET "+pathFormat+" HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", index, token)
+			f.openStalledRequests(requestCount, func(index int) string {
+				return fmt.Sprintf("GET "+pathFormat+" HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n", index, token)
 			})
-			f.waitForMetric(refusalsMetric, func(count int) bool { return count >= 60 })
+			f.waitForMetric(`lineal_memory_refusals_total{use="connections"}`, func(count int) bool { return count > 0 })
+			// Sockets hold memory too until their requests have been read.
+			f.waitForMetric(`lineal_memory_reserved_bytes{use="idle_sockets"}`, func(size int) bool { return size < 64<<10 })
 
 			otherToken := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("cr")}}})
 			for range 3 {

@@ -66,6 +66,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 	owner, group := "\x01"+coveringPrefix, grant.GetShareName()
 	reader, err := s.gateway.AdmitReader(owner, group, request)
 	if err != nil {
+		response.Header().Set("Connection", "close")
 		return err
 	}
 	defer reader.Release()
