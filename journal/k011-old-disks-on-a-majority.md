@@ -1,0 +1,18 @@
+# K11: old disk copies on a majority, or empty disks on all nodes, went unnoticed
+Status: partly fixed
+
+**Found** during the work on [lost majorities](lost-majority.md). The head of a store goes back, and its sequence numbers are acknowledged again.
+
+**Why it cannot be fixed in general.** Let two of three replicas commit an event that the third never receives, and return both to copies from before. Every disk is then byte for byte that of a run in which the event was never pushed and both nodes restarted. That run must continue, so this one does. Empty disks on all nodes equal a new cluster in the same way. Only state outside the disks can help.
+
+**What is fixed.** The [peer file](k010-second-history-after-empty-start.md) is such state, in a cluster that has grown.
+- Empty disks on all nodes create no new cluster.
+- Copies from before the last change of the nodes are recognized. Their replicas wait for a newer map and for the nodes that hold the partition in it, so even all former voters together revive no partition that has moved. A partition that has not moved continues from its best replica, as before.
+
+**Rejected.** A counter of starts in that file would recognize more copies, but none that was taken since the node's last start. It would also stop every cluster that is deliberately restored from disk snapshots or emptied for a test. A position for each commit would need a second fsync on another volume.
+
+**Open.** Other copies on a majority, and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
+
+**Tests.** `TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing` fails without the fix. There is no script.
+
+**Cost.** If all nodes are restored to copies from before a change of the nodes and keep their peer files, they wait for `assert-disk-current`.

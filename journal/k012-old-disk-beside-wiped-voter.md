@@ -1,0 +1,14 @@
+# K12: an old disk beside a wiped former voter revived a stale history
+Status: partly fixed
+
+**Found by** the simulator, during the work on [exclusion](exclusion.md). A partition with two voters moved away. One of them was wiped, and the other returned to a copy from before the move. They elected a leader. The first fix needed the wiped node to have received the map, and covered neither a sole voter nor a wiped node that starts with the initial map.
+
+**Cause.** The wiped voter had lost the tombstone that names the newer members, and its empty answer counted as proof that none exist.
+
+**Fix.** The replica with the old disk no longer relies on the wiped one ([K46](k046-grown-node-old-disk.md)). It awaits the partition's nodes in a map that the controller has confirmed, or else all nodes of its own map and those that they name. If its [peer file](k010-second-history-after-empty-start.md) is newer than its disk, it first waits for a map that is as new. With three or more voters, one keeps its tombstone or the group stops as a lost majority.
+
+**Open.** It needs all of: two voters without a learner, as with `--replica-count 2`; a partition that has moved only to nodes that joined after the copy; no peer file; and silence of all those nodes. The two nodes then see exactly what a two-node cluster sees after one lost disk, in which it must continue. `TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter` shows it.
+
+**Tests.** `TestOldDiskBesideAWipedFormerVoterRevivesNothing` and `TestOldDiskThatIsKnownToLackNodesRevivesNothing` reproduce it, and fail without the fix. There is no script.
+
+**Cost.** One of two voters that restarts while the other has no data waits for the metadata group or for all nodes. `assert-disk-current` ends the wait.
