@@ -88,6 +88,19 @@ func TestOldDiskThatIsKnownToLackNodesRevivesNothing(t *testing.T) {
 	c.requireNoRevival(disks)
 }
 
+func TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.commitEvent()
+	disks := map[uint64]*kv.Memory{}
+	for _, n := range c.Nodes {
+		disks[n.ID] = n.Engine.Clone()
+	}
+	c.joinNodes(3)
+	c.minMapVersion = getManager(c.GetNode(6)).Map().Version
+	c.drainNodes(1, 2, 3)
+	c.requireNoRevival(disks)
+}
+
 func TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, "K12")
 	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 2, partitionCount: 1}, 2)

@@ -108,6 +108,9 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	m := &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
 	host.SetSuccessorLookup(m.findSuccessors)
 	host.SetHolderLookup(m.findPossibleHolders)
+	if config.Map.Version < config.MinMapVersion {
+		host.MarkDiskOld()
+	}
 	return m
 }
 

@@ -16,13 +16,20 @@ func (h *Host) SetHolderLookup(findPossibleHolders HolderLookup) {
 	h.findPossibleHolders = findPossibleHolders
 }
 
+// MarkDiskOld reports that the disk is known to be an old copy. It must precede the first Flush.
+func (h *Host) MarkDiskOld() { h.hasOldDisk = true }
+
 func (c *recovery) needsHolders() bool {
 	r := c.replica
 	members := r.getNewestMembership()
-	if r.host.findPossibleHolders == nil || !c.isComparing || len(members.voters) > 2 || !members.hasVoter(r.id) {
+	if r.host.findPossibleHolders == nil || !c.isComparing || !members.hasVoter(r.id) {
 		return false
 	}
-	return !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
+	if r.host.hasOldDisk && r.dataState == dataComplete {
+		// The other voters may run on copies of the same age.
+		return true
+	}
+	return len(members.voters) <= 2 && !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
 		state := c.getDataState(nodeID)
 		return nodeID != r.host.nodeID && state != dataLost && state != dataUndecided
 	})

@@ -110,6 +110,7 @@ type Host struct {
 	dirtyReplicas       []*replica
 	findSuccessors      func(group uint64) []uint64
 	findPossibleHolders HolderLookup
+	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants map[uint64]*remnant
 	peers    peerTable
