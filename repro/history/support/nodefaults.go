@@ -109,7 +109,7 @@ func (r *run) injectNodeFault(ctx context.Context, name string) {
 		r.startNode(n)
 	case "fill-disk":
 		detail = r.fillDisk(ctx, n)
-	case "slow-disk", "sync-error", "write-error", "read-error":
+	case "slow-disk", "slow-read", "sync-error", "write-error", "read-error":
 		if name == "read-error" && !r.permitDataLoss(ctx, n) {
 			return
 		}
@@ -220,6 +220,8 @@ func (r *run) injectSystemCallFault(ctx context.Context, n *node, name string) s
 	switch name {
 	case "slow-disk":
 		effect = fmt.Sprint("delay_enter=", chooseItem(50_000, 400_000, 4_000_000))
+	case "slow-read":
+		calls, effect = "pread64", fmt.Sprint("delay_enter=", chooseItem(50_000, 400_000, 2_000_000))
 	case "read-error":
 		calls, effect = "pread64", "error=EIO:when=1+5"
 	case "write-error":
@@ -233,7 +235,7 @@ func (r *run) injectSystemCallFault(ctx context.Context, n *node, name string) s
 	tracer.stopProcess(syscall.SIGTERM)
 	time.Sleep(500 * time.Millisecond)
 	hasExited := n.hasExited()
-	if hasExited && name != "slow-disk" {
+	if hasExited && !strings.HasPrefix(name, "slow-") {
 		r.startNode(n)
 	}
 	return fmt.Sprintf("%s, exited: %t", effect, hasExited)
