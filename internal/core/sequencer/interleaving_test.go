@@ -47,6 +47,19 @@ func TestDecisionsSeeEveryFieldAsTheLogHasIt(t *testing.T) {
 	}
 }
 
+// TestReducerMayNeedItsAuthorsEarlierEvents uses a reducer that fails without them, although
+// they may have other keys and so be lazy. Every event must still be confirmed.
+func TestReducerMayNeedItsAuthorsEarlierEvents(t *testing.T) {
+	config, missingCount := DefaultConfig(), 0
+	for offset := range (*interleavingSeedCount + 7) / 8 {
+		r := newInterleaving(t, *firstInterleavingSeed+offset, config)
+		r.predecessorIDs, r.maxID = map[string]string{}, 2*r.maxID
+		r.runSteps()
+		missingCount += r.missingPredecessorCount
+	}
+	require.NotZero(t, missingCount)
+}
+
 type interleaving struct {
 	t           *testing.T
 	seed        uint64
@@ -63,9 +76,12 @@ type interleaving struct {
 	turn          string
 	// proposed and confirmed hold the results of appendToHistory for the log.
 	proposed, confirmed []byte
-	proposedSeq         uint64
-	hashesFields        bool
-	replays             map[replayProof]bool
+	// predecessorIDs, if not nil, maps the ID of each event to that of its author's previous one, which the reducer needs.
+	predecessorIDs          map[string]string
+	missingPredecessorCount int
+	proposedSeq             uint64
+	hashesFields            bool
+	replays                 map[replayProof]bool
 }
 
 // replayProof says that a replay on history, the records in an event's scope, gave version.
@@ -73,12 +89,13 @@ type replayProof struct{ version, history string }
 
 type interleavedDevice struct {
 	*syncstate.Machine
-	clientID string
-	origin   Origin
-	isLive   bool
-	sentSeq  uint64
-	inbox    []*wire.ServerMessage
-	outbox   []*wire.ClientMessage
+	clientID    string
+	lastEventID string
+	origin      Origin
+	isLive      bool
+	sentSeq     uint64
+	inbox       []*wire.ServerMessage
+	outbox      []*wire.ClientMessage
 }
 
 func newInterleaving(t *testing.T, seed uint64, config Config) *interleaving {
@@ -152,6 +169,10 @@ func (r *interleaving) appendToHistory(history []byte, event eventlog.Event) []b
 
 func (r *interleaving) reduceEvent(transaction syncstate.Transaction, event *eventlog.Event) error {
 	history, _ := transaction.Get("history")
+	if id := r.predecessorIDs[event.ID]; id != "" && !strings.Contains(" "+r.formatHistory(history, nil), " "+id+"=") {
+		r.missingPredecessorCount++
+		return fmt.Errorf("event %s precedes %s", event.ID, id)
+	}
 	transaction.Set("history", r.appendToHistory(history, *event))
 	return nil
 }
@@ -199,7 +220,10 @@ func (r *interleaving) commitEvents(d *interleavedDevice) {
 		if isAtomic && groupID == "" {
 			groupID = event.ID
 		}
-		if isAtomic && event.Type == "drop" {
+		if r.predecessorIDs != nil {
+			r.predecessorIDs[event.ID], d.lastEventID = d.lastEventID, event.ID
+		}
+		if (isAtomic || r.predecessorIDs != nil) && event.Type == "drop" {
 			event.Type = "replace" // A drop would also withdraw events that no replay has dropped.
 		}
 		r.addTrace("commit %s %s %#v group=%s", event.ID, event.Type, event.ConflictKeys, groupID)

@@ -217,7 +217,7 @@ func (s *Sequencer) Confirm() {
 	s.log.batches = s.log.batches[1:]
 	s.log.head = confirmed.commit.Block.End
 	s.config.Counters.ConfirmedEventCount += uint64(confirmed.commit.Block.EventCount())
-	s.config.Counters.DroppedEventCount += uint64(len(confirmed.commit.Tombstones))
+	s.config.Counters.DroppedEventCount += uint64(max(len(confirmed.items)-confirmed.commit.Block.EventCount(), 0))
 
 	wasQueued := slices.ContainsFunc(confirmed.items, (*item).isQueued)
 	for _, done := range confirmed.items {
