@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
 func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
@@ -19,7 +20,7 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 	target, err := url.Parse(urls[0])
 	require.NoError(t, err)
 	for _, status := range []int{200, 204, 400, 401, 403, 404, 409, 410, 413} {
-		for _, body := range []string{"<html>", "null", `{"status":"ok"}`, `{"error":{}}`, `{"error":{"code":"NotFound","message":"no route"}}`} {
+		for _, body := range []string{"<html>", "null", `{"status":"ok"}`, `{"error":{}}`, `{"error":{"code":"NotFound","message":"no route"}}`, `{"error":{"code":"no_route","message":"no route"}}`} {
 			t.Run(fmt.Sprint(status, body), func(t *testing.T) {
 				t.Parallel()
 				var requestCount atomic.Int64
@@ -39,4 +40,29 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 			})
 		}
 	}
+}
+
+// readPagesBehindGateway reads two pages. The request with the number failedRequest gets an error in a node's form.
+func readPagesBehindGateway(t *testing.T, failedRequest int64) {
+	target, err := url.Parse(startCluster(t).URLs()[0])
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	reader := newReader(t, client.Server{URLs: []string{startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == failedRequest {
+			http.Error(response, `{"error":{"code":"not_found","message":"no route"}}`, http.StatusNotFound)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
+		}
+	}))}})
+	for range 2 {
+		_, err := reader.ReadPage(newContext(t), client.PageOptions{})
+		require.NoError(t, err)
+	}
+}
+
+func TestGatewayErrorInANodesFormIsTemporary(t *testing.T) { readPagesBehindGateway(t, 2) }
+
+func TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode(t *testing.T) {
+	knownbug.ExpectFailure(t, "K15")
+	readPagesBehindGateway(t, 1)
 }

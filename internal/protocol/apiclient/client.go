@@ -49,7 +49,8 @@ type Config struct {
 type Client struct {
 	config Config
 	// urlIndex selects the address in use. It advances when that address fails.
-	urlIndex atomic.Uint64
+	urlIndex          atomic.Uint64
+	hasSeenNodeHeader atomic.Bool
 }
 
 // New returns a Client. It opens no connection.
@@ -165,10 +166,13 @@ func (a *attempt) send(ctx context.Context, request call) (*http.Response, error
 		return nil, err
 	}
 	watchdog.disarm()
+	if response.Header.Get(apiwire.NodeHeader) != "" {
+		a.hasSeenNodeHeader.Store(true)
+	}
 	response.Body = downloadReader{response.Body, watchdog}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		return nil, decodeError(response)
+		return nil, decodeError(response, a.hasSeenNodeHeader.Load())
 	}
 	return response, nil
 }

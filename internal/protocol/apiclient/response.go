@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // A proxy, a captive portal or another server can answer with any status. Such a
@@ -19,13 +20,28 @@ import (
 
 const maxErrorBodySize = 64 << 10
 
-// nodeCodePattern excludes the gateways whose error bodies have the same members as a node's.
-var nodeCodePattern = regexp.MustCompile(`^[a-z_]+$`)
+// The codes of the nodes that lack apiwire.NodeHeader. A gateway may use the generic ones too.
+var (
+	genericCodes = []string{
+		wire.CodeInvalidRequest, wire.CodeUnauthenticated, wire.CodeForbidden, wire.CodeTooLarge, apiwire.CodeNotFound, apiwire.CodeMethodNotAllowed,
+	}
+	// otherCodes are specific to Lineal, or temporary anyway.
+	otherCodes = []string{
+		wire.CodeServerAhead, wire.CodeEventIDConflict, wire.CodeEventDropped, wire.CodeEventRefused, wire.CodeHistoryMismatch, wire.CodeStoreDeleted,
+		wire.CodeRateLimited, wire.CodeUnavailable, wire.CodeOverloaded, apiwire.CodeNoReplica, apiwire.CodeInternal,
+	}
+)
 
-func decodeError(response *http.Response) *apiwire.Error {
+// isNodeError trusts a generic code without the header only if no node has sent that header yet.
+func isNodeError(response *http.Response, code string, hasSeenNodeHeader bool) bool {
+	return (code != "" && response.Header.Get(apiwire.NodeHeader) != "") ||
+		slices.Contains(otherCodes, code) || (!hasSeenNodeHeader && slices.Contains(genericCodes, code))
+}
+
+func decodeError(response *http.Response, hasSeenNodeHeader bool) *apiwire.Error {
 	var body apiwire.ErrorResponse
 	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&body)
-	if err != nil || body.Error == nil || !nodeCodePattern.MatchString(body.Error.Code) {
+	if err != nil || body.Error == nil || !isNodeError(response, body.Error.Code, hasSeenNodeHeader) {
 		body.Error = &apiwire.Error{
 			Code:    apiwire.CodeHTTPError,
 			Message: fmt.Sprintf("%s from %s, without a node's error body", response.Status, response.Request.URL.Host),

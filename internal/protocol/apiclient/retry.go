@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -23,9 +24,10 @@ type permanentError struct{ error }
 
 // attempt is one try of an operation, on one address with one token.
 type attempt struct {
-	config  *Config
-	baseURL string
-	token   string
+	config            *Config
+	hasSeenNodeHeader *atomic.Bool
+	baseURL           string
+	token             string
 	// hasProgressed restarts the backoff and the retry timeout.
 	hasProgressed bool
 }
@@ -45,7 +47,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	var refusal *tokenRefusal
 	for {
 		urlIndex := c.urlIndex.Load()
-		current := &attempt{config: &c.config, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
+		current := &attempt{config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
 		err := current.run(ctx, refusal, operation)
 		if err == nil {
 			return nil

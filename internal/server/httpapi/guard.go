@@ -7,7 +7,7 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
-const exposedHeaders = "Retry-After, ETag, Content-Range, " + apiwire.StartCursorHeader + ", " + apiwire.HeadSeqHeader
+const exposedHeaders = "Retry-After, ETag, Content-Range, " + apiwire.StartCursorHeader + ", " + apiwire.HeadSeqHeader + ", " + apiwire.NodeHeader
 
 // GuardOrigin wraps a node's root handler. It refuses the requests that policy
 // forbids, implements CORS for the others, and disconnects a client that sends a
@@ -15,6 +15,7 @@ const exposedHeaders = "Retry-After, ETag, Content-Range, " + apiwire.StartCurso
 func GuardOrigin(policy *auth.OriginPolicy, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		request = paceBody(response, request)
+		response.Header().Set(apiwire.NodeHeader, "1")
 		if err := policy.Check(request); err != nil {
 			WriteError(response, err)
 			return

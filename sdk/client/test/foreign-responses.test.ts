@@ -37,3 +37,14 @@ test("a proxy that rejects a token gets a new one", async () => {
   });
   expect(await reader.readPage()).toMatchObject({ isEnd: true });
 });
+
+test("a gateway's error in a node's form is a temporary failure once a node has answered", async () => {
+  const failure = new Response('{"error":{"code":"not_found","message":"no route"}}', { status: 404 });
+  let requestCount = 0;
+  const reader = createReader(createStoreId(), {
+    urls: [getNode().url],
+    fetch: async (url) => (++requestCount === 2 ? failure : fetch(url)),
+  });
+  await reader.readPage();
+  expect(await reader.readPage()).toMatchObject({ isEnd: true });
+});

@@ -31,7 +31,8 @@ const getNode = shareNode();
 const EVENT_COUNT = 900;
 const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
 const listSeqs = (count: number) => Array.from({ length: count }, (_, index) => index + 1);
-const createNotFound = () => Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404 });
+const createNotFound = (headers = {}) =>
+  Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404, headers });
 const waitForever = () => new Promise<never>(() => {});
 
 /** Returns a store whose log is three times as large as its view. Until allowBlocks, a connection gets only its first blocks. */
@@ -286,7 +287,7 @@ describe("a device", () => {
     store.goOffline();
     await seed(250, 1).then(() => publish());
     link.resources = [];
-    link.intercept = () => (link.resources.length === 1 ? createNotFound() : undefined);
+    link.intercept = () => (link.resources.length === 1 ? createNotFound({ "Lineal-Node": "1" }) : undefined);
     store.goOnline();
     await expectReplayedView(store);
     expect([countParts(), (await receipt.wait()).kind]).toEqual([2, "confirmed"]);

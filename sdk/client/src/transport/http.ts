@@ -10,6 +10,20 @@ const RETRY_TIMEOUT_MS = 5000;
 /** Is longer than a node's wait for a leader and than the keep-alive interval of an event stream, 5 s each. */
 const SILENCE_TIMEOUT_MS = 12_000;
 
+/** Tells a node's response from a proxy's. Nodes up to 0.2.0 do not send it. */
+const NODE_HEADER = "Lineal-Node";
+// The codes of those nodes. A gateway may use the generic ones too. The others are specific to Lineal, or temporary anyway.
+const GENERIC_CODES = [
+  "invalid_request",
+  "unauthenticated",
+  "forbidden",
+  "too_large",
+  "not_found",
+  "method_not_allowed",
+];
+const OTHER_CODE_PATTERN =
+  /^(server_ahead|event_(id_conflict|dropped|refused)|history_mismatch|store_deleted|no_replica|rate_limited|unavailable|overloaded|internal)$/;
+
 export type Parameters = readonly (readonly [name: string, value: string | number])[];
 
 export interface HttpRequest {
@@ -172,7 +186,8 @@ export class HttpClient {
         controller.abort();
       }
     }
-    if (!response.ok) throw parseError(response, await readText(readBody()));
+    if (response.headers.has(NODE_HEADER)) this.endpoint.recordNodeHeader();
+    if (!response.ok) throw parseError(response, await readText(readBody()), this.endpoint.hasSeenNodeHeader);
     if (requiredHeader && !response.headers.has(requiredHeader)) {
       controller.abort();
       throw new LinealError("network", `the response of ${baseUrl} lacks a node's header ${requiredHeader}`);
@@ -188,12 +203,13 @@ async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
   return text;
 }
 
-export function parseError({ status, headers }: Response, body: string): ServerError {
+/** Trusts a generic code without NODE_HEADER only if no node has sent that header yet. */
+export function parseError({ status, headers }: Response, body: string, hasSeenNodeHeader: boolean): ServerError {
   let fields = { code: "unavailable", message: `HTTP status ${status} without a node's error body` };
   try {
     const { code, message } = JSON.parse(body).error;
-    // The error bodies of some gateways have the same members, with codes such as 404 or "NotFound".
-    if (typeof code === "string" && /^[a-z_]+$/.test(code)) fields = { code, message };
+    const isKnownCode = OTHER_CODE_PATTERN.test(code) || (!hasSeenNodeHeader && GENERIC_CODES.includes(code));
+    if (typeof code === "string" && (headers.has(NODE_HEADER) || isKnownCode)) fields = { code, message };
   } catch {
     // The response is a proxy's.
   }

@@ -9,6 +9,7 @@ export const FOREIGN_RESPONSES: [status: number, body: string][] = [
   [403, '{"error":{"code":403,"message":"blocked"}}'],
   [404, "404 page not found"],
   [404, '{"error":{"code":"NotFound","message":"no route"}}'],
+  [404, '{"error":{"code":"no_route","message":"no route"}}'],
   [413, "<html>"],
 ];
 

@@ -1,0 +1,15 @@
+# K15: TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's
+
+Status: partly fixed
+
+Both were known from [the comparison of the SDKs](sdk-parity.md).
+
+## Infinite numbers
+
+`JSON.parse` gives `Infinity`, which `JSON.stringify` writes as `null`. Outside a frozen container `set` threw, so a payload could also stop devices. A view now keeps such a number, and storage and snapshots write `1e999`. Keeping it only inside payloads would make the next `{ ...value }` throw. The tests in `view.test.ts` had asserted the `null` and the error; they now assert the number, also after a restart, and failed without the fix. A value whose JSON contains `null` is walked once more in a checkpoint.
+
+## Gateway errors
+
+Any error body with a lowercase code was taken for a node's. Nodes now send the header `Lineal-Node`. Without it, a client accepts only the codes of released nodes, and the generic ones, such as `not_found`, only until it has seen the header once. `TestGatewayErrorInANodesFormIsTemporary` in `client` and its twin in `foreign-responses.test.ts` show it. During an upgrade, an old node's generic error may thus be retried on another node.
+
+**What remains.** Before a client's first response from a node, a gateway's error with a generic code is byte for byte that of a 0.2.0 node. Retrying it would hide every refusal of those nodes. `TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode` shows it; the fix is to require the header once clients need not work with 0.2.0.
