@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -99,4 +100,20 @@ func TestPushIsSpeculativeIfAnEarlierVersionDoesNotApply(t *testing.T) {
 	// This event depends on no queued one, but on the link, which needs one.
 	m.Commit(eventlog.Event{ID: "note", Type: "noted", Data: []byte("1"), ConflictKeys: eventlog.Scope{"second job"}})
 	require.True(t, m.Flush(now).Messages[0].GetPush().GetIsSpeculative())
+}
+
+func TestKnownBugReducerThatReactsToParticularSeqs(t *testing.T) {
+	knownbug.ExpectFailure(t, "K78")
+	m := New(Config{StoreID: "store", ClientID: "device", Reduce: func(transaction Transaction, event *eventlog.Event) error {
+		if event.Seq%10 == 3 {
+			transaction.Set("job", []byte("sampled"))
+		}
+		return nil
+	}}, State{})
+	var changes testQueue
+	changes.AddEnqueue(1, encode("earlier", "note", "job"))
+	changes.publish(t, m)
+	m.Commit(eventlog.Event{ID: "own", Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{"job"}})
+	version := m.Flush(now).Messages[0].GetPush().GetVersions()[0]
+	require.NotNil(t, version.GetOriginalScope(), "two events with other keys can give the earlier event seq 3")
 }

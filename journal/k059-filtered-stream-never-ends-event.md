@@ -1,0 +1,13 @@
+# K59: a filtered pending stream never ends an event whose replacement leaves the filter
+
+Status: fixed
+
+An independent tester of the SDKs found it. The stream gave `pending, rollback` and nothing else.
+
+**Cause.** A confirmed event left the list of open events even if the filter suppressed its message.
+
+**Fix.** An event that was shown gets its `confirmed`, whatever the filter says of the replacement. `dropped` would keep the filter exact, but would tell the app that a committed event is not in the log.
+
+**Tests.** `spec/scenarios/stream_filter.txt` for both SDKs. The model of `TestConsumerFollowsDevice` had excused the missing message, and now requires it. Both failed without the fix. The original script: `pending, rollback, confirmed` in both SDKs; the control holds.
+
+**Cost.** A consumer with a filter and pending events can get a confirmed event outside its filter.
