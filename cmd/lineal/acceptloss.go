@@ -27,10 +27,13 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 		return err
 	}
 	for _, loss := range result.Losses {
-		if loss.HasCopy {
+		switch {
+		case loss.HasCopy:
 			fmt.Printf("%v. Another node has a copy, which may lack the newest events.\n", loss)
-		} else {
-			fmt.Printf("%v. No intact copy is left, so all their events are lost.\n", loss)
+		case loss.HasDamagedCopy:
+			fmt.Printf("%v. Only a damaged copy is left. Its readable stores are kept, on one node until the damaged ones are deleted.\n", loss)
+		default:
+			fmt.Printf("%v. No copy is left, so all their events are lost.\n", loss)
 		}
 	}
 	summary := "The loss is accepted. The partitions resume as their replicas are rebuilt; follow that with: lineal status"

@@ -26,6 +26,7 @@ const (
 	VoteWithWipedDisk            Bug = "vote_with_wiped_disk"
 	VoteWithOldDisk              Bug = "vote_with_old_disk"
 	SkipVoterBeforeExclusion     Bug = "skip_voter_before_exclusion"
+	SkipSubstitute               Bug = "skip_substitute"
 	SkipEventAtLiveSwitch        Bug = "skip_event_at_live_switch"
 	OmitRollback                 Bug = "omit_rollback"
 	StarveSlowWriter             Bug = "starve_slow_writer"

@@ -50,7 +50,7 @@ type Config struct {
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
 	// ObserveReset is optional; see relay.Relay.
-	ObserveReset func()
+	ObserveReset func(partition, epochStart uint64)
 	// MinOutlierDelay is optional; see health.Config.
 	MinOutlierDelay time.Duration
 	// CountDevices is optional; see health.Node.
@@ -151,6 +151,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random, MinOutlierDelay: config.MinOutlierDelay,
 	})
 	e.health.SetMembers(current.Nodes())
+	e.fenceEarlierEpochs(now)
 	return e, nil
 }
 
@@ -269,7 +270,10 @@ func (e *Engine) flushHost(now time.Time) bool {
 	}
 	e.output.Tasks = append(e.output.Tasks, output.Tasks...)
 	effects := e.Manager.HandleOutput(now, &output)
-	e.output.Placement = cmp.Or(effects.Map, e.output.Placement)
+	if effects.Map != nil {
+		e.output.Placement = effects.Map
+		e.fenceEarlierEpochs(now)
+	}
 	e.output.Results = append(e.output.Results, effects.Results...)
 	for _, result := range output.Applied {
 		e.Leader.Apply(now, result)

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -26,6 +27,19 @@ func (e *Engine) DescribeReplicas() replication.Status {
 		}
 	}
 	return status
+}
+
+// FindHighestTerm returns the highest term of any group that this node has seen. A reset must start above it.
+func (e *Engine) FindHighestTerm() uint64 {
+	return max(e.Host.FindHighestTerm(), e.Relay.FindHighestTerm(), e.Placement().GetEpochStart(replication.MetadataGroup))
+}
+
+// fenceEarlierEpochs passes the resets in the map on to the Relay.
+func (e *Engine) fenceEarlierEpochs(now time.Time) {
+	current := e.Placement()
+	for partition := range uint64(current.PartitionCount()) {
+		e.Relay.SetEpochStart(now, partition, current.GetEpochStart(partition))
+	}
 }
 
 // reportDataLoss answers a node that searches for the leader of partition.

@@ -2,6 +2,7 @@ package outage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +19,10 @@ type Loss struct {
 	LostNodes        []uint64 `json:"lost_nodes"`
 	// SilentNodes lists the other replicas that have not answered. The loss cannot be accepted without them.
 	SilentNodes []uint64 `json:"silent_nodes,omitempty"`
-	// HasCopy is false if no answering replica has data, so that accepting the loss empties the partitions.
-	HasCopy bool `json:"has_copy"`
+	// HasCopy: an answering replica has intact data. Otherwise accepting the loss keeps
+	// the readable stores of a damaged one if HasDamagedCopy, or else empties the partitions.
+	HasCopy        bool `json:"has_copy"`
+	HasDamagedCopy bool `json:"has_damaged_copy,omitempty"`
 }
 
 // String describes the loss in one sentence.
@@ -41,48 +44,91 @@ type Order struct {
 	Map    *placement.Map      `json:"map"`
 }
 
-// Execute starts the resets on their node, and returns the number of those whose replica has not changed meanwhile.
-func (o Order) Execute(manager *placement.Manager) (startedCount int) {
+// Execute starts the resets on their node, and returns those whose replica has not changed meanwhile.
+func (o Order) Execute(manager *placement.Manager) (started []replication.Reset, err error) {
 	for _, reset := range o.Resets {
-		if manager.ResetGroup(reset, o.Map) == nil {
-			startedCount++
+		if resetErr := manager.ResetGroup(reset, o.Map); resetErr == nil {
+			started = append(started, reset)
+		} else if !errors.Is(resetErr, replication.ErrStaleOrder) {
+			err = resetErr
 		}
 	}
-	return startedCount
+	return started, err
 }
 
 // FindLosses returns the groups that cannot continue without losing acknowledged events, and the
 // orders that accept those losses. Silent nodes count as lost if they are removed or in goneNodes.
 func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) {
+	groups := s.listLeaderlessGroups(goneNodes)
 	goneNodes = mergeIDs(goneNodes, s.Map.ListRemovedNodes())
 	isGone := func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && slices.Contains(goneNodes, nodeID) }
-	for _, g := range s.listLeaderlessGroups() {
+	for _, g := range groups {
 		lost := g.listLostNodes(isGone)
 		if lost == nil {
 			continue
 		}
-		remaining := filterIDs(g.members, func(nodeID uint64) bool { return !isGone(nodeID) })
-		answering := filterIDs(remaining, s.hasAnswered)
-		if len(remaining) == 0 {
-			answering = s.nodeIDs[:min(len(s.nodeIDs), s.Map.ReplicaCount)]
-		}
+		candidates := g.sortByLog(filterIDs(s.nodeIDs, func(nodeID uint64) bool {
+			return slices.Contains(g.members, nodeID) || g.replicas[nodeID].LastIndex > 1
+		}))
 		loss := Loss{
 			LostNodes:   lost,
-			SilentNodes: filterIDs(remaining, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) }),
-			HasCopy:     slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].LastIndex > 1 }),
+			SilentNodes: filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !isGone(nodeID) }),
+			HasCopy:     len(candidates) > 0 && g.replicas[candidates[0]].LastIndex > 1,
 		}
-		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(answering) > 0 {
-			orders = s.addReset(orders, g, answering)
+		voters := s.selectVoters(g, candidates)
+		if damaged := g.listDamagedNodes(candidates); len(damaged) > 0 && (!loss.HasCopy || damaged[0] == voters[0]) {
+			// It cannot send a snapshot until its damaged stores are deleted, so it must be able to commit alone.
+			voters, loss.HasCopy, loss.HasDamagedCopy = damaged[:1], false, true
+		}
+		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(voters) > 0 {
+			orders = s.addReset(orders, g, voters)
 		}
 	}
 	return losses, orders
 }
 
+// selectVoters returns candidates up to the replica count. If they are too few, it adds active nodes from other failure domains.
+func (s *Survey) selectVoters(g group, candidates []uint64) []uint64 {
+	voters := slices.Clone(candidates)
+	for _, nodeID := range slices.SortedFunc(slices.Values(s.nodeIDs), func(a, b uint64) int {
+		return cmp.Compare(replication.HashGroupAndNode(g.id, a), replication.HashGroupAndNode(g.id, b))
+	}) {
+		node, _ := s.Map.FindNode(nodeID)
+		if len(voters) == 0 || (node.State == placement.NodeActive && !slices.ContainsFunc(voters, func(voterID uint64) bool {
+			voter, _ := s.Map.FindNode(voterID)
+			return node.SharesDomain(voter)
+		})) {
+			voters = append(voters, nodeID)
+		}
+	}
+	return voters[:min(len(voters), s.Map.ReplicaCount)]
+}
+
+// listDamagedNodes returns those of nodeIDs that hold the stores of a damaged replica, the most recent first.
+func (g group) listDamagedNodes(nodeIDs []uint64) []uint64 {
+	damaged := filterIDs(nodeIDs, func(nodeID uint64) bool { return g.id != replication.MetadataGroup && g.replicas[nodeID].Damage != "" })
+	getIndex := func(nodeID uint64) uint64 { return max(g.replicas[nodeID].DamagedIndex, g.replicas[nodeID].LastIndex) }
+	slices.SortStableFunc(damaged, func(a, b uint64) int { return cmp.Compare(getIndex(b), getIndex(a)) })
+	return damaged
+}
+
 // listLostNodes returns the voters without data, or nil if the others can continue by themselves.
 func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
-	isLost := func(nodeID uint64) bool { return isGone(nodeID) || g.replicas[nodeID].HasLostData }
+	if slices.ContainsFunc(g.members, func(nodeID uint64) bool { return g.replicas[nodeID].IsReset }) && !slices.ContainsFunc(g.voters, isGone) {
+		return nil
+	}
+	// A node that has just started on an empty disk does not know yet that the cluster is not new.
+	hasExisted := slices.ContainsFunc(g.members, func(nodeID uint64) bool {
+		return g.replicas[nodeID].MembershipIndex > 1 || g.replicas[nodeID].HasLostData
+	})
+	isLost := func(nodeID uint64) bool {
+		return isGone(nodeID) || g.replicas[nodeID].HasLostData || (hasExisted && isEmpty(g.replicas[nodeID]))
+	}
 	lost := mergeIDs(filterIDs(g.voters, isLost))
 	if replication.CanCommitAlone(len(lost), len(g.voters)) || 2*len(filterIDs(g.voters, isGone)) >= len(g.voters) {
+		return lost
+	}
+	if len(lost) > 0 && g.isCompleteOnlyOnALearner() {
 		return lost
 	}
 	if len(g.voters) != 2 || len(lost) != 1 || len(g.learners) == 0 || len(filterIDs(g.learners, isLost)) < len(g.learners) {
@@ -95,9 +141,20 @@ func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
 	return mergeIDs(lost, g.learners)
 }
 
+// isCompleteOnlyOnALearner reports whether every voter has answered and lacks an entry that a learner has applied, so that none can be elected.
+func (g group) isCompleteOnlyOnALearner() bool {
+	return slices.ContainsFunc(g.learners, func(learnerID uint64) bool {
+		return !slices.ContainsFunc(g.voters, func(voterID uint64) bool {
+			voter, isReported := g.replicas[voterID]
+			return !isReported || voter.LastIndex >= g.replicas[learnerID].AppliedIndex
+		})
+	})
+}
+
 func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	index := slices.IndexFunc(losses, func(loss Loss) bool {
-		return slices.Equal(loss.LostNodes, added.LostNodes) && slices.Equal(loss.SilentNodes, added.SilentNodes) && loss.HasCopy == added.HasCopy
+		return slices.Equal(loss.LostNodes, added.LostNodes) && slices.Equal(loss.SilentNodes, added.SilentNodes) &&
+			loss.HasCopy == added.HasCopy && loss.HasDamagedCopy == added.HasDamagedCopy
 	})
 	if index < 0 {
 		index, losses = len(losses), append(losses, added)
@@ -110,16 +167,16 @@ func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	return losses
 }
 
-// addReset continues g from the most complete log on answeringNodes. Those become its voters, up to the replica count.
-func (s *Survey) addReset(orders []Order, g group, answeringNodes []uint64) []Order {
-	voters := g.sortByLog(answeringNodes)
+// addReset continues g from the first of voters. All resets of a command start the same epoch, later than any that a node knows.
+func (s *Survey) addReset(orders []Order, g group, voters []uint64) []Order {
 	sourceID, source := voters[0], g.replicas[voters[0]]
+	epochStart := replication.GetEpochStart(s.highestTerm)
 	reset := replication.Reset{
-		Group: g.id, Voters: mergeIDs(voters[:min(len(voters), s.Map.ReplicaCount)]),
-		Last: storage.EntryID{Index: source.LastIndex, Term: source.LastTerm},
+		Group: g.id, Voters: mergeIDs(voters),
+		Last: storage.EntryID{Index: source.LastIndex, Term: source.LastTerm}, Highest: storage.EntryID{Index: epochStart, Term: epochStart},
 	}
 	for _, replica := range g.replicas {
-		reset.Highest = storage.EntryID{Index: max(reset.Highest.Index, replica.LastIndex, replica.MembershipIndex), Term: max(reset.Highest.Term, replica.Term)}
+		reset.Highest.Index = max(reset.Highest.Index, replica.LastIndex, replica.MembershipIndex, replica.CreationIndex)
 	}
 	index := slices.IndexFunc(orders, func(order Order) bool { return order.NodeID == sourceID })
 	if index < 0 {

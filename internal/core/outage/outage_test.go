@@ -8,6 +8,7 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 type reports = map[uint64]replication.GroupStatus
@@ -83,4 +84,35 @@ func TestDamagedNodeIsRebuiltOnlyFromIntactVoters(t *testing.T) {
 	require.NoError(t, buildSurvey(t, reports{2: describeLog(9, 1, 2)}).CheckRebuild(1, []uint64{0}))
 	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, []uint64{0}), "on node 3")
 	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, []uint64{0}), "on node 3")
+}
+
+func TestEmptyReplicaCountsAsLostOnlyInAGroupThatHasExisted(t *testing.T) {
+	empty := replication.GroupStatus{State: replication.StateComparing, LastIndex: 1, MembershipIndex: 1}
+	losses, _ := buildSurvey(t, reports{1: empty, 2: empty, 3: empty}).FindLosses(nil)
+	require.Empty(t, losses)
+	losses, _ = buildSurvey(t, reports{1: empty, 2: empty, 3: describeLog(9, 1, 2, 3)}).FindLosses(nil)
+	require.Equal(t, []uint64{1, 2}, losses[0].LostNodes)
+}
+
+func TestLossIsFoundBeforeTheLeaderHasSteppedDown(t *testing.T) {
+	leader := describeLog(9, 1, 2, 3)
+	leader.Leader = 3
+	losses, _ := buildSurvey(t, reports{1: missing, 2: missing, 3: leader}).FindLosses(nil)
+	require.Len(t, losses, 1)
+	losses, _ = buildSurvey(t, reports{3: leader}).FindLosses([]uint64{1, 2})
+	require.Equal(t, []uint64{0}, losses[0].Partitions)
+}
+
+func TestGroupWhoseCommitsAreOnlyOnALearnerContinuesFromIt(t *testing.T) {
+	learner := describeLog(9, 1, 2)
+	learner.Learners, learner.AppliedIndex = []uint64{3}, 9
+	_, orders := buildSurvey(t, reports{1: missing, 2: describeLog(5, 1, 2), 3: learner}).FindLosses(nil)
+	require.EqualValues(t, 3, orders[0].NodeID)
+}
+
+func TestResetStartsAboveEveryTermThatANodeHasSeen(t *testing.T) {
+	survey := buildSurvey(t, reports{1: missing, 2: missing, 3: missing})
+	survey.AddTerm(2*replication.ResetGap + 7)
+	_, orders := survey.FindLosses(nil)
+	require.Equal(t, storage.EntryID{Index: 2 * replication.ResetGap, Term: 2 * replication.ResetGap}, orders[0].Resets[0].Highest)
 }

@@ -32,7 +32,7 @@ func (r Refusal) String() string {
 // PlanResumption returns what an assertion would do.
 func (s *Survey) PlanResumption() Resumption {
 	plan, refusal, removedNodes := Resumption{Substitutions: map[uint64][]replication.Substitution{}}, Refusal{}, s.Map.ListRemovedNodes()
-	for _, g := range s.listLeaderlessGroups() {
+	for _, g := range s.listLeaderlessGroups(nil) {
 		answering := filterIDs(g.members, s.hasAnswered)
 		if (len(answering) == len(g.members) || len(g.voters) == 1) && s.awaitsSilentHolders(g) {
 			plan.GroupCount++

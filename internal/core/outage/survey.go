@@ -20,6 +20,8 @@ type Survey struct {
 	nodeIDs []uint64
 	// replicas holds the reported replicas by node and by group.
 	replicas map[uint64]map[uint64]replication.GroupStatus
+	// highestTerm is the highest term of any group that any node has seen.
+	highestTerm uint64
 }
 
 // NewSurvey returns a Survey without reports.
@@ -33,8 +35,12 @@ func (s *Survey) AddReport(nodeID uint64, replicas []replication.GroupStatus) {
 	s.replicas[nodeID] = make(map[uint64]replication.GroupStatus, len(replicas))
 	for _, replica := range replicas {
 		s.replicas[nodeID][replica.Group] = replica
+		s.AddTerm(replica.Term)
 	}
 }
+
+// AddTerm adds the result of Engine.FindHighestTerm on a node. The replicas that knew the last reset may all be lost.
+func (s *Survey) AddTerm(term uint64) { s.highestTerm = max(s.highestTerm, term) }
 
 // group combines the reports about one group.
 type group struct {
@@ -63,12 +69,19 @@ func (s *Survey) describeGroup(groupID uint64) group {
 		}
 	}
 	g.voters, g.learners, g.members = newest.Voters, newest.Learners, mergeIDs(newest.Voters, newest.Learners, assigned)
+	// A leader takes a moment to notice that a majority has stopped following it.
+	stopped := filterIDs(g.voters, func(nodeID uint64) bool {
+		return g.replicas[nodeID].Leader == 0 && (g.replicas[nodeID].HasLostData || isEmpty(g.replicas[nodeID]))
+	})
+	g.hasLeader = g.hasLeader && 2*len(stopped) <= len(g.voters)
 	return g
 }
 
-func (s *Survey) listLeaderlessGroups() (groups []group) {
+// listLeaderlessGroups includes the groups whose leader cannot last without goneNodes.
+func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 	for _, groupID := range s.Map.ListGroupIDs() {
-		if g := s.describeGroup(groupID); !g.hasLeader {
+		g := s.describeGroup(groupID)
+		if gone := filterIDs(g.voters, func(nodeID uint64) bool { return slices.Contains(goneNodes, nodeID) }); !g.hasLeader || 2*len(gone) >= len(g.voters) {
 			groups = append(groups, g)
 		}
 	}
@@ -100,8 +113,11 @@ func (s *Survey) CheckRebuild(damagedID uint64, leaderlessPartitions []uint64) e
 
 // isIntact does not rely on HasLostData alone, which nodes of an earlier version omit.
 func isIntact(replica replication.GroupStatus) bool {
-	isEmpty := replica.State == replication.StateComparing && !replica.CanAssert && replica.LastIndex <= 1
-	return !isEmpty && !replica.HasLostData && replica.Damage == ""
+	return !isEmpty(replica) && !replica.HasLostData && replica.Damage == ""
+}
+
+func isEmpty(replica replication.GroupStatus) bool {
+	return replica.State == replication.StateComparing && !replica.CanAssert && replica.LastIndex <= 1
 }
 
 // mergeIDs returns the sorted union of lists.

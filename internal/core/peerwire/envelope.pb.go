@@ -477,12 +477,14 @@ func (*Call_Procedure) isCall_Body() {}
 
 // Reads the receiver's own replica. The reply has no blocks if that replica lags.
 type ReadBlocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       string                 `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
-	MaxSize       uint64                 `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreId  string                 `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	AfterSeq uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	MaxSize  uint64                 `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
+	// A replica that has applied no entry of this term or a later one holds a history that a reset has replaced.
+	MinAppliedTerm uint64 `protobuf:"varint,4,opt,name=min_applied_term,json=minAppliedTerm,proto3" json:"min_applied_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadBlocks) Reset() {
@@ -532,6 +534,13 @@ func (x *ReadBlocks) GetAfterSeq() uint64 {
 func (x *ReadBlocks) GetMaxSize() uint64 {
 	if x != nil {
 		return x.MaxSize
+	}
+	return 0
+}
+
+func (x *ReadBlocks) GetMinAppliedTerm() uint64 {
+	if x != nil {
+		return x.MinAppliedTerm
 	}
 	return 0
 }
@@ -718,12 +727,13 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +
 	"readBlocks\x129\n" +
 	"\tprocedure\x18\x03 \x01(\v2\x19.lineal.peer.v1.ProcedureH\x00R\tprocedureB\x06\n" +
-	"\x04body\"_\n" +
+	"\x04body\"\x89\x01\n" +
 	"\n" +
 	"ReadBlocks\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x19\n" +
-	"\bmax_size\x18\x03 \x01(\x04R\amaxSize\";\n" +
+	"\bmax_size\x18\x03 \x01(\x04R\amaxSize\x12(\n" +
+	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\fR\bargument\"\xb6\x01\n" +

@@ -521,6 +521,11 @@ func (m *ReadBlocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinAppliedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAppliedTerm))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MaxSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSize))
 		i--
@@ -888,6 +893,9 @@ func (m *ReadBlocks) SizeVT() (n int) {
 	}
 	if m.MaxSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSize))
+	}
+	if m.MinAppliedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAppliedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2269,6 +2277,25 @@ func (m *ReadBlocks) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAppliedTerm", wireType)
+			}
+			m.MinAppliedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAppliedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

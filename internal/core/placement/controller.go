@@ -51,6 +51,8 @@ type groupHealth struct {
 	isDegraded    bool
 	neededNodes   []uint64
 	incomingNodes []uint64
+	// reset is the latest that the map lacks, or nil.
+	reset *resetReport
 	// arrivedVersion is the version of the map whose target the group has reached.
 	arrivedVersion uint64
 	// Load does not move the group again before cooldownTime.
@@ -124,6 +126,10 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
 		group.incomingNodes = led.IncomingNodes
+		if led.Reset != nil && led.Reset.EpochStart > c.current.groups[groupIndex].EpochStart {
+			group.reset = led.Reset
+			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
+		}
 		if led.HasArrived {
 			group.arrivedVersion = incoming.MapVersion
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
@@ -192,6 +198,7 @@ func (c *controller) planChanges(now time.Duration) {
 			next.updateNode(mergeSettings(node, *settings))
 		}
 	}
+	c.recordResets(next)
 	for _, received := range c.requests {
 		answer := c.handleRequest(now, next, received.request)
 		c.responses = append(c.responses, outgoingMessage{received.from, message{RequestID: received.id, Response: answer}})
@@ -207,6 +214,22 @@ func (c *controller) planChanges(now time.Duration) {
 	}
 	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 {
 		c.proposed = next
+	}
+}
+
+// recordResets assigns each group that an operator has reset to its new members, which the map may not have listed.
+func (c *controller) recordResets(next *Map) {
+	for index := range c.groups {
+		reset := c.groups[index].reset
+		c.groups[index].reset = nil
+		if reset == nil || reset.EpochStart <= next.groups[index].EpochStart || slices.ContainsFunc(reset.Replicas, func(nodeID uint64) bool {
+			_, isFound := next.FindNode(nodeID)
+			return !isFound
+		}) {
+			continue
+		}
+		next.groups[index].EpochStart = reset.EpochStart
+		next.updateGroup(index, reset.Replicas, nil)
 	}
 }
 
@@ -278,5 +301,5 @@ func (m *Map) updateNode(node Node) {
 }
 
 func (m *Map) updateGroup(groupIndex int, replicas, target []uint64) {
-	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, Version: m.Version}
+	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, EpochStart: m.groups[groupIndex].EpochStart, Version: m.Version}
 }

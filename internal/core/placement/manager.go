@@ -144,7 +144,7 @@ func (m *Manager) ResetGroup(reset replication.Reset, newest *Map) error {
 	if reset.Group == replication.MetadataGroup {
 		candidates := append(m.decodeMaps(m.host.ListUnappliedValues()), m.current, newest)
 		newest = slices.MaxFunc(candidates, func(a, b *Map) int { return cmp.Compare(a.Version, b.Version) })
-		reset.Values = []storage.Value{{Key: mapKey, Data: mustMarshal(newest.renumber(newest.Version + replication.ResetGap))}}
+		reset.Values = []storage.Value{{Key: mapKey, Data: mustMarshal(newest.renumber(max(newest.Version, reset.Highest.Term) + replication.ResetGap))}}
 	}
 	return m.host.ResetGroup(reset)
 }
@@ -315,6 +315,7 @@ func (m *Manager) setTargets() {
 		if groupIndex := m.current.findGroupIndex(group); groupIndex >= 0 {
 			assigned := m.current.groups[groupIndex]
 			m.host.SetTarget(group, assigned.getDestination(), m.isConfirmed)
+			m.host.SetEpochStart(group, assigned.EpochStart)
 			if assigned.Target != nil {
 				m.movingUntil = m.now + m.current.getReportInterval()
 			}

@@ -62,7 +62,8 @@ type Node struct {
 	Version uint64 `json:"version"`
 }
 
-func (n Node) sharesDomain(other Node) bool {
+// SharesDomain reports whether n and other may fail together.
+func (n Node) SharesDomain(other Node) bool {
 	return n.ID == other.ID || (n.FailureDomain != "" && n.FailureDomain == other.FailureDomain)
 }
 
@@ -88,6 +89,8 @@ type assignment struct {
 	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
 	Replicas []uint64 `json:"r"`
 	Target   []uint64 `json:"t,omitempty"`
+	// EpochStart is the first term after the group's latest reset, or 0.
+	EpochStart uint64 `json:"e,omitempty"`
 	// Version is the version of the Map that last changed the assignment.
 	Version uint64 `json:"v"`
 }
@@ -133,7 +136,7 @@ func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error)
 func countDomains(nodes []Node) int {
 	domainCount := 0
 	for index, node := range nodes {
-		if !slices.ContainsFunc(nodes[:index], node.sharesDomain) {
+		if !slices.ContainsFunc(nodes[:index], node.SharesDomain) {
 			domainCount++
 		}
 	}
@@ -153,7 +156,7 @@ func (m *Map) placeInitialReplicas() {
 		for len(chosen) < min(m.ReplicaCount, len(m.nodes)) {
 			bestIndex, bestHash := -1, uint64(0)
 			for index, node := range m.nodes {
-				if (bestIndex >= 0 && replicaCounts[index] > replicaCounts[bestIndex]) || slices.ContainsFunc(chosen, node.sharesDomain) {
+				if (bestIndex >= 0 && replicaCounts[index] > replicaCounts[bestIndex]) || slices.ContainsFunc(chosen, node.SharesDomain) {
 					continue
 				}
 				hash := replication.HashGroupAndNode(uint64(groupIndex)+placementSalt, node.ID)
@@ -214,6 +217,9 @@ func (m *Map) Replicas(group uint64) []uint64 {
 	}
 	return nodeIDs
 }
+
+// GetEpochStart returns the first term after the latest known reset of group, which must exist, or 0.
+func (m *Map) GetEpochStart(group uint64) uint64 { return m.groups[m.findGroupIndex(group)].EpochStart }
 
 // ListGroupIDs returns the partitions, followed by the metadata group.
 func (m *Map) ListGroupIDs() []uint64 {

@@ -34,6 +34,13 @@ type groupReport struct {
 	NeededNodes []uint64 `json:"x,omitempty"`
 	// IncomingNodes lists the members and destinations that are not settled replicas in the reporter's map.
 	IncomingNodes []uint64 `json:"i,omitempty"`
+	// Reset is set while the reporter's map is from before the group's latest reset.
+	Reset *resetReport `json:"r,omitempty"`
+}
+
+type resetReport struct {
+	EpochStart uint64   `json:"epoch_start"`
+	Replicas   []uint64 `json:"replicas"`
 }
 
 // instruction answers a report, or passes on a change at once.

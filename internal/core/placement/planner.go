@@ -115,7 +115,7 @@ func (g *plannedGroup) canStartMove() bool {
 // sharesDomain reports whether node is in the domain of a replica other than ignored.
 func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
 	for _, replica := range g.replicas {
-		if replica != ignored && replica.sharesDomain(node.Node) {
+		if replica != ignored && replica.SharesDomain(node.Node) {
 			return true
 		}
 	}

@@ -32,8 +32,9 @@ func (m *Manager) sendReport(isDue bool) {
 		if !isPlaced || assigned.Target != nil {
 			group.IncomingNodes = assigned.listIncomingNodes(slices.Concat(leader.Voters, leader.Learners))
 		}
+		group.Reset = m.current.describeReset(assigned, leader.GroupStatus)
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
-		isDue = isDue || (group.HasArrived && m.attemptCount == 0)
+		isDue = isDue || ((group.HasArrived || group.Reset != nil) && m.attemptCount == 0)
 	}
 	if !isDue {
 		return
@@ -46,6 +47,20 @@ func (m *Manager) sendReport(isDue bool) {
 	}
 	m.attemptCount = m.attemptCount%maxAttemptCount + 1
 	m.sendMessage(m.controllerID, message{Report: outgoing})
+}
+
+// describeReset returns nil if assigned is from the epoch of leader, or while the group is changing its voters.
+func (m *Map) describeReset(assigned assignment, leader replication.GroupStatus) *resetReport {
+	epochStart := replication.GetEpochStart(leader.Term)
+	if epochStart <= assigned.EpochStart {
+		return nil
+	}
+	excluded := slices.DeleteFunc(slices.Clone(leader.Learners), func(nodeID uint64) bool { return !slices.Contains(assigned.Replicas, nodeID) })
+	replicas := slices.Sorted(slices.Values(slices.Concat(leader.Voters, excluded)))
+	if leader.JointVoters != nil || len(replicas) > m.ReplicaCount {
+		return nil
+	}
+	return &resetReport{epochStart, replicas}
 }
 
 // listIncomingNodes returns the nodes in members and a.Target that are not in a.Replicas.

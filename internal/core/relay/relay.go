@@ -46,9 +46,9 @@ type Stats struct {
 
 // Relay is the state of one node.
 type Relay struct {
-	// ObserveReset, if set, is called before the first use of a partition that an operator has reset.
+	// ObserveReset, if set, is called before the first use of a partition in the epoch that starts with term epochStart.
 	// Events that were read from it earlier may no longer be part of its history.
-	ObserveReset func()
+	ObserveReset func(partition, epochStart uint64)
 	// TimeoutExtension prolongs the timeouts of the links. It may change at any time.
 	TimeoutExtension time.Duration
 

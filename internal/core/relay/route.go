@@ -108,13 +108,37 @@ func (r *Relay) updateLocation(now time.Time, location *peerwire.Location) {
 	}
 }
 
+// SetEpochStart makes the Relay leave and ignore the leaders of partition from before term.
+func (r *Relay) SetEpochStart(now time.Time, partition, term uint64) {
+	if term == 0 || term <= r.getRoute(partition).term {
+		return
+	}
+	now = r.clock.AdvanceTime(now)
+	target := r.getRoute(partition)
+	if r.setLeader(target, 0, term); target.link != nil {
+		r.send(target.link, &peerwire.RelayMessage{Id: target.attachmentID, Body: &peerwire.RelayMessage_Detach{Detach: &peerwire.Empty{}}})
+		r.endAttachment(now, now, target, allRequests)
+	}
+}
+
+// FindHighestTerm returns the highest term that the Relay has seen of any partition.
+func (r *Relay) FindHighestTerm() (term uint64) {
+	for _, known := range r.routes {
+		term = max(term, known.term)
+	}
+	return term
+}
+
 func (r *Relay) setLeader(target *route, leaderID, term uint64) {
-	if target.term != 0 && replication.HasResetBetween(target.term, term) {
+	if epochStart := replication.GetEpochStart(term); epochStart > target.term {
 		if r.ObserveReset != nil {
-			r.ObserveReset()
+			r.ObserveReset(target.partition, epochStart)
 		}
 		for _, affected := range ordered.ListValues(target.subscriptions) {
-			affected.setStatus(backend.ErrPartitionReset)
+			// Without an earlier term, the listener has received nothing.
+			if target.term != 0 {
+				affected.setStatus(backend.ErrPartitionReset)
+			}
 		}
 	}
 	target.leaderID, target.term = leaderID, term

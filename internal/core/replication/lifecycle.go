@@ -26,6 +26,8 @@ type remnant struct {
 	// reports the term and the committed entry that it had reached.
 	damage error
 	term   uint64
+	// appliedIndex is the last entry that the damaged data includes.
+	appliedIndex uint64
 	// No snapshot is accepted before repairTime, which is repairDelay after the damage.
 	repairTime, repairDelay time.Duration
 }
@@ -61,10 +63,10 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 		switch {
 		case group.damage != nil:
 			h.recordDamage(group.id, group.replicaID, remnant{
-				members: group.members, damage: group.damage, term: group.term,
+				members: group.members, damage: group.damage, term: group.term, appliedIndex: group.members.entry.Index,
 			})
 		case group.log != nil:
-			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, h.origin.getDataState(group.record))
+			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, h.origin.getDataState(group.record)).isResetSource = group.record.IsResetSource
 			if group.id == MetadataGroup {
 				h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{IsReset: true, Values: group.values})
 			}
@@ -90,21 +92,20 @@ func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *repl
 	}
 	bootstrap.ConfState = members.buildConfState()
 	id := makeReplicaID(start.Index, h.nodeID)
-	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id), IsInitial: start == initialEntry}
+	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id), IsInitial: start == initialEntry, IsResetSource: start != initialEntry}
 	log := &raftLog{truncated: start, last: start, hardState: &raftpb.HardState{Term: &start.Term, Commit: &start.Index}, confState: bootstrap.ConfState}
 	r := h.createReplica(group.ID, id, log, start, h.origin.getDataState(record))
-	r.hasData = false
+	r.hasData, r.isResetSource = false, record.IsResetSource
 	update := storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: log.hardState, Metadata: mustMarshal(record)}
 	h.taskQueues.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
 	return r
 }
 
-func (h *Host) createEmptyReplica(group uint64, id replicaID) *replica {
+func (h *Host) createEmptyReplica(group uint64, id replicaID) {
 	r := h.createReplica(group, id, &raftLog{hardState: &raftpb.HardState{}, confState: membership{}.buildConfState()}, storage.EntryID{}, dataLost)
 	if known := h.remnants[group]; known != nil {
 		r.recovery.newest = known.members
 	}
-	return r
 }
 
 // close stops r and leaves its data on disk.
@@ -168,7 +169,7 @@ func (r *replica) discard(damage error) {
 	}
 	r.close()
 	r.host.recordDamage(r.group, r.id, remnant{
-		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(),
+		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(), appliedIndex: r.applied.Index,
 	})
 }
 

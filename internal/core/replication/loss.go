@@ -41,6 +41,9 @@ func (c *recovery) getDataState(nodeID uint64) replicationpb.DataState {
 
 // findQuorum returns the replicas that are in one of states, or nil if they cannot have committed alone.
 func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
+	if c.replica.isAwaitingFirstCommit() {
+		return nil
+	}
 	voters := c.replica.getNewestMembership().voters
 	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) })
 	if !CanCommitAlone(len(found), len(voters)) {

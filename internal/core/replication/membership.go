@@ -85,8 +85,6 @@ func listNodes(replicaIDs []uint64) []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
-func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
-
 // decodeMembershipChange returns the change in an entry of type EntryConfChangeV2.
 func decodeMembershipChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
@@ -97,14 +95,21 @@ func decodeMembershipChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	return change
 }
 
+// listPendingChanges returns the membership changes in the entries after r.members.
+func (r *replica) listPendingChanges() (changes []*raftpb.ConfChangeV2) {
+	for _, entry := range r.log.listEntriesAfter(r.members.entry.Index) {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			changes = append(changes, decodeMembershipChange(entry))
+		}
+	}
+	return changes
+}
+
 // listPendingMembers returns the replicas that entries after r.members add, promote or demote.
 func (r *replica) listPendingMembers() []uint64 {
 	var replicaIDs []uint64
-	for _, entry := range r.log.listEntriesAfter(r.members.entry.Index) {
-		if !isMembershipChange(entry) {
-			continue
-		}
-		for _, change := range decodeMembershipChange(entry).GetChanges() {
+	for _, pending := range r.listPendingChanges() {
+		for _, change := range pending.GetChanges() {
 			if change.GetType() != raftpb.ConfChangeRemoveNode {
 				replicaIDs = append(replicaIDs, change.GetNodeId())
 			}

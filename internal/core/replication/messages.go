@@ -114,10 +114,12 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 func (h *Host) findReceiver(p *peer, group uint64, id replicaID, isRequest bool) *replica {
 	r := h.replicas.get(group)
 	if isRequest && id.nodeID() == h.nodeID && id > h.remnants[group].getRemovedID() && (r == nil || id > r.id) {
-		if r != nil {
-			r.remove()
+		if r == nil {
+			h.createEmptyReplica(group, id)
+		} else {
+			r.replace(id)
 		}
-		r = h.createEmptyReplica(group, id)
+		r = h.replicas.get(group)
 	}
 	if r == nil || r.id != id {
 		if r != nil && isRequest && id < r.id {

@@ -44,8 +44,6 @@ type recovery struct {
 	hints     []uint64
 	termFloor uint64
 	logFloor  storage.EntryID
-	// resetIndex is the index at which Host.ResetGroup created the replica in this start, or 0.
-	resetIndex uint64
 }
 
 func (c *recovery) allowsCandidate(last storage.EntryID) bool { return !isBehind(last, c.logFloor) }
@@ -158,7 +156,7 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 		known.term = max(known.term, r.hardState.GetTerm())
 		known.members = selectNewerMembership(known.members, r.getNewestMembership())
 		reply.PendingMembers, reply.DataState = r.listPendingMembers(), r.dataState
-		reply.IsReset = r.hasData && r.recovery.resetIndex == r.hardState.GetCommit()
+		reply.IsReset = r.isAwaitingFirstCommit() && r.isCaughtUp()
 		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
 		if r.isPossibleLeader() {
 			last = r.log.last
@@ -230,8 +228,8 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	members := decodeMembership(reply.Membership)
 	previous := r.getNewestMembership()
 	r.recovery.newest = selectNewerMembership(previous, members)
-	if members.hasRemoved(r.id) {
-		r.remove()
+	if r.recovery.newest.hasRemoved(r.id) {
+		r.handleRemoval(r.recovery.newest)
 		return
 	}
 	if !slices.Equal(previous.listReplicas(), r.recovery.newest.listReplicas()) {
@@ -245,8 +243,10 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 		r.recovery.answers = map[uint64]*replicationpb.ProbeReply{}
 	}
 	r.recovery.answers[p.nodeID] = reply
-	if (reply.IsLearnerConfirmed || reply.IsReset) && r.recovery.isComparing {
-		r.recovery.markComplete()
+	if r.recovery.isComparing && (reply.IsLearnerConfirmed || (reply.IsReset && members.hasVoter(r.id))) {
+		if reply.IsLearnerConfirmed {
+			r.recovery.markComplete()
+		}
 		r.recovery.endComparison()
 	}
 	r.recovery.evaluateAnswers()

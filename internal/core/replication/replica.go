@@ -47,6 +47,8 @@ type replica struct {
 	dataState replicationpb.DataState
 	// reset is set while the replica applies the rest of its log for Host.ResetGroup.
 	reset *Reset
+	// isResetSource: Host.ResetGroup has created the replica.
+	isResetSource bool
 	// substitution is set while the replica executes Host.StartSubstitution.
 	substitution    *substitution
 	reconfiguration reconfiguration

@@ -8,12 +8,29 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// ResetGap is added to the highest known index, term or version by a reset. Whatever a lost disk
-// holds is then older than the new history, so a replica on it finds itself removed if it returns.
-const ResetGap = 1 << 32
+// A reset continues a group that has lost its majority from one replica, the source.
+//
+//  1. It starts a new epoch: its term and index exceed those of every earlier one by up to ResetGap.
+//     Every voter gets a new ID, so no replica of the former membership can take part.
+//  2. The other voters keep their data under the new ID until a snapshot replaces it, and count as lost
+//     until then. A replica outside the new membership keeps its data until that has committed an entry.
+//     So if the source is lost meanwhile, the group stops again and can be reset from the next best replica.
+//  3. Until its first commit, the source lets the other voters take part although they are a lost
+//     majority. It stores that, so the reset survives a restart.
+//  4. A replica that is told of a later epoch than its own counts as lost.
+
+const (
+	// ResetGap is the distance between the first terms of two epochs.
+	ResetGap = 1 << 32
+	// maxResetIndex leaves room for the entries of the last epoch in a replicaID.
+	maxResetIndex = 1<<(64-nodeIDBitCount) - ResetGap
+)
 
 // HasResetBetween reports whether a group was reset between two of its terms or map versions. Elections cannot bridge half a ResetGap.
 func HasResetBetween(earlierTerm, laterTerm uint64) bool { return laterTerm > earlierTerm+ResetGap/2 }
+
+// GetEpochStart returns the first term of the epoch of term, which is 0 before any reset.
+func GetEpochStart(term uint64) uint64 { return term - term%ResetGap }
 
 // ErrStaleOrder means that a replica has changed since an operator's order for it was planned.
 var ErrStaleOrder = errors.New("the replica has changed since the order was planned")
@@ -23,16 +40,16 @@ type Reset struct {
 	Group uint64 `json:"group"`
 	// Voters lists the nodes of the new membership. All but this one get a snapshot.
 	Voters []uint64 `json:"voters"`
-	// Last is the expected end of the local log. It is zero if no data is left.
+	// Last is the expected end of the local log. It is zero if the replica is missing or damaged.
 	Last storage.EntryID `json:"last"`
-	// Highest holds the highest index and the highest term that any replica has reported.
+	// Highest plus ResetGap is the first entry of the new epoch.
 	Highest storage.EntryID `json:"highest"`
 	// Values replaces those values of the metadata group.
 	Values []storage.Value `json:"values,omitempty"`
 }
 
-// ResetGroup makes the whole log of the local replica the history of its group, or starts an empty
-// history if there is none. Every voter gets a new ID. Entries that only other replicas hold are lost.
+// ResetGroup makes the whole log of the local replica the history of its group. Without a log, it keeps
+// the stores of a damaged replica, or starts an empty history. Entries that only other replicas hold are lost.
 func (h *Host) ResetGroup(reset Reset) error {
 	var last storage.EntryID
 	r := h.replicas.get(reset.Group)
@@ -40,7 +57,11 @@ func (h *Host) ResetGroup(reset Reset) error {
 		r.process()
 		last = r.log.last
 	}
-	if last != reset.Last || !slices.Contains(reset.Voters, h.nodeID) || (r != nil && (r.isClosed || r.leaderID != 0)) {
+	if reset.Highest.Index >= maxResetIndex {
+		return fmt.Errorf("reset group %d: index %d leaves no room for another epoch; restore a backup into a new cluster", reset.Group, reset.Highest.Index)
+	}
+	if last != reset.Last || !slices.Contains(reset.Voters, h.nodeID) ||
+		(r != nil && (r.isClosed || r.leaderID != 0 || r.id.creationIndex() > reset.Highest.Index)) {
 		return fmt.Errorf("reset group %d on node %d: log ends at %+v, expected %+v without a leader: %w", reset.Group, h.nodeID, last, reset.Last, ErrStaleOrder)
 	}
 	if r == nil {
@@ -52,6 +73,23 @@ func (h *Host) ResetGroup(reset Reset) error {
 	r.recovery.learnCommit(last)
 	r.markDirty()
 	return nil
+}
+
+// IsResetDurable reports whether the replica that ResetGroup has started is on the disk.
+func (h *Host) IsResetDurable(reset Reset) bool {
+	r := h.replicas.get(reset.Group)
+	return r != nil && r.hasData && r.applied.Index >= reset.Highest.Index+ResetGap
+}
+
+// FindHighestTerm returns the highest term that the node knows of any group.
+func (h *Host) FindHighestTerm() (term uint64) {
+	for _, r := range h.replicas.values {
+		term = max(term, r.hardState.GetTerm(), r.recovery.newest.entry.Term)
+	}
+	for _, known := range h.remnants {
+		term = max(term, known.term, known.members.entry.Term)
+	}
+	return term
 }
 
 // ListUnappliedValues returns the values that a reset of the metadata group would apply from the local log.
@@ -74,12 +112,78 @@ func (r *replica) advanceReset() {
 
 func (h *Host) startResetReplica(reset *Reset) {
 	start := storage.EntryID{Index: reset.Highest.Index + ResetGap, Term: reset.Highest.Term + ResetGap}
-	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{Applied: start, Values: reset.Values, KeepsStores: reset.Last.Index > 0})
-	if known := h.remnants[r.group]; known != nil && known.damage != nil {
+	known := h.remnants[reset.Group]
+	isDamaged := known != nil && known.damage != nil
+	// The metadata group has no stores, and its only value is replaced.
+	keepsStores := reset.Last.Index > 0 || (isDamaged && reset.Group != MetadataGroup)
+	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{Applied: start, Values: reset.Values, KeepsStores: keepsStores})
+	if isDamaged {
 		// The tombstone may be what is damaged.
 		known.damage = nil
 		h.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Tombstone: known.encodeTombstone()}})
 	}
-	r.recovery.resetIndex = start.Index
 	r.recovery.endComparison()
+}
+
+// isResetOnly reports whether m is the result of a reset, after which nothing is known to be committed.
+func (m membership) isResetOnly() bool {
+	return m.entry.Index >= ResetGap && !slices.ContainsFunc(m.voters, func(id uint64) bool { return replicaID(id).creationIndex() != m.entry.Index })
+}
+
+// isAwaitingFirstCommit reports whether rule 3 applies to r.
+func (r *replica) isAwaitingFirstCommit() bool {
+	return r.isResetSource && r.hasData && r.hardState.GetCommit() == r.id.creationIndex() && r.getNewestMembership().isResetOnly()
+}
+
+// handleRemoval applies rule 2 to a committed membership that lacks r.
+func (r *replica) handleRemoval(members membership) {
+	index := slices.IndexFunc(members.listReplicas(), func(id uint64) bool { return replicaID(id).nodeID() == r.host.nodeID })
+	switch {
+	case !members.isResetOnly():
+		r.remove()
+	case index >= 0:
+		r.changeID(replicaID(members.listReplicas()[index]))
+	default:
+		r.markObsolete()
+	}
+}
+
+// replace makes way for this node's later replica with id, which a leader or a candidate has addressed.
+func (r *replica) replace(id replicaID) {
+	if id.creationIndex() > max(r.id.creationIndex(), r.log.last.Index)+ResetGap/2 {
+		r.changeID(id)
+	} else {
+		r.remove()
+		r.host.createEmptyReplica(r.group, id)
+	}
+}
+
+// changeID replaces r by a lost replica with id and the same data. While r has disk work, the next message repeats the attempt.
+func (r *replica) changeID(id replicaID) {
+	h := r.host
+	r.markObsolete()
+	if r.process(); r.isClosed || r.reset != nil || r.pendingWriteCount > 0 || r.applied.Index < r.hardState.GetCommit() {
+		return
+	}
+	r.close()
+	r.log.hardState = r.hardState
+	next := h.createReplica(r.group, id, r.log, r.applied, dataLost)
+	if next.recovery.newest, next.isHardStateDirty = r.getNewestMembership(), true; !next.isEmpty() {
+		h.taskQueues.queueWrite(writeItem{replica: next, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: next.encodeRecord()}})
+	}
+}
+
+// markObsolete stops a replica of an earlier epoch. It keeps probing, and so learns when it may be deleted.
+func (r *replica) markObsolete() {
+	if r.reset == nil && (r.dataState != dataLost || r.isCaughtUp()) {
+		r.dataState = dataLost
+		r.recovery.repeatComparison()
+	}
+}
+
+// SetEpochStart applies rule 4: group has committed an entry in the epoch that starts with term.
+func (h *Host) SetEpochStart(group, term uint64) {
+	if r := h.replicas.get(group); r != nil && r.dataState == dataComplete && r.id.creationIndex() < term && r.hardState.GetTerm() < term {
+		r.markObsolete()
+	}
 }

@@ -65,6 +65,9 @@ type GroupStatus struct {
 	Voters          []uint64 `json:"voters"`
 	Learners        []uint64 `json:"learners,omitempty"`
 	MembershipIndex uint64   `json:"membership_index"`
+	// CreationIndex is the index of the entry that added the replica. IsReset: it is the source of a reset that has yet to commit.
+	CreationIndex uint64 `json:"creation_index,omitempty"`
+	IsReset       bool   `json:"is_reset,omitempty"`
 	// JointVoters holds the old and the new voters while the replica is in a joint configuration.
 	JointVoters [][]uint64 `json:"joint_voters,omitempty"`
 	// HasLostData: the replica was empty or damaged, and has not caught up since.
@@ -84,6 +87,8 @@ type GroupStatus struct {
 	CanAssert    bool     `json:"can_assert,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
 	Damage string `json:"damage,omitempty"`
+	// DamagedIndex is the last entry that the data of a replica in StateDamaged includes.
+	DamagedIndex uint64 `json:"damaged_index,omitempty"`
 }
 
 // Load counts what a leader has proposed in its term.
@@ -143,7 +148,7 @@ func (h *Host) Status() Status {
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
 		// No leader repairs a replica with an unreadable ID once its group has left this node.
 		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil && (h.findSuccessors == nil || h.findSuccessors(group) == nil) {
-			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, HasLostData: true, Damage: damage.Error()})
+			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, HasLostData: true, Damage: damage.Error(), DamagedIndex: h.remnants[group].appliedIndex})
 		}
 	}
 	return status
@@ -155,13 +160,14 @@ func (r *replica) describe() GroupStatus {
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
 		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
+		CreationIndex: r.id.creationIndex(), IsReset: r.reset != nil || r.isAwaitingFirstCommit() || (r.isResetSource && !r.hasData),
 		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
 	}
 	if r.isJoint() {
 		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}
 	}
 	if known := r.host.remnants[r.group]; known != nil && known.damage != nil {
-		status.Damage = known.damage.Error()
+		status.Damage, status.DamagedIndex = known.damage.Error(), known.appliedIndex
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:

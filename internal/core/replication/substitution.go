@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -146,21 +147,47 @@ func (s *substitution) holdsForAll(isTrue func(*follower) bool) bool {
 // advance takes the leader's next step.
 func (s *substitution) advance() {
 	r := s.replica
-	l := r.leader
-	hasPendingChange := slices.ContainsFunc(r.log.listEntriesAfter(r.members.entry.Index), isMembershipChange)
-	isSettled := !hasPendingChange && r.applied.Term == l.term
-	learnerIndex := slices.IndexFunc(l.followers, func(f *follower) bool { return !f.isVoter && slices.Contains(s.peerIDs, f.peer.nodeID) })
-	needsPromotion := 2*len(s.listSilentVoters()) >= len(r.members.voters) && learnerIndex >= 0
-	switch {
+	pending := r.listPendingChanges()
+	isSettled := len(pending) == 0 && r.applied.Term == r.leader.term
+	switch promotedID := s.findReplicaToPromote(pending); {
+	case promotedID != 0:
+		// The end of a joint configuration must not commit alone, because it makes a substitute a learner.
+		if r.isJoint() && len(pending) == 0 {
+			r.reconfiguration.proposeChange(&raftpb.ConfChangeV2{})
+		}
+		r.reconfiguration.proposeVoterChange(&follower{id: promotedID}, nil)
 	case isSettled && r.isJoint():
 		r.reconfiguration.proposeChange(&raftpb.ConfChangeV2{})
-	case !hasPendingChange && !r.isJoint() && needsPromotion:
-		r.reconfiguration.proposeVoterChange(l.followers[learnerIndex], nil)
 	case isSettled:
 		s.end()
 	default:
 		s.commitLog()
 	}
+}
+
+// findReplicaToPromote returns a substitute that the incoming voters need for a majority, or 0. Its promotion may follow only
+// such pending changes as leave those voters unchanged, so that a majority of them is part of every quorum in between.
+func (s *substitution) findReplicaToPromote(pending []*raftpb.ConfChangeV2) replicaID {
+	r := s.replica
+	nodeIDs, voters := append(slices.Clip(s.peerIDs), r.host.nodeID), r.log.confState.GetVoters()
+	if 2*countReplicasOn(voters, nodeIDs) > len(voters) {
+		return 0
+	}
+	candidates := slices.DeleteFunc(r.members.listReplicas(), func(id uint64) bool {
+		return slices.Contains(voters, id) || !slices.Contains(nodeIDs, replicaID(id).nodeID())
+	})
+	for _, change := range pending {
+		if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+			return 0
+		}
+		for _, single := range change.GetChanges() {
+			candidates = slices.DeleteFunc(candidates, func(id uint64) bool { return id == single.GetNodeId() })
+		}
+	}
+	if len(candidates) == 0 {
+		return 0
+	}
+	return replicaID(candidates[0])
 }
 
 // commitLog applies rules 2 and 3 to the whole log.
@@ -210,7 +237,7 @@ func (c *recovery) listAwaitedSubstitutes() []uint64 {
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
 		isSilent := !h.peers.getPeer(nodeID).isLive &&
 			(h.now >= c.startTime+h.tuning.PeerTimeout || slices.Contains(h.peers.getPeer(otherVoter).silentNodes, nodeID))
-		return !c.isComparing || c.answers[nodeID] != nil || h.peers.isRemovedAndSilent(nodeID) || (isSilent && c.isIntact(otherVoter))
+		return !c.isComparing || c.answers[nodeID] != nil || h.peers.isRemovedAndSilent(nodeID) || (isSilent && (c.isIntact(otherVoter) || planted.IsActive(planted.SkipSubstitute)))
 	})
 }
 
@@ -247,10 +274,10 @@ func (h *Host) advanceClock(now time.Time) {
 
 func (c *recovery) repeatComparison() {
 	r := c.replica
+	c.isComparing, c.answers, c.nonce, c.startTime = true, nil, r.host.DrawNonce(), r.host.now
 	if r.raft.isLeader() {
-		r.election.stepDown()
+		r.raft.adoptTerm(r.raft.BasicStatus().GetTerm() + 1)
 	}
 	r.election.forgetLeader()
-	c.isComparing, c.answers, c.nonce, c.startTime = true, nil, r.host.DrawNonce(), r.host.now
 	c.probeTime, c.probeCount = r.host.scheduleScan(r.host.now), 0
 }

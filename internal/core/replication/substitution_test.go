@@ -76,15 +76,29 @@ func failVoterBeforeReadmission(t *testing.T, seed uint64) *replicationtest.Clus
 	return c
 }
 
+// failVoterDuringExclusion kills node 2 in the joint configuration that excludes node 3, and starts that.
+func failVoterDuringExclusion(t *testing.T, seed uint64) *replicationtest.Cluster {
+	c, _ := startIdleCluster(t, seed, 1)
+	commitEvents(t, c)
+	c.GetNode(3).Crash(true)
+	c.Run(2900 * time.Millisecond)
+	stepUntil(t, c, func() bool { return getGroupStatus(c.GetNode(1), 0).JointVoters != nil })
+	c.GetNode(2).Crash(true)
+	c.GetNode(3).Start()
+	c.Run(5 * time.Second)
+	return c
+}
+
 // interruptAssertion calls interrupt at every stage of a substitution.
 func interruptAssertion(t *testing.T, interrupt func(t *testing.T, c *replicationtest.Cluster)) {
-	for step := range uint64(40) {
-		t.Run(fmt.Sprint("step=", step), func(t *testing.T) {
-			c := failVoterBeforeReadmission(t, step)
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			failVoter := []func(*testing.T, uint64) *replicationtest.Cluster{failVoterBeforeReadmission, failVoterDuringExclusion}[seed%2]
+			c := failVoter(t, seed)
 			term := getGroupStatus(c.GetNode(1), 0).Term
 			assertDisks(t, c)
 			stepUntil(t, c, func() bool { return getGroupStatus(c.GetNode(1), 0).Term > term })
-			c.Run(time.Duration(step) * time.Millisecond)
+			c.Run(time.Duration(seed) * time.Millisecond / 2)
 			interrupt(t, c)
 		})
 	}

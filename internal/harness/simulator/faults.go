@@ -29,6 +29,8 @@ var faults = []fault{
 	{"old disk", (*world).rollBackDisk},
 	{"lost disk beside a lagging replica", (*world).loseDiskBesideLaggingReplica},
 	{"unmounted disks of a majority", (*world).unmountDisks},
+	{"voter fails before a readmission", (*world).failVoterBeforeReadmission},
+	{"lost disks of a majority", (*world).loseMajority},
 	{"damaged disk", (*world).damageDisk},
 	{"disk failure", (*world).failDisk},
 	{"slow disk", (*world).slowDisk},
@@ -154,7 +156,7 @@ func (w *world) cutAllPower() bool {
 // mayLoseData keeps to the fault model: synced data is lost on one node at a time,
 // and on the next only once that node has recovered.
 func (w *world) mayLoseData(target *node) bool {
-	return w.scenario.replicaCount >= 3 && w.unmountedCount == 0 && !slices.ContainsFunc(w.nodes, func(other *node) bool {
+	return w.scenario.replicaCount >= 3 && w.unmountedCount == 0 && !w.isAcceptingLoss && !slices.ContainsFunc(w.nodes, func(other *node) bool {
 		return other != target && (other.isRecoveringFromLoss() || other.hasDurableDamage(target))
 	})
 }
@@ -197,7 +199,11 @@ func (w *world) damageValue(target *node, key, value []byte) {
 }
 
 func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
-	if !w.mayLoseData(target) || !w.stopNode(target, func(*kv.Memory) *kv.Memory { return replacement }) {
+	return w.mayLoseData(target) && w.replaceDisk(target, replacement)
+}
+
+func (w *world) replaceDisk(target *node, replacement *kv.Memory) bool {
+	if !w.stopNode(target, func(*kv.Memory) *kv.Memory { return replacement }) {
 		return false
 	}
 	w.log("%s loses its disk", target.name)
@@ -207,7 +213,7 @@ func (w *world) loseDisk(target *node, replacement *kv.Memory) bool {
 
 func (w *world) rollBackDisk() bool {
 	target := w.drawNode()
-	return target.backup != nil && w.loseDisk(target, target.backup.Clone())
+	return target.backup != nil && !w.hasSubstitutedVoter() && w.loseDisk(target, target.backup.Clone())
 }
 
 // loseDiskBesideLaggingReplica lets two replicas commit, and then offers a majority
@@ -223,7 +229,7 @@ func (w *world) loseDiskBesideLaggingReplica() bool {
 	replacement, duration := drawItem(&w.scheduler, kv.NewMemory(), forgetful.engine.Crash(0)), w.drawDuration(200*time.Millisecond, 2*time.Second)
 	w.isolateNode(lagging, duration)
 	w.schedule(nil, duration, func() {
-		if !w.isCalm && w.loseDisk(forgetful, replacement) {
+		if !w.isCalm && !w.hasSubstitutedVoter() && w.loseDisk(forgetful, replacement) {
 			w.isolateNode(complete, 2*w.scenario.maxFaultDuration)
 		}
 	})

@@ -29,14 +29,16 @@ func (w *world) handleUnremovedNode(destroyed *node) {
 // assertDisksAreCurrent follows "Running nodes wait for a node that is gone", if lineal status suggests it and it is true.
 func (w *world) assertDisksAreCurrent(destroyed *node) {
 	via := w.drawMember()
-	if listed, _ := w.newestMap.FindNode(destroyed.id); listed.State == placement.NodeRemoved || via.isStopped || !w.mayLoseData(destroyed) {
-		return
+	if listed, _ := w.newestMap.FindNode(destroyed.id); listed.State != placement.NodeRemoved && w.mayLoseData(destroyed) {
+		w.runAssertion(via)
 	}
-	w.runAssertion(via)
 }
 
-// runAssertion executes one step of lineal admin assert-disk-current.
+// runAssertion executes one step of lineal admin assert-disk-current, if the nodes that do not answer are stopped.
 func (w *world) runAssertion(via *node) {
+	if via.isStopped || slices.ContainsFunc(w.nodes, func(other *node) bool { return !other.isStopped && !w.canCall(via, other) }) {
+		return
+	}
 	survey, _ := via.surveyCluster()
 	plan := survey.PlanResumption()
 	if plan.GroupCount == 0 {
@@ -46,6 +48,9 @@ func (w *world) runAssertion(via *node) {
 	w.cover("operator: disks asserted to be current")
 	for _, running := range w.nodes {
 		if !w.canCall(via, running) {
+			if len(plan.Substitutions) > 0 && !slices.Contains(w.substitutedNodes, running) {
+				w.substitutedNodes = append(w.substitutedNodes, running)
+			}
 			continue
 		}
 		running.state.Host.AssertDiskIsCurrent()
@@ -54,6 +59,27 @@ func (w *world) runAssertion(via *node) {
 		}
 		running.requestFlush()
 	}
+}
+
+// runLossAcceptance executes lineal admin accept-data-loss --yes, if every node answers.
+func (w *world) runLossAcceptance(via *node) (hasReset bool) {
+	if slices.ContainsFunc(w.nodes, func(other *node) bool { return !w.canCall(via, other) }) {
+		return false
+	}
+	survey, _ := via.surveyCluster()
+	for _, surveyed := range w.nodes {
+		survey.AddTerm(surveyed.state.FindHighestTerm())
+	}
+	_, orders := survey.FindLosses(nil)
+	for _, order := range orders {
+		source := w.nodes[order.NodeID-1]
+		w.log("the operator accepts the loss with %+v on %s", order.Resets, source.name)
+		w.cover("operator: loss accepted")
+		_, err := order.Execute(source.state.Manager)
+		w.require(err)
+		source.requestFlush()
+	}
+	return len(orders) > 0
 }
 
 // restartUnremovedNode follows "A node cannot be removed": it starts the node with an empty directory.

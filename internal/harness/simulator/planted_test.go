@@ -23,6 +23,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.VoteWithWipedDisk:            lossRules,
 		planted.VoteWithOldDisk:              lossRules,
 		planted.SkipVoterBeforeExclusion:     lossRules,
+		planted.SkipSubstitute:               lossRules,
 		planted.NoDeduplicationAfterFailover: {checker.P3},
 		planted.CommitUnderStaleOffer:        {checker.P6},
 		planted.KeepReplaysAfterDemotion:     {checker.P6},

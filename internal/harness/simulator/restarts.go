@@ -52,7 +52,7 @@ func (n *node) hasIncompleteGroup() bool {
 }
 
 func (w *world) restartOnRandomDisk(target *node) {
-	canLoseData := w.mayLoseData(target)
+	canLoseData := w.mayLoseData(target) && !w.hasSubstitutedVoter()
 	target.stop()
 	target.engine = w.dropUnsyncedWrites(target.engine)
 	if replacement := drawItem(&w.scheduler, nil, kv.NewMemory(), target.backup); replacement != nil && canLoseData {

@@ -4,7 +4,7 @@
 // One seed fixes the cluster, the load and the faults, and always gives the same
 // trace. A run has three phases: load with faults; load without faults, until every
 // event of the first phase has its outcome; and a drain. Some runs then restart
-// nodes while one is down. The checker judges the recorded history. A run uses one goroutine, and runs share no state.
+// nodes while one is down, or have an outage that needs an operator. The checker judges the recorded history. A run uses one goroutine, and runs share no state.
 package simulator
 
 import (
@@ -112,6 +112,9 @@ func (w *world) runPhases() {
 	w.runCalmPhase()
 	if w.drain(); w.drawChance(restartPhaseShare) && w.runRestartPhase() {
 		w.drain()
+	}
+	if w.drawChance(outagePhaseShare) {
+		w.runOutagePhase()
 	}
 	w.checkHistory()
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // ReadBlocks implements backend.Backend. Any replica may answer, also one that is
-// recovering, because whatever a replica has applied is committed.
+// recovering, because whatever a replica has applied is committed, unless a reset has replaced it.
 func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
 	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readBlocks(storeID, afterSeq, maxSize) }
@@ -79,7 +79,10 @@ func readFirstAvailable(
 
 func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	reply, err := b.calls.callPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{
-		ReadBlocks: &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)},
+		ReadBlocks: &peerwire.ReadBlocks{
+			StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize),
+			MinAppliedTerm: b.getEpochStart(b.placement.Load().FindPartition(storeID)),
+		},
 	}})
 	var blocks []eventlog.Block
 	for index, message := range reply.GetBlocks() {

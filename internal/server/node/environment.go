@@ -24,13 +24,26 @@ type environment struct {
 
 	placement atomic.Pointer[placement.Map]
 	nodeCount atomic.Int64
-	health    *healthState
-	scheduler *scheduler.Scheduler
+	// epochStarts holds, by partition, the first term after its latest known reset.
+	epochStarts sync.Map
+	health      *healthState
+	scheduler   *scheduler.Scheduler
 }
 
 func (e *environment) publishPlacement(current *placement.Map) {
 	e.placement.Store(current)
 	e.nodeCount.Store(int64(len(current.Nodes())))
+}
+
+func (e *environment) getEpochStart(partition uint64) uint64 {
+	return loadTerm(&e.epochStarts, partition)
+}
+
+// loadTerm returns 0 if terms has no value for partition.
+func loadTerm(terms *sync.Map, partition uint64) uint64 {
+	stored, _ := terms.Load(partition)
+	term, _ := stored.(uint64)
+	return term
 }
 
 func (e *environment) resolveAddress(nodeID uint64) string {

@@ -116,7 +116,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 	}
 	config.NodeID = member.NodeID
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.clients.stores.EvictAll,
+		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.observeReset,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
@@ -130,6 +130,12 @@ func (n *Node) openEngine(ctx context.Context) error {
 	n.publishPlacement(n.loop.engine.Placement())
 	n.Membership.recordPeers(n.placement.Load())
 	return nil
+}
+
+// observeReset first fences the replicas of earlier epochs, so that none refills the cache.
+func (n *Node) observeReset(partition, epochStart uint64) {
+	n.epochStarts.Store(partition, epochStart)
+	n.clients.stores.EvictAll()
 }
 
 func (n *Node) startGoroutines() {

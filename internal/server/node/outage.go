@@ -16,6 +16,14 @@ import (
 	"github.com/wistera/lineal/internal/core/replication"
 )
 
+const (
+	resetPollInterval = 10 * time.Millisecond
+	// A replica refuses a reset while it still believes in a leader, so the command makes several attempts.
+	maxResetAttemptCount = 4
+)
+
+var errReplicaChanged = fmt.Errorf("changed during the command; repeat it: %w", backend.ErrUnavailable)
+
 // LossRequest asks what the stopped partitions would lose, or accepts that loss.
 type LossRequest struct {
 	// GoneNodes lists the nodes that will never run again. All others must answer.
@@ -31,9 +39,10 @@ type LossResult struct {
 
 // nodeSurvey is one node's part of an outage.Survey.
 type nodeSurvey struct {
-	Placement *placement.Map            `json:"placement"`
-	Replicas  []replication.GroupStatus `json:"replicas"`
-	err       error
+	Placement   *placement.Map            `json:"placement"`
+	Replicas    []replication.GroupStatus `json:"replicas"`
+	HighestTerm uint64                    `json:"highest_term"`
+	err         error
 }
 
 // Recovery executes an operator's commands that resume stopped partitions.
@@ -69,7 +78,7 @@ func (r *Recovery) AssertDiskIsCurrent(ctx context.Context) (int, error) {
 
 func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurvey, error) {
 	return runOnLoop(ctx, r.loop, func(time.Time) nodeSurvey {
-		return nodeSurvey{Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups}
+		return nodeSurvey{Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm()}
 	})
 }
 
@@ -87,6 +96,7 @@ func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, map[uint6
 				failures[members[index].ID] = answer.err
 				continue
 			}
+			survey.AddTerm(answer.HighestTerm)
 			if survey.AddReport(members[index].ID, answer.Replicas); answer.Placement.Version > current.Version {
 				current = answer.Placement
 			}
@@ -107,19 +117,38 @@ func (s *ClusterStatus) buildSurvey(current *placement.Map) *outage.Survey {
 	return survey
 }
 
+// resetOwnGroups returns the number of started resets once they are durable.
 func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int, error) {
-	return runOnLoop(ctx, r.loop, func(time.Time) int {
-		groupCount := order.Execute(r.loop.engine.Manager)
-		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", groupCount)
-		return groupCount
+	type execution struct {
+		started []replication.Reset
+		err     error
+	}
+	executed, err := runOnLoop(ctx, r.loop, func(time.Time) (executed execution) {
+		executed.started, executed.err = order.Execute(r.loop.engine.Manager)
+		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", len(executed.started))
+		return executed
 	})
+	err = cmp.Or(err, executed.err)
+	for endTime := time.Now().Add(procedureTimeout); err == nil; r.sleep(resetPollInterval) {
+		var isPending bool
+		isPending, err = runOnLoop(ctx, r.loop, func(time.Time) bool {
+			return slices.ContainsFunc(executed.started, func(reset replication.Reset) bool { return !r.loop.engine.Host.IsResetDurable(reset) })
+		})
+		if !isPending {
+			break
+		}
+		if time.Now().After(endTime) {
+			err = fmt.Errorf("node %d has not stored its resets within %v; repeat the command: %w", r.config.NodeID, procedureTimeout, backend.ErrUnavailable)
+		}
+	}
+	return len(executed.started), err
 }
 
 func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) error {
 	return errors.Join(mapConcurrently(orders, func(order outage.Order) error {
 		startedCount, err := r.resetGroups(ctx, order.NodeID, order)
 		if err == nil && startedCount < len(order.Resets) {
-			return fmt.Errorf("%d replicas on node %d changed during the command; repeat it: %w", len(order.Resets)-startedCount, order.NodeID, backend.ErrUnavailable)
+			return fmt.Errorf("%d replicas on node %d %w", len(order.Resets)-startedCount, order.NodeID, errReplicaChanged)
 		}
 		return err
 	})...)
@@ -128,6 +157,14 @@ func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) err
 // AcceptDataLoss returns the losses that have stopped partitions. If request is confirmed,
 // each of them continues from its most complete remaining replica.
 func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+	result, err := r.tryAcceptDataLoss(ctx, request)
+	for attemptCount := 1; errors.Is(err, errReplicaChanged) && attemptCount < maxResetAttemptCount && r.sleep(replication.DefaultPeerTimeout); attemptCount++ {
+		_, err = r.tryAcceptDataLoss(ctx, request)
+	}
+	return result, err
+}
+
+func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
 	survey, failures := r.surveyCluster(ctx)
 	for _, nodeID := range request.GoneNodes {
 		if member, isMember := survey.Map.FindNode(nodeID); !isMember || (member.State != placement.NodeRemoved && failures[nodeID] == nil) {

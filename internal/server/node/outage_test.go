@@ -20,6 +20,7 @@ import (
 func unmountDisks(t *testing.T, c *testcluster.Cluster, indexes ...int) {
 	for _, index := range indexes {
 		c.Stop(index)
+		require.NoError(t, os.RemoveAll(c.DataDirectory(index)+".unmounted"))
 		require.NoError(t, os.Rename(c.DataDirectory(index), c.DataDirectory(index)+".unmounted"))
 	}
 	for _, index := range indexes {
@@ -80,39 +81,106 @@ func TestMajorityOfMissingDisksStopsPartitionsUntilTheyReturn(t *testing.T) {
 	writes.verify(t, c, 0, 1, 2)
 }
 
-func TestAcceptedLossLeavesNoLostEventInACache(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1, Configure: func(config *node.Config) { config.Storage.BlockSize = 1 }})
-	var replicaIndexes []int
-	readerIndex := 0
-	for index := range 4 {
-		if slices.Contains(c.Node(0).Cluster.DescribeStore(t.Context(), testStoreID).Replicas, uint64(index+1)) {
+// splitByReplica returns the indexes of the nodes with and without a replica of testStoreID.
+func splitByReplica(t *testing.T, c *testcluster.Cluster) (replicaIndexes, otherIndexes []int) {
+	replicas := c.Node(0).Cluster.DescribeStore(t.Context(), testStoreID).Replicas
+	for index := range c.URLs() {
+		if slices.Contains(replicas, uint64(index+1)) {
 			replicaIndexes = append(replicaIndexes, index)
 		} else {
-			readerIndex = index
+			otherIndexes = append(otherIndexes, index)
 		}
 	}
-	appendAndRead := func(prefix string) string {
-		for number := range 3 {
-			appendEvent(c, readerIndex, fmt.Sprint(prefix, number))
+	return replicaIndexes, otherIndexes
+}
+
+func startWithSmallBlocks(t *testing.T, nodeCount int) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: 1, Configure: func(config *node.Config) { config.Storage.BlockSize = 1 }})
+}
+
+// appendAndRead appends three events through a node, and reads the log through it once the first block is sealed.
+func appendAndRead(t *testing.T, c *testcluster.Cluster, index int, prefix string) string {
+	for number := range 3 {
+		appendEvent(c, index, fmt.Sprint(prefix, number))
+	}
+	c.WaitUntil(func(ctx context.Context) error {
+		if blocks, err := c.Node(index).Backend.ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
+			return fmt.Errorf("the first block is not sealed: %w", err)
 		}
-		c.WaitUntil(func(ctx context.Context) error {
-			if blocks, err := c.Node(readerIndex).Backend.ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
-				return fmt.Errorf("the first block is not sealed: %w", err)
+		return nil
+	})
+	code, body := sendRequest(t, http.MethodGet, c.URL(index)+"/v1/stores/"+testStoreID+"/events", "")
+	require.Equal(t, http.StatusOK, code, body)
+	return body
+}
+
+func TestAcceptedLossLeavesNoLostEventInACache(t *testing.T) {
+	t.Parallel()
+	for name, hasHigherTerm := range map[string]bool{"equal terms": false, "higher term before the second loss": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithSmallBlocks(t, 4)
+			replicaIndexes, otherIndexes := splitByReplica(t, c)
+			readerIndex := otherIndexes[0]
+			require.Contains(t, appendAndRead(t, c, readerIndex, "first"), "first0")
+			for _, prefixes := range [][2]string{{"first", "second"}, {"second", "third"}} {
+				unmountDisks(t, c, replicaIndexes...)
+				waitForProblem(c, readerIndex, "have lost their data, which has stopped 1 partitions")
+				if acceptDataLoss(c, readerIndex); hasHigherTerm {
+					c.WaitUntilReady()
+					for range 3 {
+						c.Restart(c.FindLeader(testStoreID))
+						c.WaitUntilReady()
+					}
+				}
+				body := appendAndRead(t, c, readerIndex, prefixes[1])
+				require.Contains(t, body, prefixes[1]+"0")
+				require.NotContains(t, body, prefixes[0])
 			}
-			return nil
 		})
-		code, body := sendRequest(t, http.MethodGet, c.URL(readerIndex)+"/v1/stores/"+testStoreID+"/events", "")
-		require.Equal(t, http.StatusOK, code, body)
-		return body
 	}
-	require.Contains(t, appendAndRead("lost"), "lost0")
+}
+
+func TestDiskThatReturnsAfterAnAcceptedLossServesNoLostEvent(t *testing.T) {
+	t.Parallel()
+	c := startWithSmallBlocks(t, 4)
+	replicaIndexes, otherIndexes := splitByReplica(t, c)
+	returningIndex, readerIndex := replicaIndexes[0], otherIndexes[0]
+	appendAndRead(t, c, returningIndex, "lost")
 	unmountDisks(t, c, replicaIndexes...)
 	waitForProblem(c, readerIndex, "have lost their data, which has stopped 1 partitions")
 	acceptDataLoss(c, readerIndex)
-	body := appendAndRead("new")
-	require.Contains(t, body, "new0")
-	require.NotContains(t, body, "lost")
+	appendAndRead(t, c, readerIndex, "new")
+	c.WaitUntilReady()
+	// The returning node reaches only the reader, and so does not learn from a replica that its own is obsolete.
+	for _, index := range replicaIndexes[1:] {
+		c.Cut(index, returningIndex)
+		c.Cut(returningIndex, index)
+	}
+	mountDisk(t, c, returningIndex)
+	for range 50 {
+		blocks, err := c.Node(readerIndex).Backend.ReadBlocks(t.Context(), testStoreID, 0, 1)
+		require.NoError(t, err)
+		records, err := blocks[0].AppendRecords(nil, 0)
+		require.NoError(t, err)
+		require.Equal(t, "new0", records[0].ID)
+	}
+}
+
+func TestEveryNodeServesAPartitionWhoseReplicasAreAllGone(t *testing.T) {
+	t.Parallel()
+	c := startWithSmallBlocks(t, 7)
+	replicaIndexes, otherIndexes := splitByReplica(t, c)
+	var goneNodes []uint64
+	for _, index := range replicaIndexes {
+		c.Stop(index)
+		goneNodes = append(goneNodes, uint64(index+1))
+	}
+	acceptDataLoss(c, otherIndexes[0], goneNodes...)
+	for _, index := range otherIndexes {
+		prefix := fmt.Sprint("node", index, "-")
+		require.Contains(t, appendAndRead(t, c, index, prefix), prefix+"0")
+	}
 }
 
 func TestLossIsAcceptedOnlyWithAnAnswerFromEveryNodeThatIsNotGone(t *testing.T) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,11 +22,31 @@ type replicaReader struct {
 	*environment
 	disk         *disk
 	reportDamage func(group uint64, err error)
+	// appliedTerms caches a term that each partition has applied, because reading it waits for the apply worker.
+	appliedTerms sync.Map
+}
+
+// checkEpoch refuses a replica from before a reset that this node or its caller, with minAppliedTerm, knows of.
+func (r *replicaReader) checkEpoch(partition, minAppliedTerm uint64) error {
+	if minAppliedTerm = max(minAppliedTerm, r.getEpochStart(partition)); minAppliedTerm <= loadTerm(&r.appliedTerms, partition) {
+		return nil
+	}
+	applied, err := r.disk.db.ReadApplied(partition)
+	if err != nil {
+		return r.convertReadError(partition, err)
+	}
+	if r.appliedTerms.Store(partition, applied.Term); applied.Term < minAppliedTerm {
+		return fmt.Errorf("partition %d on node %d has no data from after its reset in term %d: %w", partition, r.config.NodeID, minAppliedTerm, backend.ErrUnavailable)
+	}
+	return nil
 }
 
 // readBlocks returns no blocks if this node lacks event afterSeq+1.
 func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	partition := r.placement.Load().FindPartition(storeID)
+	if err := r.checkEpoch(partition, 0); err != nil {
+		return nil, err
+	}
 	blocks, err := r.disk.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
@@ -37,6 +58,9 @@ func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int)
 }
 
 func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Reply) error {
+	if err := r.checkEpoch(r.placement.Load().FindPartition(call.GetStoreId()), call.GetMinAppliedTerm()); err != nil {
+		return err
+	}
 	blocks, err := r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
 	for _, block := range blocks {
 		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlock(block)), append(reply.IsSealed, block.IsSealed)
@@ -46,6 +70,9 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 
 func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
 	partition := r.placement.Load().FindPartition(storeID)
+	if err := r.checkEpoch(partition, 0); err != nil {
+		return eventlog.Cursor{}, err
+	}
 	head, err := r.disk.db.ReadHead(partition, storeID)
 	switch {
 	case err != nil:
@@ -58,6 +85,9 @@ func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
 
 func (r *replicaReader) listMarks(_ context.Context, storeID string) ([]uint64, error) {
 	partition := r.placement.Load().FindPartition(storeID)
+	if err := r.checkEpoch(partition, 0); err != nil {
+		return nil, err
+	}
 	seqs, err := r.disk.db.ListMarks(partition, storeID)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)

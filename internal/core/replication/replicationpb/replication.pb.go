@@ -1058,7 +1058,9 @@ type ReplicaRecord struct {
 	// The replica has not caught up since it was empty or damaged.
 	IsIncomplete bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The replica was created from the initial placement. It is incomplete unless its disk is original.
-	IsInitial     bool `protobuf:"varint,6,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	IsInitial bool `protobuf:"varint,6,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	// A reset has continued the group from this replica.
+	IsResetSource bool `protobuf:"varint,7,opt,name=is_reset_source,json=isResetSource,proto3" json:"is_reset_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1133,13 @@ func (x *ReplicaRecord) GetIsIncomplete() bool {
 func (x *ReplicaRecord) GetIsInitial() bool {
 	if x != nil {
 		return x.IsInitial
+	}
+	return false
+}
+
+func (x *ReplicaRecord) GetIsResetSource() bool {
+	if x != nil {
+		return x.IsResetSource
 	}
 	return false
 }
@@ -1342,7 +1351,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x04 \x01(\bR\tisRefused\"\xf0\x01\n" +
+	"is_refused\x18\x04 \x01(\bR\tisRefused\"\x98\x02\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1354,7 +1363,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"isDiverged\x12#\n" +
 	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x06 \x01(\bR\tisInitial\"\\\n" +
+	"is_initial\x18\x06 \x01(\bR\tisInitial\x12&\n" +
+	"\x0fis_reset_source\x18\a \x01(\bR\risResetSource\"\\\n" +
 	"\n" +
 	"ValueBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
