@@ -36,8 +36,8 @@ type Snapshots interface {
 	WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error
 	// Publish returns the parts that a reachable replica lacks.
 	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
-	// FindOutcomes returns those of the events that are in the log up to the confirmed event maxSeq.
-	FindOutcomes(ctx context.Context, storeID string, maxSeq uint64, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+	// FindOutcomes returns those of the events that are in the log up to cursor, which is in the store's history.
+	FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
 	// ListMarks returns the marked events, which a worker's reducer may fail on.
 	ListMarks(ctx context.Context, storeID string) ([]uint64, error)
 }
@@ -217,7 +217,7 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, current.storeID, read.start.Seq, events)
+	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, current.storeID, read.start, events)
 	if err == nil {
 		WriteJSON(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
 )
@@ -43,7 +44,9 @@ type snapshotCall struct {
 	Data           []byte                 `json:"data,omitzero"`
 	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
 	MaxSeq         uint64                 `json:"max_seq,omitzero"`
-	Events         apiwire.OutcomeRequest `json:"events,omitzero"`
+	// Cursor is the one at MaxSeq. Version 0.2.0 neither sends nor checks it.
+	Cursor eventlog.Cursor        `json:"cursor,omitzero"`
+	Events apiwire.OutcomeRequest `json:"events,omitzero"`
 }
 
 func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReader, marks *eventMarks) *viewSnapshots {
@@ -69,9 +72,28 @@ func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReade
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
 		}),
 		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
-			return replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
+			return findOutcomesInHistory(replicas, call)
 		}),
 	}
+}
+
+// findOutcomesInHistory refuses a replica that does not yet know of an accepted loss. A device would take
+// its pending event for a part of the snapshot if only the lost history has it.
+func findOutcomesInHistory(replicas *replicaReader, call snapshotCall) ([]apiwire.LoggedEvent, error) {
+	if call.Cursor.Seq > 0 {
+		blocks, err := replicas.readBlocks(call.StoreID, call.Cursor.Seq-1, 1)
+		var prefix eventlog.Block
+		if len(blocks) > 0 {
+			prefix, err = blocks[0].SliceUntil(call.Cursor.Seq)
+		}
+		if err == nil && prefix.End != call.Cursor {
+			err = fmt.Errorf("the replica is before seq %d, or has another history", call.Cursor.Seq)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
 }
 
 // listReplicas returns this node first, and the replicas that have failed a call recently last.
@@ -148,9 +170,9 @@ func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsna
 	return nil, nil
 }
 
-func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (_ []apiwire.LoggedEvent, failures error) {
+func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) (_ []apiwire.LoggedEvent, failures error) {
 	for _, nodeID := range v.listReplicas(storeID) {
-		outcomes, err := v.findOutcomes(ctx, nodeID, snapshotCall{StoreID: storeID, MaxSeq: maxSeq, Events: events})
+		outcomes, err := v.findOutcomes(ctx, nodeID, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
 		if err == nil {
 			return outcomes, nil
 		}

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +97,47 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 	require.NoError(t, c.Node((stoppedIndex+1)%4).Backend.DeleteStore(ctx, testStoreID))
 	_, err = readPart(ctx, writer, id)
 	require.ErrorContains(t, err, "deleted")
+}
+
+func TestViewSnapshotDoesNotOutliveItsHistory(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), testcluster.Start(t, testcluster.Options{PartitionCount: 1})
+	api, err := apiclient.New(apiclient.Config{URLs: c.URLs(), RetryTimeout: testcluster.Timeout})
+	require.NoError(t, err)
+	appendAndReadHead := func(eventID string) eventlog.Cursor {
+		appendEvent(c, 0, eventID)
+		head, err := api.ReadHead(ctx, testStoreID)
+		require.NoError(t, err)
+		return head
+	}
+	publish := func(cursor eventlog.Cursor) error {
+		_, err := api.PublishSnapshot(ctx, testStoreID, &viewsnapshot.Manifest{Format: 1, ReducerVersion: 1, Cursor: cursor, EventSize: 9})
+		return err
+	}
+	findSnapshot := func() *viewsnapshot.Manifest {
+		latest, err := api.FindSnapshot(ctx, testStoreID, 1)
+		require.NoError(t, err)
+		return latest.Snapshot
+	}
+	appendAndReadHead("lost 1")
+	lostHead := appendAndReadHead("lost 2")
+	require.NoError(t, publish(lostHead))
+
+	// Every replica loses its log and keeps its snapshots.
+	for index := range 3 {
+		c.Stop(index)
+		require.NoError(t, os.RemoveAll(filepath.Join(c.DataDirectory(index), "db")))
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
+	acceptDataLoss(c, 0)
+	var heads []eventlog.Cursor
+	for _, eventID := range []string{"before its seq", "at its seq", "after its seq"} {
+		heads = append(heads, appendAndReadHead(eventID))
+		require.Nil(t, findSnapshot(), eventID)
+	}
+	require.ErrorIs(t, publish(lostHead), eventlog.ErrHistoryMismatch)
+	require.NoError(t, publish(heads[0]))
+	require.Equal(t, heads[0], findSnapshot().Cursor)
 }

@@ -141,6 +141,8 @@ func inspectDirectory(directory string, options *pebble.Options) (stored progres
 	case errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"):
 		// Pebble has no error type for this damage. contract_test.go checks the text.
 		return stored, recovered, fmt.Errorf("a file is missing or truncated (%w): %w", err, eventlog.ErrCorrupt)
+	case errors.Is(err, pebble.ErrDBNotPristine):
+		return stored, recovered, fmt.Errorf("the file marker.format-version.* is missing (%w): %w", err, eventlog.ErrCorrupt)
 	default:
 		return stored, recovered, err
 	}

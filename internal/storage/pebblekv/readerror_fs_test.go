@@ -2,8 +2,10 @@ package pebblekv
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,26 +37,27 @@ func buildDatabase(t *testing.T) *vfs.MemFS {
 	return files
 }
 
-func TestErrorOfAnySingleReadLosesNoKey(t *testing.T) {
-	checkKeys := func(files vfs.FS) error {
-		engine, err := openTestPebble(files)
-		if err != nil {
-			return err
-		}
-		for index := 0; index < storedKeyCount && err == nil; index++ {
-			var value []byte
-			if value, _, err = engine.Get([]byte(buildKey(index))); err == nil {
-				require.Equal(t, buildValue(index), value)
-			}
-		}
-		return errors.Join(err, engine.Close())
+func checkStoredKeys(t *testing.T, files vfs.FS) error {
+	engine, err := openTestPebble(files)
+	if err != nil {
+		return err
 	}
+	for index := 0; index < storedKeyCount && err == nil; index++ {
+		var value []byte
+		if value, _, err = engine.Get([]byte(buildKey(index))); err == nil {
+			require.Equal(t, buildValue(index), value)
+		}
+	}
+	return errors.Join(err, engine.Close())
+}
+
+func TestErrorOfAnySingleReadLosesNoKey(t *testing.T) {
 	readKinds := []errorfs.OpKind{errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpList, errorfs.OpStat, errorfs.OpFileStat, errorfs.OpFileRead, errorfs.OpFileReadAt}
 	original := buildDatabase(t)
 	for failingNumber := int64(1); ; failingNumber++ {
 		files := original.CrashClone(vfs.CrashCloneCfg{})
 		var readCount atomic.Int64
-		err := checkKeys(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		err := checkStoredKeys(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if slices.Contains(readKinds, operation.Kind) && readCount.Add(1) == failingNumber {
 				return syscall.EIO
 			}
@@ -63,7 +66,7 @@ func TestErrorOfAnySingleReadLosesNoKey(t *testing.T) {
 		if err != nil {
 			require.ErrorIs(t, err, eventlog.ErrCorrupt, "read %d", failingNumber)
 		}
-		require.NoError(t, checkKeys(files.CrashClone(vfs.CrashCloneCfg{})), "after read %d", failingNumber)
+		require.NoError(t, checkStoredKeys(t, files.CrashClone(vfs.CrashCloneCfg{})), "after read %d", failingNumber)
 		if readCount.Load() < failingNumber {
 			return
 		}
@@ -130,4 +133,31 @@ func TestDamagedTableStopsOnlyCompactions(t *testing.T) {
 	value, _, err := engine.Get([]byte(buildKey(1)))
 	require.NoError(t, err)
 	require.Equal(t, buildValue(1), value)
+}
+
+// The end of the write-ahead log is exempt: its loss looks like an older copy of the disk.
+func TestLossOfAnyFileIsHarmlessOrDamage(t *testing.T) {
+	original := buildDatabase(t)
+	names, err := original.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) == ".wal" }) {
+		for _, isEmptied := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " emptied=", isEmptied), func(t *testing.T) {
+				files := original.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+				path := files.PathJoin(testDirectory, name)
+				require.NoError(t, files.Remove(path))
+				if isEmptied {
+					file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+					require.NoError(t, err)
+					require.NoError(t, file.Close())
+				}
+				remaining, _ := files.List(testDirectory)
+				if err := checkStoredKeys(t, files); err != nil {
+					require.ErrorIs(t, err, eventlog.ErrCorrupt)
+					actual, _ := files.List(testDirectory)
+					require.Subset(t, actual, remaining, "a file was deleted")
+				}
+			})
+		}
+	}
 }

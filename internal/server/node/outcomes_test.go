@@ -1,0 +1,37 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
+	db, err := storage.Open(kv.NewMemory(), storage.Options{})
+	require.NoError(t, err)
+	buildBlock := func(eventID string) eventlog.Block {
+		return eventlog.NewBlock(eventlog.StartCursor("crew"), eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "c", ID: eventID, Type: "t", Data: []byte("1")}), 1)
+	}
+	command := storage.Command{Term: 1, Commits: []storage.StoreCommit{{StoreID: "crew", Commit: eventlog.Commit{Block: buildBlock("lost")}}}}
+	_, err = db.Apply([]storage.ApplyRequest{{Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: storage.EncodeCommand(command)}}}})
+	require.NoError(t, err)
+	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
+	require.NoError(t, err)
+	replicas := &replicaReader{environment: &environment{}, disk: &disk{db: db}}
+	replicas.placement.Store(initial)
+
+	call := snapshotCall{StoreID: "crew", MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
+	outcomes, err := findOutcomesInHistory(replicas, call)
+	require.NoError(t, err)
+	require.Equal(t, []apiwire.LoggedEvent{{ID: "lost", Seq: 1}}, outcomes)
+	call.Cursor = buildBlock("current").End
+	_, err = findOutcomesInHistory(replicas, call)
+	require.ErrorContains(t, err, "another history")
+}
