@@ -10,6 +10,6 @@ An independent tester of the SDKs found it. An app without a rebase function got
 
 That memory alone would fix the script, but not a crash ([K14](k014-refusal-repeated-as-drop.md)), a clone, or replays that alternate between a drop and a refusal.
 
-**Tests.** Both SDKs run `spec/scenarios/refusal.txt`; `TestRefusalStaysOneForACopyThatWouldKeepTheEvent` in `client` uses a real node. Neither was run on the old code, which lacks the field. The original script: 0 drops in 3 of 3 runs of each SDK; the control holds. Seeds 1 to 1,000 of the simulator hold.
+**Tests.** Both SDKs run `spec/scenarios/refusal.txt`; `TestRefusalStaysOneForACopyThatWouldKeepTheEvent` in `client` uses a real node, and fails on 0.2.0. The original script: 0 drops in 3 of 3 runs of each SDK; the control holds. Seeds 1 to 1,000 of the simulator hold.
 
 **Cost.** Two optional fields in `lineal.v1`, one more stored key for each refusal, and one more read for a retried tombstone. A node of 0.2.0 replicates the annotation, but cannot restore a backup that has one. A refusal that a device or a leader of 0.2.0 has committed counts as a drop for a later retry.
