@@ -65,6 +65,15 @@ func TestOldDiskOfASoleVoterWaitsForTheNodesInItsMap(t *testing.T) {
 	c.requireNoRevival(map[uint64]*kv.Memory{1: oldDisk})
 }
 
+func TestOldDiskOfADrainedSoleVoterRevivesNothing(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 3, partitionCount: 1}, 1)
+	c.commitEvent()
+	drained := c.FindLeader(0)
+	oldDisk := drained.Engine.Clone()
+	c.drainNodes(drained.ID)
+	c.requireNoRevival(map[uint64]*kv.Memory{drained.ID: oldDisk})
+}
+
 // moveAwayFromTwoVoters drains the voters of partition 0 after addNodes. It returns an earlier
 // copy of the first voter's disk, and an empty disk for the second.
 func (c *testCluster) moveAwayFromTwoVoters(addNodes func()) map[uint64]*kv.Memory {
