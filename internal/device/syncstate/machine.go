@@ -134,7 +134,7 @@ func (m *Machine) Deadline() time.Time { return m.deadline }
 func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.deadline, at) }
 
 func (m *Machine) takeCheckpoint() *Checkpoint {
-	outcomes, deferred := m.pending.takeOutcomes(m.cursor.Seq)
+	outcomes, deferred := m.pending.takeOutcomes(m.getReportableSeq())
 	recovery := m.takeRecovery()
 	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil {
 		return nil

@@ -2,6 +2,7 @@ package syncstate
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -137,4 +138,13 @@ func (l *pendingList) takeOutcomes(cursorSeq uint64) (outcomes, deferred []Outco
 	}
 	l.newlyResolved = nil
 	return outcomes, deferred
+}
+
+// getReportableSeq returns the highest outcomeSeq whose outcome can be reported. At the head
+// that is any: a restore may have removed the events that preceded an earlier connection's drop.
+func (m *Machine) getReportableSeq() uint64 {
+	if m.connection.isLive() && m.headSeq <= m.cursor.Seq {
+		return math.MaxUint64
+	}
+	return m.cursor.Seq
 }

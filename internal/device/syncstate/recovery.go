@@ -76,20 +76,18 @@ type eventIdentity struct{ clientID, id string }
 // recoveryProgress compares the new history with a Recovery.
 type recoveryProgress struct {
 	Recovery
-	awaitedIndexes map[eventIdentity]int
-	// settledCounts holds, for each client, the length of the prefix of Awaited that it has
-	// recovered. A client pushes in order, so its earlier events are confirmed or dropped.
-	settledCounts map[string]int
-	hasChanged    bool
+	// isMissing holds the events of Awaited that have not arrived since it was last updated.
+	isMissing  map[eventIdentity]bool
+	hasChanged bool
 }
 
 func newRecoveryProgress(recovery *Recovery) *recoveryProgress {
 	if recovery == nil {
 		return nil
 	}
-	r := &recoveryProgress{Recovery: *recovery, awaitedIndexes: map[eventIdentity]int{}, settledCounts: map[string]int{}}
-	for index, awaited := range r.Awaited {
-		r.awaitedIndexes[eventIdentity{awaited.ClientID, awaited.ID}] = index
+	r := &recoveryProgress{Recovery: *recovery, isMissing: map[eventIdentity]bool{}}
+	for _, awaited := range r.Awaited {
+		r.isMissing[eventIdentity{awaited.ClientID, awaited.ID}] = true
 	}
 	return r
 }
@@ -103,15 +101,17 @@ func (m *Machine) IsOwnClient(clientID string) bool {
 func (m *Machine) observeConfirmed(record *eventlog.Record) {
 	r := m.recovery
 	if !m.IsOwnClient(record.ClientID) {
-		if r != nil {
-			if index, isAwaited := r.awaitedIndexes[eventIdentity{record.ClientID, record.ID}]; isAwaited {
-				clientID := r.Awaited[index].ClientID
-				r.settledCounts[clientID], r.hasChanged = max(r.settledCounts[clientID], index+1), true
-			}
+		if identity := (eventIdentity{record.ClientID, record.ID}); r != nil && r.isMissing[identity] {
+			delete(r.isMissing, identity)
+			r.hasChanged = true
 		}
 		return
 	}
 	if m.findUnresolved(record.ClientID, record.ID) != nil {
+		// The discarded events preceded every pending one, so later own events are another storage's.
+		if r != nil && r.Discarded.LastSeq > record.Seq {
+			r.Discarded.LastSeq, r.hasChanged = record.Seq, true
+		}
 		return
 	}
 	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
@@ -144,20 +144,16 @@ func (m *Machine) takeRecovery() *Recovery {
 		r.HasReachedHead, r.hasChanged = true, true
 	}
 	if events := m.pending.events; (r.Anchor != nil || len(r.Awaited) > 0) && (len(events) == 0 || events[0].metadata.BaseSeq != nil) {
-		r.Anchor, r.Awaited, r.hasChanged = nil, nil, true
+		r.Anchor, r.Awaited, r.isMissing, r.hasChanged = nil, nil, nil, true
 	}
 	if !r.hasChanged {
 		return nil
 	}
-	next := r.Recovery
-	next.Awaited = nil
-	for index, awaited := range r.Awaited {
-		if index >= r.settledCounts[awaited.ClientID] {
-			next.Awaited = append(next.Awaited, awaited)
-		}
-	}
-	m.recovery = newRecoveryProgress(&next)
-	return &next
+	r.hasChanged = false
+	r.Awaited = slices.DeleteFunc(slices.Clone(r.Awaited), func(awaited AwaitedEvent) bool {
+		return !r.isMissing[eventIdentity{awaited.ClientID, awaited.ID}]
+	})
+	return new(r.Recovery)
 }
 
 func (r *recoveryProgress) countUnrecoverable() int {
@@ -243,14 +239,11 @@ func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Rec
 			recovery.Anchor = &eventlog.Cursor{Seq: *base}
 		}
 	}
-	// Between two own events, a client's last event stands for its earlier ones.
-	isListed := map[string]bool{}
+	// No event stands for another, because an HTTP writer may push its own again in any order.
 	for _, record := range slices.Backward(retained) {
 		if m.IsOwnClient(record.ClientID) {
 			dependentID = record.ID
-			clear(isListed)
-		} else if dependentID != "" && !isListed[record.ClientID] {
-			isListed[record.ClientID] = true
+		} else if dependentID != "" {
 			recovery.Awaited = append(recovery.Awaited, AwaitedEvent{record.ClientID, record.ID, dependentID})
 		}
 	}

@@ -353,6 +353,7 @@ export class Machine {
       const own = this.#pending.findUnresolved(record.id, record.clientId);
       if (own) this.#resolveConfirmed(own, record);
       else this.#observeConfirmed(record);
+      if (own && this.#pending.isOwnClient(record.clientId)) this.recovery?.limitDiscarded(record.seq);
     }
     this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
@@ -419,7 +420,9 @@ export class Machine {
   }
 
   #takeCheckpoint(): Checkpoint | undefined {
-    const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(this.cursor.seq);
+    // A restore may have removed the events that preceded an earlier connection's drop.
+    const isAtHead = this.isLive && this.headSeq <= this.cursor.seq;
+    const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(isAtHead ? Infinity : this.cursor.seq);
     const hasChanged = this.recovery?.takeChange(this.#hasBeenLive) || outcomes.length + deferredOutcomes.length > 0;
     if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
     this.#checkpointCursor = this.cursor;

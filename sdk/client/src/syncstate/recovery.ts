@@ -62,10 +62,10 @@ export class RecoveryProgress {
   /** Is replaced by each change. */
   state: Recovery;
   #reportedState: Recovery;
-  /** Maps a client ID and an event ID to the index in awaited. */
-  readonly #awaitedIndexes = new Map<string, Map<string, number>>();
-  /** The prefix of awaited that each client has recovered. It pushes in order, so its earlier events are resolved. */
-  readonly #settledCounts = new Map<string, number>();
+  /** For each client ID, the IDs of the awaited events that have not arrived. */
+  readonly #missingIds = new Map<string, Set<string>>();
+  /** Whether awaited still lists an event that has arrived. */
+  #hasArrivals = false;
 
   constructor(
     state: Recovery,
@@ -73,15 +73,8 @@ export class RecoveryProgress {
     readonly timeoutMs = DEFAULT_RECOVERY_TIMEOUT_MS,
   ) {
     this.state = this.#reportedState = state;
-    this.#indexAwaited();
-  }
-
-  #indexAwaited(): void {
-    const indexes = this.#awaitedIndexes;
-    indexes.clear();
-    this.#settledCounts.clear();
-    for (const [index, [clientId, id]] of this.state.awaited.entries())
-      indexes.set(clientId, (indexes.get(clientId) ?? new Map<string, number>()).set(id, index));
+    for (const [clientId, id] of state.awaited)
+      this.#missingIds.set(clientId, (this.#missingIds.get(clientId) ?? new Set<string>()).add(id));
   }
 
   get unrecoverableCount(): number {
@@ -96,11 +89,16 @@ export class RecoveryProgress {
 
   /** Receives each confirmed event that is not pending. */
   observeConfirmed({ clientId, id, seq }: LogRecord): void {
-    const index = this.#awaitedIndexes.get(clientId)?.get(id) ?? -1;
-    if (index >= (this.#settledCounts.get(clientId) ?? 0)) this.#settledCounts.set(clientId, index + 1);
+    if (this.#missingIds.get(clientId)?.delete(id)) this.#hasArrivals = true;
     const { firstSeq, lastSeq, eventCount } = this.state.discarded;
     if (eventCount > 0 && firstSeq <= seq && seq <= lastSeq && this.pending.isOwnClient(clientId))
       this.state = { ...this.state, discarded: { firstSeq: seq + 1, lastSeq, eventCount: eventCount - 1 } };
+  }
+
+  /** Receives the seq of each confirmed pending event. The discarded events preceded it, so later ones are another storage's. */
+  limitDiscarded(seq: number): void {
+    const { discarded } = this.state;
+    if (discarded.lastSeq > seq) this.state = { ...this.state, discarded: { ...discarded, lastSeq: seq } };
   }
 
   checkAnchor({ start, end, records }: RecordBatch): void {
@@ -116,10 +114,11 @@ export class RecoveryProgress {
     const { anchor, awaited } = this.state;
     const first = this.pending.events[0];
     const isFinished = !first || first.metadata.baseSeq !== undefined;
-    if (this.#settledCounts.size > 0 || (isFinished && (anchor || awaited.length > 0))) {
-      const remaining = awaited.filter(([clientId], index) => index >= (this.#settledCounts.get(clientId) ?? 0));
-      this.state = { ...this.state, anchor: isFinished ? undefined : anchor, awaited: isFinished ? [] : remaining };
-      this.#indexAwaited();
+    if (this.#hasArrivals || (isFinished && (anchor || awaited.length > 0))) {
+      if (isFinished) this.#missingIds.clear();
+      const remaining = awaited.filter(([clientId, id]) => this.#missingIds.get(clientId)?.has(id));
+      this.state = { ...this.state, anchor: isFinished ? undefined : anchor, awaited: remaining };
+      this.#hasArrivals = false;
     }
     const hasChanged = this.state !== this.#reportedState;
     this.#reportedState = this.state;
@@ -151,16 +150,10 @@ export function describeHistory(
 ): Recovery {
   const awaited: AwaitedEvent[] = [];
   let dependentId = pending.events[0]?.original.id;
-  // Between two own events, a client's last event stands for its earlier ones.
-  const listedClientIds = new Set<string>();
+  // No event stands for another, because an HTTP writer may push its own again in any order.
   for (const { clientId, id } of retained.records.slice().reverse()) {
-    if (pending.isOwnClient(clientId)) {
-      dependentId = id;
-      listedClientIds.clear();
-    } else if (dependentId && !listedClientIds.has(clientId)) {
-      listedClientIds.add(clientId);
-      awaited.push([clientId, id, dependentId]);
-    }
+    if (pending.isOwnClient(clientId)) dependentId = id;
+    else if (dependentId) awaited.push([clientId, id, dependentId]);
   }
   // The events up to a later base are unknown, so no history must match.
   const baseSeq = pending.events.find(({ metadata }) => (metadata.baseSeq ?? 0) > retained.end.seq)?.metadata.baseSeq;
