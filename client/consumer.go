@@ -78,7 +78,8 @@ func (c *consumer) signal(kind MessageKind, reason string) error {
 
 // waitAfterFailure returns nil if the read that failed with err should be repeated.
 func (c *consumer) waitAfterFailure(endpoint *endpoint, err error) error {
-	if errors.Is(err, errConsumerStopped) || c.ctx.Err() != nil || endpoint.isPermanent(err) {
+	_, hasSyncStopped := errors.AsType[*ReducerError](err)
+	if errors.Is(err, errConsumerStopped) || c.ctx.Err() != nil || hasSyncStopped || endpoint.isPermanent(err) {
 		return err
 	}
 	if err := c.signal(MessageStale, err.Error()); err != nil {

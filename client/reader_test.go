@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -51,5 +52,22 @@ func TestBoundedStreamKeepsItsEndAfterAnOutage(t *testing.T) {
 			}
 			require.Len(t, log.confirmed, 3)
 		})
+	}
+}
+
+func TestStreamThatNeedsTheServerEndsAfterAReducerError(t *testing.T) {
+	urls := startCluster(t).URLs()
+	confirm(t, openStore(t, urls, client.Options{}), newEvent("note", 0), newEvent("malformed", 0))
+	device := openStore(t, urls, client.Options{RetainedSize: -1, Reduce: func(_ client.Transaction, event *client.Event) error {
+		if event.Type == "malformed" {
+			return errors.New("malformed")
+		}
+		return nil
+	}})
+	waitForStatus(t, device, func(status client.Status) bool { return status.State == client.StateStopped })
+	for _, isLive := range []bool{false, true} {
+		for _, err := range device.Stream(newContext(t), client.StreamOptions{IsLive: isLive}) {
+			require.ErrorAs(t, err, new(*client.ReducerError))
+		}
 	}
 }
