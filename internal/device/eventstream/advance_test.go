@@ -306,7 +306,7 @@ func TestIDListMatchesSlice(t *testing.T) {
 
 func TestParsePositionRefusesDamagedTokens(t *testing.T) {
 	for _, suffix := range []string{
-		``, `{`, `{"v":2,"d":"AAAAAAAAAAA="}`, `{"v":1}`, `{"v":1,"s":[{"p":"a.","f":1,"n":1}],"d":"AAAAAAAAAAA="}`,
+		``, `{`, `{"v":2,"d":"AAAAAAAAAAA="}`, `{"v":3,"d":"AAAAAAAAAAA="}`, `{"v":2,"po":[{"p":"a.","f":1,"n":9,"b":"AQ=="}],"d":"AAAAAAAAAAA="}`, `{"v":1}`, `{"v":1,"s":[{"p":"a.","f":1,"n":1}],"d":"AAAAAAAAAAA="}`,
 		`{"v":1,"o":[{"p":"a.","f":1,"n":99999999999}],"d":"AAAAAAAAAAA="}`, `{"v":1,"o":[{"p":"a","f":-1,"n":2}],"d":"AAAAAAAAAAA="}`,
 	} {
 		_, err := ParsePosition(eventlog.StartCursor("store").String() + "." + base64.RawURLEncoding.EncodeToString([]byte(suffix)))

@@ -15,6 +15,8 @@ import (
 
 const (
 	tokenFormatVersion = 1
+	// packedTokenFormatVersion has the lists as packed ranges.
+	packedTokenFormatVersion = 2
 	// tokenDigestCount is how many shown versions a token identifies one by one.
 	tokenDigestCount = 8
 	// maxTokenIDCount bounds the work that a damaged token can cause.
@@ -41,9 +43,11 @@ type Position struct {
 // pendingToken is the part of a token that follows the confirmed cursor and a dot,
 // as JSON in unpadded base64url.
 type pendingToken struct {
-	Version int    `json:"v"`
-	Shown   IDList `json:"s,omitempty"`
-	Open    IDList `json:"o"`
+	Version     int           `json:"v"`
+	Shown       IDList        `json:"s,omitempty"`
+	Open        IDList        `json:"o,omitempty"`
+	PackedShown []packedRange `json:"ps,omitempty"`
+	PackedOpen  []packedRange `json:"po,omitempty"`
 	// Digests holds big-endian 64-bit values: the sum, then the first digests.
 	Digests []byte `json:"d"`
 }
@@ -73,15 +77,20 @@ func (p *Position) String() string {
 
 // appendPendingToken appends the JSON form of a pendingToken.
 func (p *Position) appendPendingToken(text []byte) []byte {
+	digests := binary.BigEndian.AppendUint64(make([]byte, 0, 8*(1+tokenDigestCount)), p.digestSum)
+	for _, digest := range p.digests[:min(len(p.digests), tokenDigestCount)] {
+		digests = binary.BigEndian.AppendUint64(digests, digest)
+	}
+	if max(len(p.shown), len(p.open)) > maxPlainRangeCount {
+		token := pendingToken{Version: packedTokenFormatVersion, PackedShown: p.shown.pack(), PackedOpen: p.open.pack(), Digests: slices.Clone(digests)}
+		encoded, _ := json.Marshal(token) // Its fields cannot fail.
+		return append(text, encoded...)
+	}
 	text = strconv.AppendInt(append(text, `{"v":`...), tokenFormatVersion, 10)
 	if len(p.shown) > 0 {
 		text = p.shown.appendJSON(append(text, `,"s":`...))
 	}
 	text = p.open.appendJSON(append(text, `,"o":`...))
-	digests := binary.BigEndian.AppendUint64(make([]byte, 0, 8*(1+tokenDigestCount)), p.digestSum)
-	for _, digest := range p.digests[:min(len(p.digests), tokenDigestCount)] {
-		digests = binary.BigEndian.AppendUint64(digests, digest)
-	}
 	return append(base64.StdEncoding.AppendEncode(append(text, `,"d":"`...), digests), `"}`...)
 }
 
@@ -98,14 +107,25 @@ func ParsePosition(text string) (*Position, error) {
 	}
 	var token pendingToken
 	encoded, err := base64.RawURLEncoding.DecodeString(pendingText)
-	if err != nil || json.Unmarshal(encoded, &token) != nil || !token.isValid() {
-		return nil, fmt.Errorf("cursor %.64q is not a version %d stream cursor: %w", text, tokenFormatVersion, eventlog.ErrInvalid)
+	if err != nil || json.Unmarshal(encoded, &token) != nil || !token.unpackLists() || !token.isValid() {
+		return nil, fmt.Errorf("cursor %.64q is not a stream cursor of version %d or %d: %w", text, tokenFormatVersion, packedTokenFormatVersion, eventlog.ErrInvalid)
 	}
 	position.shown, position.open, position.digestSum = token.Shown, token.Open, binary.BigEndian.Uint64(token.Digests)
 	for digest := range slices.Chunk(token.Digests[8:], 8) {
 		position.digests = append(position.digests, binary.BigEndian.Uint64(digest))
 	}
 	return position, nil
+}
+
+// unpackLists gives a packed token the lists and the version of a plain one.
+func (t *pendingToken) unpackLists() (isValid bool) {
+	if t.Version != packedTokenFormatVersion {
+		return true
+	}
+	shown, isShownValid := unpackRanges(t.PackedShown)
+	open, isOpenValid := unpackRanges(t.PackedOpen)
+	t.Version, t.Shown, t.Open = tokenFormatVersion, shown, open
+	return isShownValid && isOpenValid && len(open) > 0
 }
 
 func (t *pendingToken) isValid() bool {

@@ -3,11 +3,13 @@ package eventstream
 import (
 	"encoding/base64"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func newShownPosition(ids ...string) *Position {
@@ -63,4 +65,27 @@ func BenchmarkToken(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestTokenPacksInterleavedIDs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var ids []string
+		counter := 100_000
+		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 1, 2, 2, 3, 9, 300, -1000}), 1, 90).Draw(t, "steps") {
+			counter += step
+			id := rapid.SampledFrom([]string{"a.", "a.", "a.", "b.", "x"}).Draw(t, "prefix") + strconv.Itoa(counter)
+			if !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+		position := newShownPosition(ids...)
+		parsed, err := ParsePosition(position.String())
+		require.NoError(t, err)
+		require.Equal(t, []IDList{position.shown, position.open}, []IDList{parsed.shown, parsed.open})
+	})
+	var ids []string
+	for index := range 2000 {
+		ids = append(ids, "a."+strconv.Itoa(2*index))
+	}
+	require.Less(t, len(newShownPosition(ids...).String()), 2200)
 }

@@ -1,4 +1,5 @@
 import { describe, expect, test } from "vitest";
+import { TIME_SLICE_MS } from "../src/async.js";
 import { createReader, type Filter, HEAD, type Message, type PageOptions, type Reader } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, shareNode, startOwnNode } from "./support/fixture.js";
@@ -178,3 +179,20 @@ test.each([{ types: [] }, { types: ["note"] }])(
     expect(listSeqs(await collect(reader.stream({ filter: filter as Filter<Events> })))).toEqual([1, 2, 3]);
   },
 );
+
+test("a filtered stream of interleaved pending events has short cursors, and lets other tasks run", async () => {
+  const store = await openDevice(createStoreId(), undefined);
+  const ticket = { type: "ticket", data: { number: 0 } } as const;
+  await store.commitAll(createNotes(500).flatMap((note) => [note, ticket]));
+  const options = { includePending: true, filter: { types: ["note"] } } as const;
+  let [cursor, hasTaskRun, wasInterrupted] = ["", false, false];
+  for await (const message of store.stream(options)) {
+    if (!cursor) {
+      setImmediate(() => (hasTaskRun = true));
+      for (const endTime = performance.now() + TIME_SLICE_MS; performance.now() <= endTime;);
+    }
+    [cursor, wasInterrupted] = [message.cursor, hasTaskRun];
+  }
+  expect([wasInterrupted, cursor.length < 1000]).toEqual([true, true]);
+  expect(await collect(store.stream({ ...options, after: cursor }))).toMatchObject([{ kind: "stale", cursor }]);
+});

@@ -5,8 +5,11 @@ import { LinealError } from "../errors.js";
 import { decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { IdList, type IdRange, NO_COUNTER } from "./id-list.js";
+import { MAX_PLAIN_RANGE_COUNT, packRanges, unpackRanges } from "./packed.js";
 
 const FORMAT_VERSION = 1;
+/** Has the lists as packed ranges. */
+const PACKED_FORMAT_VERSION = 2;
 /** How many shown versions a token identifies one by one. */
 const DIGEST_COUNT = 8;
 /** Bounds the work that a damaged token can cause. */
@@ -35,12 +38,11 @@ export function formatPosition({ confirmed, shown, digests, digestSum, open }: P
   const values = [digestSum, ...digests.slice(0, DIGEST_COUNT)];
   const view = new DataView(new ArrayBuffer(8 * values.length));
   for (const [index, value] of values.entries()) view.setBigUint64(8 * index, value);
-  const token = {
-    v: FORMAT_VERSION,
-    s: shown.ranges.length > 0 ? shown.ranges : undefined,
-    o: open.ranges,
-    d: base64Encode(new Uint8Array(view.buffer)),
-  };
+  const [s, d] = [shown.ranges.length > 0 ? shown.ranges : undefined, base64Encode(new Uint8Array(view.buffer))];
+  const token =
+    Math.max(shown.ranges.length, open.ranges.length) > MAX_PLAIN_RANGE_COUNT
+      ? { v: PACKED_FORMAT_VERSION, ps: s && packRanges(s), po: packRanges(open.ranges), d }
+      : { v: FORMAT_VERSION, s, o: open.ranges, d };
   return `${formatCursor(confirmed)}.${base64Encode(encodeText(JSON.stringify(token)), "url")}`;
 }
 
@@ -49,7 +51,9 @@ export function parsePosition(text: string): Position {
   if (dotIndex < 0) return createPosition(parseCursor(text));
   const confirmed = parseCursor(text.slice(0, dotIndex));
   try {
-    const token = JSON.parse(decodeText(base64Decode(text.slice(dotIndex + 1))));
+    let token = JSON.parse(decodeText(base64Decode(text.slice(dotIndex + 1))));
+    if (token.v === PACKED_FORMAT_VERSION)
+      token = { v: FORMAT_VERSION, s: unpackRanges(token.ps ?? []), o: unpackRanges(token.po), d: token.d };
     const shown = parseIdList(token.s ?? []);
     const bytes = base64Decode(token.d);
     if (token.v !== FORMAT_VERSION || bytes.length !== 8 * (1 + Math.min(shown.size, DIGEST_COUNT))) {
@@ -59,9 +63,13 @@ export function parsePosition(text: string): Position {
     const digests = Array.from({ length: bytes.length / 8 - 1 }, (_, index) => view.getBigUint64(8 * index + 8));
     return { confirmed, shown, digests, digestSum: view.getBigUint64(0), open: parseIdList(token.o) };
   } catch (cause) {
-    throw new LinealError("invalid", `cursor "${text.slice(0, 64)}" is not a version ${FORMAT_VERSION} stream cursor`, {
-      cause,
-    });
+    throw new LinealError(
+      "invalid",
+      `cursor "${text.slice(0, 64)}" is not a stream cursor of version ${FORMAT_VERSION} or ${PACKED_FORMAT_VERSION}`,
+      {
+        cause,
+      },
+    );
   }
 }
 

@@ -1,6 +1,6 @@
 // What the streams and pages of a Store and of a Reader have in common.
 import { HEAD } from "../api.js";
-import { sleep, throwIfAborted } from "../async.js";
+import { sleep, TIME_SLICE_MS, throwIfAborted, yieldToEventLoop } from "../async.js";
 import { getMessage, LinealError } from "../errors.js";
 import { getStartCursor } from "../eventlog/cursor.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../eventstream/token.js";
@@ -12,6 +12,20 @@ const DEFAULT_PAGE_LIMIT = 100;
 /** Bounds the memory of a page, whatever its limit. */
 const MAX_PAGE_LIMIT = 10_000;
 const MAX_BACKOFF_EXPONENT = 4;
+
+/** Lets sync and the page run during a long series of messages, which would otherwise take one task. */
+export class TimeSlice {
+  #startTime = performance.now();
+
+  get isUsed(): boolean {
+    return performance.now() - this.#startTime >= TIME_SLICE_MS;
+  }
+
+  async waitForNext(): Promise<void> {
+    await yieldToEventLoop();
+    this.#startTime = performance.now();
+  }
+}
 
 /** The receiving end of a stream. */
 export class Consumer {
@@ -48,8 +62,10 @@ export class Consumer {
     throwIfAborted(this.signal);
     // Groups of messages save a level of promises for each event.
     for await (const group of messages) {
+      const slice = new TimeSlice();
       for (const message of "kind" in group ? [group] : group) {
         yield message;
+        if (slice.isUsed) await slice.waitForNext();
         throwIfAborted(this.signal);
       }
     }

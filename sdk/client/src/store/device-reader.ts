@@ -8,7 +8,7 @@ import { advancePosition, type Device, isFilterEmpty, matchesFilter } from "../e
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
-import { Consumer, getPageLimit, parseStart } from "./consumer.js";
+import { Consumer, getPageLimit, parseStart, TimeSlice } from "./consumer.js";
 import { isAtHead } from "./progress.js";
 import type { Replica } from "./replica.js";
 import { RetainedLog } from "./retained.js";
@@ -184,10 +184,12 @@ export class DeviceReader implements Reader {
     if (options.before) return this.#readBackwardPage(position.confirmed, options, limit, scanCount);
     const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
     const messages: Message[] = [];
+    const slice = new TimeSlice();
     for (const message of advancePosition(position, records, snapshot.device, options.filter)) {
       if (message.kind === "progress") continue;
       if (messages.length === limit) return { messages, cursor: (messages.at(-1) as Message).cursor, isEnd: false };
       messages.push(message);
+      if (slice.isUsed) await slice.waitForNext();
     }
     return { messages, cursor: formatPosition(position), isEnd: checkEnd(position.confirmed, snapshot) };
   }
