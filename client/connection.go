@@ -15,6 +15,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/failover"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -87,7 +88,7 @@ func (c *connection) dial(endpoint *endpoint, header http.Header) error {
 	}
 	//nolint:bodyclose // websocket.Dial owns the body.
 	socket, response, err := websocket.Dial(c.ctx, c.attempt.URL+wire.Path, &websocket.DialOptions{
-		HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header, Subprotocols: []string{wire.Subprotocol},
+		HTTPClient: &http.Client{Transport: transport, CheckRedirect: apiclient.CheckRedirect}, HTTPHeader: header, Subprotocols: []string{wire.Subprotocol},
 	})
 	if err != nil {
 		return convertHandshakeError(response, err)

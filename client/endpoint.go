@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -157,8 +156,7 @@ func (e *endpoint) isPermanent(err error) bool {
 	if refusal, ok := errors.AsType[*apiwire.Error](err); ok {
 		return !refusal.IsTemporary() && (refusal.Status != http.StatusUnauthorized || e.server.Token == nil)
 	}
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, ErrHistoryMismatch)
+	return errors.Is(err, apiclient.ErrNoTrustedNode) || errors.Is(err, ErrHistoryMismatch)
 }
 
 // httpError lets errors.As find a *ServerError in an error of the HTTP API.

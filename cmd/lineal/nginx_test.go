@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha512"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -84,6 +86,20 @@ func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
 		require.True(t, scanner.Scan(), "the stream ended with status %s: %v", stream.Status, scanner.Err())
 	}
 	stream.Body.Close()
+
+	// Over HTTP/1.0, nginx could not report the cut of a range.
+	for resource, expectedStatus := range map[string]int{
+		"stream?after_seq=0&until_seq=1": http.StatusHTTPVersionNotSupported, "blocks": http.StatusHTTPVersionNotSupported,
+		"next-block?after_seq=0": http.StatusHTTPVersionNotSupported, "stream?from=head": http.StatusOK,
+		"events?until=head&type=" + strings.Repeat("t", 200) + strings.Repeat("&type="+strings.Repeat("t", 200), 63): http.StatusOK,
+	} {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(url, "http://"))
+		require.NoError(t, err)
+		fmt.Fprintf(conn, "GET /v1/stores/depot/%s HTTP/1.0\r\nHost: localhost\r\n\r\n", resource)
+		statusLine, err := bufio.NewReader(conn).ReadString('\n')
+		require.NoError(t, errors.Join(err, conn.Close()))
+		assert.Contains(t, statusLine, fmt.Sprint(expectedStatus), "%.40s", resource)
+	}
 
 	store, err := client.Open(client.Options{
 		StoreID: "crew", Storage: client.InMemory(), Server: client.Server{URLs: []string{url}},

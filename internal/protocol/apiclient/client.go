@@ -31,7 +31,7 @@ const (
 type Config struct {
 	// URLs holds the base URLs of any nodes of one cluster.
 	URLs []string
-	// HTTPClient must have no Timeout, which would end streams.
+	// HTTPClient must have no Timeout, which would end streams. Its CheckRedirect is not used.
 	HTTPClient *http.Client
 	// GetToken is called before each request. If a node refuses a token and the next
 	// call returns another, the request is retried.
@@ -51,6 +51,10 @@ type Client struct {
 	// urlIndex selects the address in use. It advances when that address fails.
 	urlIndex          atomic.Uint64
 	hasSeenNodeHeader atomic.Bool
+	// successCount counts the operations that have succeeded.
+	successCount atomic.Uint64
+	// responseDelay is a moving average of the wait for the responses to hedged requests, in nanoseconds.
+	responseDelay atomic.Int64
 }
 
 // New returns a Client. It opens no connection.
@@ -67,7 +71,8 @@ func New(config Config) (*Client, error) {
 		baseURLs = append(baseURLs, strings.TrimRight(parsed.String(), "/"))
 	}
 	config.URLs = baseURLs
-	config.HTTPClient = cmp.Or(config.HTTPClient, http.DefaultClient)
+	config.HTTPClient = new(*cmp.Or(config.HTTPClient, http.DefaultClient))
+	config.HTTPClient.CheckRedirect = CheckRedirect
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
 	return &Client{config: config}, nil

@@ -12,12 +12,25 @@ import (
 // CallMessage posts body and decodes the response, which must have contentType too,
 // into result. The request must be idempotent.
 func (c *Client) CallMessage(ctx context.Context, path, contentType string, body, result proto.Message) error {
+	return c.exchangeMessage(ctx, path, contentType, body, result, func(ctx context.Context, current *attempt, request call) (*http.Response, error) {
+		return current.send(ctx, request)
+	})
+}
+
+// ReadMessage is CallMessage for one of many small requests that change nothing. It does not wait long for a silent node.
+func (c *Client) ReadMessage(ctx context.Context, path, contentType string, body, result proto.Message) error {
+	return c.exchangeMessage(ctx, path, contentType, body, result, c.sendHedged)
+}
+
+func (c *Client) exchangeMessage(
+	ctx context.Context, path, contentType string, body, result proto.Message, send func(context.Context, *attempt, call) (*http.Response, error),
+) error {
 	encoded, err := proto.Marshal(body)
 	if err != nil {
 		return fmt.Errorf("encode body of POST %s: %w", path, err)
 	}
 	return c.retry(ctx, func(current *attempt) error {
-		response, err := current.send(ctx, call{method: http.MethodPost, path: path, contentType: contentType, body: encoded})
+		response, err := send(ctx, current, call{method: http.MethodPost, path: path, contentType: contentType, body: encoded})
 		if err != nil {
 			return err
 		}

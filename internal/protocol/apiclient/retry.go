@@ -19,6 +19,12 @@ const (
 	maxBackoff = 2 * time.Second
 )
 
+// maxRefusalCount is the number of nodes that must refuse a token, because one may lack its key.
+const maxRefusalCount = 2
+
+// ErrNoTrustedNode means that TLS has failed with every address, for its certificate or its scheme.
+var ErrNoTrustedNode = errors.New("no address is usable with TLS")
+
 // permanentError marks an error that a retry would repeat.
 type permanentError struct{ error }
 
@@ -43,13 +49,15 @@ func (c *Client) PreferURL(url string) {
 // progress for Config.RetryTimeout.
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
 	var firstFailureTime time.Time
-	var failureCount int
-	var refusal *tokenRefusal
+	var failureCount, untrustedCount int
+	var refusal tokenRefusal
+	successCount := c.successCount.Load()
 	for {
 		urlIndex := c.urlIndex.Load()
 		current := &attempt{config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
 		err := current.run(ctx, refusal, operation)
 		if err == nil {
+			c.successCount.Add(1)
 			return nil
 		}
 		if permanent, isMatch := errors.AsType[permanentError](err); isMatch {
@@ -59,6 +67,10 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			return ctx.Err()
 		}
 		_, isSilent := errors.AsType[silenceError](err)
+		// Behind a load balancer, a silent node gets some attempts of an operation while the others succeed.
+		if latestCount := c.successCount.Load(); isSilent && latestCount != successCount {
+			successCount, current.hasProgressed = latestCount, true
+		}
 		if failureCount++; failureCount == 1 || current.hasProgressed {
 			firstFailureTime, failureCount = time.Now(), 1
 			if isSilent {
@@ -66,14 +78,24 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			}
 		}
 		delay := min(minBackoff<<min((failureCount-1)/len(c.config.URLs), 16), maxBackoff)
-		delay, refusal = delay/2+rand.N(delay/2), nil
+		delay = delay/2 + rand.N(delay/2)
 
 		response, isResponse := errors.AsType[*apiwire.Error](err)
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if untrustedCount++; !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch) {
+			untrustedCount = 0
+		}
+		isRefused := isResponse && response.Status == http.StatusUnauthorized && !response.IsTemporary()
 		switch {
-		case isResponse && response.Status == http.StatusUnauthorized && !response.IsTemporary():
-			refusal = &tokenRefusal{current.token, err}
-		case isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || (isResponse && !response.IsTemporary()):
+		case isRefused:
+			if current.token != refusal.token {
+				refusal.count = 0
+			}
+			refusal = tokenRefusal{current.token, err, refusal.count + 1}
+			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
+		case untrustedCount == len(c.config.URLs):
+			return fmt.Errorf("%w: %w", ErrNoTrustedNode, err)
+		case isResponse && !response.IsTemporary():
 			return err
 		case isResponse && response.Status == http.StatusTooManyRequests:
 			// Moving to another node would evade the rate limit.
@@ -89,7 +111,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedURL && time.Since(firstFailureTime)+delay > timeout {
 			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
 		}
-		if c.config.OnRetry != nil && refusal == nil {
+		if c.config.OnRetry != nil && !isRefused {
 			c.config.OnRetry(err)
 		}
 		select {
@@ -100,19 +122,20 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	}
 }
 
-// tokenRefusal remembers a node's 401, which is final unless the token changes.
+// tokenRefusal counts the answers 401 to one token. From maxRefusalCount on, they are final unless the token changes.
 type tokenRefusal struct {
 	token string
 	err   error
+	count int
 }
 
-func (a *attempt) run(ctx context.Context, refusal *tokenRefusal, operation func(*attempt) error) (err error) {
+func (a *attempt) run(ctx context.Context, refusal tokenRefusal, operation func(*attempt) error) (err error) {
 	if a.config.GetToken != nil {
 		if a.token, err = a.config.GetToken(ctx); err != nil {
 			return fmt.Errorf("get token: %w", err)
 		}
 	}
-	if refusal != nil && refusal.token == a.token {
+	if refusal.count >= min(maxRefusalCount, len(a.config.URLs)) && refusal.token == a.token {
 		return permanentError{refusal.err}
 	}
 	return operation(a)

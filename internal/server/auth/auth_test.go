@@ -113,7 +113,7 @@ func TestNewWithFailingKeySet(t *testing.T) {
 	defer server.Close()
 	authenticator := newAuthenticator(t, Config{JWKSURL: server.URL})
 	_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, ed25519.NewKeyFromSeed(testSecret), "key", nil))
-	require.ErrorIs(t, err, ErrUnauthenticated)
+	require.ErrorIs(t, err, ErrNoKeys)
 }
 
 func TestNewRefusesWeakConfig(t *testing.T) {

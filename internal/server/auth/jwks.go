@@ -43,7 +43,7 @@ type keySet struct {
 
 // followKeySet keeps a copy of the JWKS at address. A failed fetch keeps the last
 // keys and does not prevent a start: the node's replicas are needed regardless.
-func followKeySet(ctx context.Context, address string, logger *slog.Logger) (jwt.Keyfunc, error) {
+func followKeySet(ctx context.Context, address string, logger *slog.Logger) (*keySet, error) {
 	parsed, err := url.Parse(address)
 	if err != nil {
 		return nil, fmt.Errorf("JWKS URL: %w", err)
@@ -58,7 +58,7 @@ func followKeySet(ctx context.Context, address string, logger *slog.Logger) (jwt
 	set.keys.Store(new([]publicKey))
 	set.refreshKeys(false)
 	go set.refreshPeriodically()
-	return set.findKeys, nil
+	return set, nil
 }
 
 func checkKeySetURL(address *url.URL) error {
@@ -72,13 +72,25 @@ func checkKeySetURL(address *url.URL) error {
 
 func (s *keySet) refreshPeriodically() {
 	for {
+		interval := keySetRefreshInterval
+		if s.checkKeys() != nil {
+			// A node that is not ready gets no tokens that would cause a fetch.
+			interval = unknownKeyInterval
+		}
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-time.After(keySetRefreshInterval):
+		case <-time.After(interval):
 			s.refreshKeys(false)
 		}
 	}
+}
+
+func (s *keySet) checkKeys() error {
+	if len(*s.keys.Load()) == 0 {
+		return ErrNoKeys
+	}
+	return nil
 }
 
 // findKeys waits for a fetch only if no known key fits token.
@@ -89,7 +101,7 @@ func (s *keySet) findKeys(token *jwt.Token) (any, error) {
 		selected = s.selectKeys(token)
 	}
 	if len(selected.Keys) == 0 {
-		return nil, fmt.Errorf("JWKS has no key for kid %.64q and alg %s", fmt.Sprint(token.Header["kid"]), token.Method.Alg())
+		return nil, cmp.Or(s.checkKeys(), fmt.Errorf("JWKS has no key for kid %.64q and alg %s", fmt.Sprint(token.Header["kid"]), token.Method.Alg()))
 	}
 	return selected, nil
 }

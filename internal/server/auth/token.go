@@ -49,10 +49,11 @@ type Config struct {
 
 // Authenticator verifies tokens. A nil Authenticator grants everything.
 type Authenticator struct {
-	parser        *jwt.Parser
-	secret        []byte
-	audience      string
-	findPublicKey jwt.Keyfunc
+	parser   *jwt.Parser
+	secret   []byte
+	audience string
+	// keySet is nil without a JWKS URL.
+	keySet *keySet
 }
 
 var unrestrictedGrant = &Grant{Permissions: AllPermissions()}
@@ -70,7 +71,7 @@ func New(ctx context.Context, config Config) (*Authenticator, error) {
 	}
 	if config.JWKSURL != "" {
 		var err error
-		if authenticator.findPublicKey, err = followKeySet(ctx, config.JWKSURL, config.Logger); err != nil {
+		if authenticator.keySet, err = followKeySet(ctx, config.JWKSURL, config.Logger); err != nil {
 			return nil, err
 		}
 		algorithms = append(algorithms, "RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA")
@@ -102,8 +103,16 @@ func validateSecret(secret []byte) error {
 // IsEnabled reports whether requests need a token.
 func (a *Authenticator) IsEnabled() bool { return a != nil }
 
-// Authenticate verifies token. Errors wrap ErrUnauthenticated. An unknown key ID
-// can block the call while the JWKS is fetched.
+// CheckKeys returns ErrNoKeys until the first fetch of the JWKS has succeeded.
+func (a *Authenticator) CheckKeys() error {
+	if !a.IsEnabled() || a.keySet == nil {
+		return nil
+	}
+	return a.keySet.checkKeys()
+}
+
+// Authenticate verifies token. Errors are ErrNoKeys or wrap ErrUnauthenticated. An unknown
+// key ID can block the call while the JWKS is fetched.
 func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	switch {
 	case !a.IsEnabled():
@@ -115,6 +124,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	}
 	var content claims
 	parsed, err := a.parser.ParseWithClaims(token, &content, a.findKey)
+	if errors.Is(err, ErrNoKeys) {
+		return nil, ErrNoKeys
+	}
 	if err == nil && !time.Now().Before(content.ExpiresAt.Time) {
 		// The parser applies its leeway to the expiry too.
 		err = jwt.ErrTokenExpired
@@ -146,7 +158,7 @@ func (a *Authenticator) findKey(token *jwt.Token) (any, error) {
 	if isSignedWithSecret(token) {
 		return a.secret, nil
 	}
-	return a.findPublicKey(token)
+	return a.keySet.findKeys(token)
 }
 
 // AuthenticateRequest verifies the bearer token of request. For EventSource, which

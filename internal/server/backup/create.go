@@ -134,7 +134,7 @@ func (c *creation) fetchPages(ctx context.Context, partition int) iter.Seq2[*bac
 	return func(yield func(*backupwire.Page, error) bool) {
 		for request := (&backupwire.PageRequest{ClusterId: c.clusterID, Partition: uint64(partition)}); ; {
 			page := &backupwire.Page{}
-			err := c.client.CallMessage(ctx, backupwire.PagePath, backupwire.ContentType, request, page)
+			err := c.client.ReadMessage(ctx, backupwire.PagePath, backupwire.ContentType, request, page)
 			if request.Position = page.GetNext(); !yield(page, err) || err != nil || request.Position == nil {
 				return
 			}

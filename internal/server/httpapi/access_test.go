@@ -2,15 +2,18 @@ package httpapi_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -229,4 +232,15 @@ func TestForeignPagesAreRefused(t *testing.T) {
 	assert.Equal(t, http.StatusNoContent, preflight.status)
 	assert.Contains(t, preflight.header.Get("Access-Control-Allow-Headers"), "Authorization")
 	assert.Equal(t, allowedOrigin, f.send(http.MethodGet, eventsPath, "", "Origin", allowedOrigin).header.Get("Access-Control-Allow-Origin"))
+}
+
+func TestNodeWithoutKeysIsUnavailableAndNotReady(t *testing.T) {
+	provider := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(provider.Close)
+	f := startFixture(t, 1, func(config *node.Config) { config.Auth.JWKSURL = provider.URL })
+	token, err := jwt.New(jwt.SigningMethodEdDSA).SignedString(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	require.NoError(t, err)
+	f.requireError(f.send(http.MethodGet, eventsPath, "", "Authorization", "Bearer "+token), http.StatusServiceUnavailable, wire.CodeUnavailable)
+	assert.Equal(t, wire.CodeUnavailable, f.useWebSocket(token, eventlog.StartCursor(storeID), ""))
+	assert.Contains(t, f.requireError(f.send(http.MethodGet, "/readyz", ""), http.StatusServiceUnavailable, wire.CodeUnavailable).Message, "JWKS")
 }

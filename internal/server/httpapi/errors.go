@@ -31,6 +31,7 @@ var errorClasses = []struct {
 	code     string
 }{
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, wire.CodeUnauthenticated},
+	{auth.ErrNoKeys, http.StatusServiceUnavailable, wire.CodeUnavailable},
 	{auth.ErrForbidden, http.StatusForbidden, wire.CodeForbidden},
 	{backend.ErrStoreDeleted, http.StatusGone, wire.CodeStoreDeleted},
 	{backend.ErrNoReplica, http.StatusNotFound, apiwire.CodeNoReplica},

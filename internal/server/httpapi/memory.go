@@ -18,6 +18,8 @@ const unreservedSize = 16 << 10
 // stalled readers cannot block pushes.
 type memoryUses struct {
 	requests, requestBodies, responseBodies *memory.Use
+	// turnWaiters is separate too, so that they cannot block the push that has the turn.
+	turnWaiters *memory.Use
 }
 
 func addMemoryUses(account *memory.Account) memoryUses {
@@ -25,6 +27,7 @@ func addMemoryUses(account *memory.Account) memoryUses {
 		requests:       account.AddUse("http_requests", 1),
 		requestBodies:  account.AddUse("request_bodies", 1),
 		responseBodies: account.AddUse("response_bodies", 1),
+		turnWaiters:    account.AddUse("turn_waiters", 1),
 	}
 }
 
@@ -46,8 +49,17 @@ func (s *Server) admitRequest(current *exchange, target endpoint) (release func(
 		}
 		return reader.Release, nil
 	}
-	reservation := s.memory.requests.NewGroupReservation(current.storeID, group)
-	return reservation.Release, reservation.GrowTo(gateway.EstimateRequestSize(current.request))
+	current.headerMemory = s.memory.requests.NewGroupReservation(current.storeID, group)
+	return current.headerMemory.Release, current.headerMemory.GrowTo(gateway.EstimateRequestSize(current.request))
+}
+
+// moveMemoryToTurnWaiters releases the memory of a push that may wait for minutes, and reserves it among the waiters.
+func (e *exchange) moveMemoryToTurnWaiters() error {
+	size := e.headerMemory.Size() + e.requestMemory.Size()
+	e.headerMemory.Release()
+	e.requestMemory.Release()
+	e.requestMemory = e.server.memory.turnWaiters.NewGroupReservation(e.storeID, e.grant.GetShareName())
+	return e.requestMemory.GrowTo(size)
 }
 
 // reserveBuffer refuses instead of waiting: requests that each hold a part could deadlock.

@@ -229,3 +229,21 @@ func TestJSONBodyIsBoundedBeforeItIsDecoded(t *testing.T) {
 	accepted := f.send(http.MethodPost, "/v1/stores/crew/outcomes?cursor="+eventlog.StartCursor(storeID).String(), body)
 	require.Equal(t, http.StatusOK, accepted.status, accepted.body)
 }
+
+func TestPushesThatWaitForATurnLeaveRoomForItsHolder(t *testing.T) {
+	const maxWaiterCount = 1000
+	f := startSmallFixture(t)
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	formatBody := func(clientID string, baseSeq int, turn string) string {
+		// The padding takes memory, but keeps the events out of the window for large pushes.
+		return fmt.Sprintf(`{"client_id":%q,"base_seq":%d,"turn":%q,"events":[{"id":"a","type":"t","data":1}]}`, clientID, baseSeq, turn) + strings.Repeat(" ", 100_000)
+	}
+	// Each waiter in turn holds the store for a second without pushing.
+	for index := 0; f.sumMetrics("lineal_memory_refusals_total") == 0; index++ {
+		require.Less(t, index, maxWaiterCount)
+		body, conn := formatBody(fmt.Sprint("waiter-", index), 0, ""), f.dial()
+		fmt.Fprintf(conn, "POST %s?wait_for_turn=true HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", eventsPath, len(body), body)
+	}
+	// With a token that is not valid, an admitted push gets the leader's rejection.
+	f.requireError(f.send(http.MethodPost, eventsPath, formatBody("holder", 0, "1.1")), http.StatusConflict, wire.CodeServerAhead)
+}

@@ -54,6 +54,11 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 			Message: fmt.Sprintf("client %q or store %q exceeds its push rate", push.ClientID, current.storeID),
 		}
 	}
+	if push.WaitForTurn && push.Turn == "" {
+		if err := current.moveMemoryToTurnWaiters(); err != nil {
+			return err
+		}
+	}
 	timeout := s.config.BackendTimeout
 	if push.WaitForTurn {
 		timeout = apiwire.MaxTurnWait
@@ -119,7 +124,12 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	for _, index := range push.newIndexes {
 		request.Records = append(request.Records, push.records[index]...)
 	}
-	release, err := s.config.Gateway.AcquirePushWindow(ctx, push.storeID, len(request.Records))
+	flow := push.storeID
+	if request.Turn != "" {
+		// Behind the store's other pushes, the turn would expire. No store ID has a control character.
+		flow += "\x00turn"
+	}
+	release, err := s.config.Gateway.AcquirePushWindow(ctx, flow, len(request.Records))
 	if err != nil {
 		return fmt.Errorf("push to store %q: %w", push.storeID, err)
 	}

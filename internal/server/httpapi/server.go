@@ -102,7 +102,7 @@ type exchange struct {
 	// expiresAt, unless it is zero, ends the body of the response.
 	expiresAt time.Time
 	// These are released at the end of the request.
-	requestMemory, responseMemory memory.Reservation
+	headerMemory, requestMemory, responseMemory memory.Reservation
 	// hasResponded means that an error can no longer become the status.
 	hasResponded bool
 	// hasReportedEnd means that an endless body has told its reader why it ends.

@@ -26,8 +26,9 @@ const (
 	readAheadSize = 512 << 10
 	// estimatedReadSize is reserved for a read whose size is not yet known.
 	estimatedReadSize = readAheadSize + eventlog.TargetBlockSize
-	// readTimeout bounds a shared read, which outlives the caller that started it.
-	readTimeout = 10 * time.Second
+	// readTimeout bounds a shared read, which outlives the caller that started it. A source
+	// gives up much sooner unless a large block is arriving over a slow link.
+	readTimeout = time.Minute
 )
 
 // Source is the part of backend.Backend that a Reader uses.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,9 @@ const (
 	maxServedCallCount = 64
 	suspicionPeriod    = 5 * time.Second
 	procedureTimeout   = 2 * time.Second
+	// A call outlasts its timeout, up to maxCallDuration, while its peer sends minCallProgressSize bytes in each such period.
+	minCallProgressSize = 32 << 10
+	maxCallDuration     = time.Minute
 )
 
 // callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
@@ -114,9 +118,9 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 	c.update(nodeID, func(target *callee) { target.replies[call.GetId()] = replies })
 	c.sendBulk(nodeID, &peerwire.Envelope{Call: call})
 
-	callCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	reply, err := receiveResult(callCtx, c.environment, replies)
+	reply, err := receiveReply(ctx, c.environment, replies, timeout, func() uint64 {
+		return c.transport.GetReceivedBulkSize(cmp.Or(c.health.findDetour(nodeID), nodeID))
+	})
 	switch {
 	case err != nil:
 		c.update(nodeID, func(target *callee) {
@@ -132,6 +136,22 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 		return nil, callError(fmt.Sprintf("node %d: %s", nodeID, reply.GetError()))
 	}
 	return reply, nil
+}
+
+// receiveReply keeps waiting while getReceivedSize grows, since the reply or those ahead of it are
+// then crossing a slow link. A new call would queue behind them and fail in the same way.
+func receiveReply(
+	ctx context.Context, env *environment, replies <-chan *peerwire.Reply, timeout time.Duration, getReceivedSize func() uint64,
+) (*peerwire.Reply, error) {
+	for startTime := time.Now(); ; {
+		receivedSize := getReceivedSize()
+		periodCtx, cancel := context.WithTimeout(ctx, timeout)
+		reply, err := receiveResult(periodCtx, env, replies)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || getReceivedSize() < receivedSize+minCallProgressSize || time.Since(startTime) >= maxCallDuration {
+			return reply, err
+		}
+	}
 }
 
 // acceptCall serves call in the background. It waits while maxServedCallCount calls run.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -94,7 +95,9 @@ func (s *clientServer) addOperatorRoutes(admin adminAPI) {
 		writeProbeResult(response, request, admin.status.checkHealth)
 	})
 	s.mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
-		writeProbeResult(response, request, admin.status.CheckReadiness)
+		writeProbeResult(response, request, func(ctx context.Context) error {
+			return cmp.Or(admin.status.CheckReadiness(ctx), s.authenticator.CheckKeys())
+		})
 	})
 }
 

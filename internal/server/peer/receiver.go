@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,7 +42,8 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			if t.config.TLS != nil {
 				connection = tls.Server(rawsocket.WrapForTLS(socket), t.config.TLS)
 			}
-			reader := bufio.NewReaderSize(rawsocket.NewReader(connection), readBufferSize)
+			source := &countingReader{rawsocket.NewReader(connection), new(atomic.Uint64)}
+			reader := bufio.NewReaderSize(source, readBufferSize)
 			hello, err := t.answerHandshake(connection, reader)
 			<-handshakeSlots
 			if errors.Is(err, errNotJoined) {
@@ -52,7 +54,9 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 					t.config.Logger.Warn("refused a peer connection", "remote_address", socket.RemoteAddr().String(), "error", err)
 				})
 			} else if hello.Class != classRequest {
-				t.recordContact(hello)
+				if t.recordContact(hello); hello.Class == ClassBulk {
+					source.size = t.getBulkCounter(hello.From)
+				}
 				err = t.receiveMessages(hello, connection, reader)
 				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Class, "error", err)
 			}

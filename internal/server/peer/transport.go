@@ -102,6 +102,8 @@ type Transport struct {
 	startTime  time.Time
 	delayMeter delayMeter
 	budget     queueBudget
+	// receivedBulkSizes maps node IDs to *atomic.Uint64.
+	receivedBulkSizes sync.Map
 	// pingTimeouts is indexed by traffic class.
 	pingTimeouts [len(defaultPingTimeouts)]time.Duration
 

@@ -276,3 +276,15 @@ func TestStalledPeersShareOneBudget(t *testing.T) {
 		require.Len(t, receive(t, healthy.received[ClassLive]), messageSize)
 	}
 }
+
+func TestBulkBytesAreCountedBySender(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	sender, receiver := startPairWithoutTimeouts(t)
+	for _, class := range []TrafficClass{ClassLive, ClassBulk} {
+		require.True(t, sender.Send(2, class, make(rawMessage, size)))
+		receive(t, receiver.received[class])
+	}
+	require.InDelta(t, size, receiver.GetReceivedBulkSize(1), 2*readBufferSize)
+	require.Zero(t, receiver.GetReceivedBulkSize(3))
+}

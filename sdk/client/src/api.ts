@@ -55,6 +55,7 @@ export interface FetchOptions {
   headers: Record<string, string>;
   signal: AbortSignal;
   method?: string;
+  redirect?: "manual";
   body?: string | Uint8Array<ArrayBuffer>;
 }
 

@@ -12,6 +12,7 @@ export {
 export { createRecord, type LogRecord } from "./eventlog/record.js";
 export { createValidRecord, MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "./eventlog/validate.js";
 export { Endpoint } from "./transport/endpoint.js";
+export { type Fetch, fetchWithoutDowngrade } from "./transport/fetch.js";
 export { parseError } from "./transport/http.js";
 export { getBackoffMs } from "./transport/redial.js";
 export { RemoteLog } from "./transport/remote-log.js";

@@ -1,8 +1,16 @@
 // One push over the HTTP API (docs/http.md).
-import { type Cursor, type Endpoint, formatCursor, parseError, wrapError } from "@lineal/client/protocol";
+import {
+  type Cursor,
+  type Endpoint,
+  type Fetch,
+  fetchWithoutDowngrade,
+  formatCursor,
+  parseError,
+  wrapError,
+} from "@lineal/client/protocol";
 import type { Push } from "./encoding.js";
 
-export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
+export type { Fetch };
 
 export interface PushRequest {
   readonly url: string;
@@ -28,7 +36,8 @@ export async function sendPush(
   const token = await endpoint.getToken(signal);
   const send = (endpoint.server.fetch ?? fetch) as Fetch;
   try {
-    const response = await send(
+    const response = await fetchWithoutDowngrade(
+      send,
       `${url}/v1/stores/${encodeURIComponent(endpoint.storeId)}/events${waitsForTurn ? "?wait_for_turn=true" : ""}`,
       {
         method: "POST",

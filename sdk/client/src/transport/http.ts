@@ -3,6 +3,7 @@ import { getMessage, hasCode, LinealError, ServerError, wrapError } from "../err
 import { concatenateBytes } from "../eventlog/bytes.js";
 import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { Endpoint } from "./endpoint.js";
+import { type Fetch, fetchWithoutDowngrade } from "./fetch.js";
 import { getBackoffMs } from "./redial.js";
 
 /** How long a request tries the addresses. It covers an election. */
@@ -169,7 +170,7 @@ export class HttpClient {
         );
       });
     const response = await awaitNetwork(
-      (server.fetch ?? fetch)(`${baseUrl}${path}?${query}`, {
+      fetchWithoutDowngrade((server.fetch ?? fetch) as Fetch, `${baseUrl}${path}?${query}`, {
         headers: token ? { Authorization: `Bearer ${token}` } : {},
         signal: controller.signal,
         ...(method && { method, body: body as string | Uint8Array<ArrayBuffer> }),

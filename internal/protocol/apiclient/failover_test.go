@@ -1,0 +1,60 @@
+package apiclient
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+func TestUntrustedCertificateIsFinalOnlyOnEveryAddress(t *testing.T) {
+	untrusted := httptest.NewTLSServer(respondWith(http.StatusOK, "{}"))
+	defer untrusted.Close()
+	client := newTestClient(t, Config{URLs: []string{untrusted.URL}}, respondWith(http.StatusOK, "{}"))
+	require.NoError(t, client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil))
+
+	client = newTestClient(t, Config{URLs: []string{untrusted.URL, untrusted.URL}, RetryTimeout: -1})
+	require.ErrorContains(t, client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil), "certificate")
+}
+
+func TestRefusedTokenIsTriedOnAnotherNode(t *testing.T) {
+	refuse := respondWith(http.StatusUnauthorized, `{"error":{"code":"unauthenticated"}}`)
+	require.NoError(t, newTestClient(t, Config{}, refuse, respondWith(http.StatusOK, "{}")).CallJSON(t.Context(), http.MethodGet, "/", nil, nil))
+
+	for _, other := range []http.HandlerFunc{refuse, respondWith(http.StatusBadGateway, "")} {
+		err := newTestClient(t, Config{RetryTimeout: -1}, refuse, other).CallJSON(t.Context(), http.MethodGet, "/", nil, nil)
+		assert.True(t, apiwire.HasCode(err, wire.CodeUnauthenticated), "error is %v", err)
+	}
+}
+
+func TestRedirectNeverLeavesTLS(t *testing.T) {
+	plain := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		t.Error("a request arrived without TLS")
+		fmt.Fprint(response, "{}")
+	}))
+	defer plain.Close()
+	secure := httptest.NewTLSServer(http.RedirectHandler(plain.URL, http.StatusTemporaryRedirect))
+	defer secure.Close()
+	client := newTestClient(t, Config{URLs: []string{secure.URL}, HTTPClient: secure.Client(), RetryTimeout: time.Nanosecond})
+	require.ErrorContains(t, client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil), "refused a redirect from https")
+}
+
+func TestReadPassesASilentNodeBehindALoadBalancer(t *testing.T) {
+	var requestCount atomic.Int64
+	client := newTestClient(t, Config{SilenceTimeout: time.Hour}, func(response http.ResponseWriter, request *http.Request) {
+		if _, _ = io.Copy(io.Discard, request.Body); requestCount.Add(1) <= 2 {
+			<-request.Context().Done()
+		}
+		response.Header().Set("Content-Type", "test/message")
+	})
+	require.NoError(t, client.ReadMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
+}

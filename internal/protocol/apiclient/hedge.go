@@ -1,0 +1,93 @@
+package apiclient
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+)
+
+const (
+	// A request is repeated after hedgeDelayFactor times the usual wait for a response, and then at doubling intervals.
+	hedgeDelayFactor = 4
+	minHedgeDelay    = 200 * time.Millisecond
+	maxHedgeCount    = 6
+)
+
+// sendHedged is like send, but repeats a request whose response is late without abandoning it, and
+// returns the first response. A client cannot avoid a silent node behind a load balancer otherwise.
+func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (*http.Response, error) {
+	type answer struct {
+		index    int
+		baseURL  string
+		response *http.Response
+		delay    time.Duration
+		err      error
+	}
+	answers, isDone := make(chan answer), make(chan struct{})
+	var cancels []context.CancelFunc
+	startRequest := func() {
+		current, index, startTime := *first, len(cancels), time.Now()
+		current.baseURL = c.config.URLs[(slices.Index(c.config.URLs, first.baseURL)+index)%len(c.config.URLs)]
+		ctx, cancel := context.WithCancel(ctx)
+		cancels = append(cancels, cancel)
+		go func() {
+			response, err := current.send(ctx, request)
+			select {
+			case answers <- answer{index, current.baseURL, response, time.Since(startTime), err}:
+			case <-isDone:
+				if err == nil {
+					response.Body.Close()
+				}
+			}
+		}()
+	}
+	defer func() {
+		close(isDone)
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}()
+
+	startRequest()
+	interval := max(minHedgeDelay, hedgeDelayFactor*time.Duration(c.responseDelay.Load()))
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for failureCount := 0; ; {
+		select {
+		case <-timer.C:
+			if len(cancels) <= maxHedgeCount {
+				startRequest()
+				interval *= 2
+				timer.Reset(interval)
+			}
+		case received := <-answers:
+			if received.err == nil {
+				c.PreferURL(received.baseURL)
+				c.responseDelay.Add((int64(received.delay) - c.responseDelay.Load()) / 8)
+				received.response.Body = cancellingBody{received.response.Body, cancels[received.index]}
+				cancels[received.index] = func() {}
+				return received.response, nil
+			}
+			refusal, isResponse := errors.AsType[*apiwire.Error](received.err)
+			if failureCount++; failureCount == len(cancels) || isResponse && !refusal.IsTemporary() {
+				return nil, received.err
+			}
+		}
+	}
+}
+
+// cancellingBody ends the context of its request when it is closed.
+type cancellingBody struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (b cancellingBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
+}
