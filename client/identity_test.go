@@ -61,3 +61,25 @@ func TestKnownBugConcurrentCopyAppliesEventsWithoutConflictsOnce(t *testing.T) {
 		syncCopies(t, eventlog.Scope{}, true)
 	}
 }
+
+func TestSnapshotIncludesTheEventsOfACopy(t *testing.T) {
+	f := newSnapshotFixture(t)
+	original, copied := commitAndCopy(t, eventlog.Scope{})
+	require.NoError(t, openStore(t, f.server.URLs, copied).WaitUntilSynced(newContext(t)))
+	confirm(t, f.writer, newSlotEvents(600, slotCount)...)
+	f.publishSnapshot(1)
+	f.withholdsLog.Store(true)
+	original.Reduce, original.MinSnapshotBacklog = reduceSlots, minTestBacklog
+	require.NoError(t, openStore(t, f.proxyURLs, original).WaitUntilSynced(newContext(t)))
+	require.NotEmpty(t, f.takeRequests("/snapshot-parts/"))
+	require.Len(t, readLog(t, f.server), 603)
+}
+
+func TestReopenedDevicePushesEventsWithoutConflictsDuringCatchUp(t *testing.T) {
+	f := newSnapshotFixture(t)
+	original, _ := commitAndCopy(t, eventlog.Scope{})
+	confirm(t, f.writer, newNotes(1)...)
+	f.withholdsLog.Store(true)
+	openStore(t, f.proxyURLs, original)
+	waitForSeq(t, f.writer, 4)
+}

@@ -163,6 +163,7 @@ func (s *Store) prepareSession(ctx context.Context) error {
 			return err
 		}
 	}
+	s.startCopyCheck()
 	return s.delayFormerEvents(ctx)
 }
 

@@ -11,7 +11,7 @@ The same as [K51](k051-copy-with-new-client-id.md): the server sees two identiti
 That of K51 covers events with keys or the whole store: the device waits for a queued version under the former ID, and ends its chain when that commits.
 
 ## Still open
-An event with an empty list of keys, if the closed store's push is delayed past the new store's. It is K51's first open case, and has that test.
+An event with an empty list of keys, if the closed store's push is delayed past the new store's. It is K51's open case, and has that test.
 
 ## Test
 The scenario `copied_storage.txt`, which both SDKs run.

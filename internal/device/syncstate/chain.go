@@ -242,7 +242,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	mustWait := func(pending *pendingEvent) bool {
 		// Without a conflict, nothing would make the device read a copy's version of the event first.
 		scope := pending.original.ConflictKeys
-		needsHead := scope.IsWholeStore() || (scope.IsEmpty() && pending.metadata.MayHaveOtherClientID)
+		needsHead := scope.IsWholeStore() || (scope.IsEmpty() && pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
 		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep())
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {

@@ -39,6 +39,8 @@ type Machine struct {
 	ownEvents   []OwnEvent
 	hasBeenLive bool
 	minPushSeq  uint64
+	// See SetCopiesExcluded.
+	areCopiesExcluded bool
 
 	connection connection
 	headSeq    uint64

@@ -85,6 +85,15 @@ func (c *Client) FindOutcomes(ctx context.Context, storeID string, cursor eventl
 	return result.Outcomes, err
 }
 
+// ListAuthors returns the clients that have an outcome for an event ID of the form idPrefix.COUNTER.
+func (c *Client) ListAuthors(ctx context.Context, storeID, idPrefix string) ([]string, error) {
+	var authors apiwire.Authors
+	err := c.fetchJSON(ctx, call{
+		method: http.MethodGet, path: FormatStorePath(storeID, "authors/"+idPrefix), checkResult: requireMember(func() bool { return authors.ClientIDs != nil }),
+	}, &authors)
+	return authors.ClientIDs, err
+}
+
 // ListMarks returns the sequence numbers of the events that an operator has marked.
 func (c *Client) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
 	var marks apiwire.Marks

@@ -38,6 +38,11 @@ type LoggedEvent struct {
 	Seq uint64 `json:"seq"`
 }
 
+// Authors lists the clients that have used a prefix of event IDs. ClientIDs is never nil.
+type Authors struct {
+	ClientIDs []string `json:"client_ids"`
+}
+
 // Marks lists the events that an operator has marked. Seqs is never nil.
 type Marks struct {
 	Seqs []uint64 `json:"seqs"`

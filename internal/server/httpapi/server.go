@@ -157,6 +157,7 @@ func New(config Config) *Server {
 			http.MethodGet: {"snapshot_part", auth.Read, nil, s.servePart, true},
 			http.MethodPut: {"snapshot_upload", auth.Read, nil, s.servePartUpload, false},
 		},
+		"authors/": {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
 		"marks":    {http.MethodGet: {"marks", auth.Read, nil, s.serveMarks, false}},
 		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}

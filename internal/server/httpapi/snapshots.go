@@ -38,6 +38,8 @@ type Snapshots interface {
 	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
 	// FindOutcomes returns those of the events that are in the log up to cursor, which is in the store's history.
 	FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+	// ListAuthors returns the clients that have used idPrefix, from a replica that has the confirmed event minSeq.
+	ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefix string) ([]string, error)
 	// ListMarks returns the marked events, which a worker's reducer may fail on.
 	ListMarks(ctx context.Context, storeID string) ([]uint64, error)
 }

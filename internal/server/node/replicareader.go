@@ -95,15 +95,29 @@ func (r *replicaReader) listMarks(_ context.Context, storeID string) ([]uint64, 
 	return seqs, nil
 }
 
-func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
-	checkHead := func() error {
-		head, err := r.readHead(storeID)
-		if err == nil && head.Seq < maxSeq {
-			err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, maxSeq)
-		}
-		return err
+func (r *replicaReader) checkHead(storeID string, minSeq uint64) error {
+	head, err := r.readHead(storeID)
+	if err == nil && head.Seq < minSeq {
+		err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, minSeq)
 	}
-	if err := checkHead(); err != nil {
+	return err
+}
+
+func (r *replicaReader) listAuthors(storeID string, minSeq uint64, idPrefix string) ([]string, error) {
+	if err := r.checkHead(storeID, minSeq); err != nil {
+		return nil, err
+	}
+	partition := r.placement.Load().FindPartition(storeID)
+	clientIDs, err := r.disk.db.ListAuthors(partition, storeID, idPrefix)
+	if err != nil {
+		return nil, r.convertReadError(partition, err)
+	}
+	// A replica that was removed during the lookup has found nothing.
+	return clientIDs, r.checkHead(storeID, minSeq)
+}
+
+func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
+	if err := r.checkHead(storeID, maxSeq); err != nil {
 		return nil, err
 	}
 	var batch lookup.Batch
@@ -120,7 +134,7 @@ func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwi
 		}
 	}
 	// A replica that was removed during the lookup has found nothing.
-	return outcomes, checkHead()
+	return outcomes, r.checkHead(storeID, maxSeq)
 }
 
 func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte, error) {

@@ -34,6 +34,7 @@ type viewSnapshots struct {
 	writePart    procedure[snapshotCall, struct{}]
 	publish      procedure[snapshotCall, []viewsnapshot.PartID]
 	findOutcomes procedure[snapshotCall, []apiwire.LoggedEvent]
+	listAuthors  procedure[snapshotCall, []string]
 }
 
 // snapshotCall holds the arguments of each procedure.
@@ -45,8 +46,9 @@ type snapshotCall struct {
 	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
 	MaxSeq         uint64                 `json:"max_seq,omitzero"`
 	// Cursor is the one at MaxSeq. Version 0.2.0 neither sends nor checks it.
-	Cursor eventlog.Cursor        `json:"cursor,omitzero"`
-	Events apiwire.OutcomeRequest `json:"events,omitzero"`
+	Cursor   eventlog.Cursor        `json:"cursor,omitzero"`
+	Events   apiwire.OutcomeRequest `json:"events,omitzero"`
+	IDPrefix string                 `json:"id_prefix,omitzero"`
 }
 
 func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReader, marks *eventMarks) *viewSnapshots {
@@ -70,6 +72,9 @@ func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReade
 		}),
 		publish: registerProcedure(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
+		}),
+		listAuthors: registerProcedure(calls, "list_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
+			return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefix)
 		}),
 		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 			return findOutcomesInHistory(replicas, call)
@@ -170,15 +175,24 @@ func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsna
 	return nil, nil
 }
 
-func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) (_ []apiwire.LoggedEvent, failures error) {
-	for _, nodeID := range v.listReplicas(storeID) {
-		outcomes, err := v.findOutcomes(ctx, nodeID, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
+func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
+	return callFirstReplica(ctx, v, v.findOutcomes, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
+}
+
+func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefix string) ([]string, error) {
+	return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefix: idPrefix})
+}
+
+// callFirstReplica returns the result of the first replica that succeeds.
+func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (none R, failures error) {
+	for _, nodeID := range v.listReplicas(call.StoreID) {
+		result, err := run(ctx, nodeID, call)
 		if err == nil {
-			return outcomes, nil
+			return result, nil
 		}
 		failures = errors.Join(failures, err)
 	}
-	return nil, describeReplicaFailures(storeID, failures)
+	return none, describeReplicaFailures(call.StoreID, failures)
 }
 
 // removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.

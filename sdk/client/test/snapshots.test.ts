@@ -76,13 +76,17 @@ async function createFixture(node = getNode()) {
     expectReplayedView,
     allowBlocks: () => allowBlocks(),
     /** Leaves a storage with pending notes that are in the log, as after a lost acknowledgement. */
-    async commitWithoutOutcome(noteCount: number, method: "commitAll" | "commitAtomic") {
+    async commitWithoutOutcome(noteCount: number, method: "commitAll" | "commitAtomic", authorId?: string) {
       const store = await open({ startOffline: true });
       await store[method](createNotes(noteCount).map((note) => ({ ...note, conflictKeys: [] })));
       const events = store.getPendingEvents().map(({ id, type, data }) => ({ id, type, data, conflict_keys: [] }));
       await store.close();
       while (events.length > 0) {
-        const body = JSON.stringify({ client_id: store.clientId, base_seq: 0, events: events.splice(0, 1000) });
+        const body = JSON.stringify({
+          client_id: authorId ?? store.clientId,
+          base_seq: 0,
+          events: events.splice(0, 1000),
+        });
         expect((await fetch(`${storeUrl}/events`, { method: "POST", body })).status).toBe(200);
       }
     },
@@ -119,6 +123,27 @@ test.each([false, true])("a catch-up asks for blocks and times out, unless it is
 });
 
 describe("a device", () => {
+  test("finds in a snapshot the events that a copy of its storage pushed as another client", async () => {
+    const { storeId, open, publish, seed, commitWithoutOutcome, countParts } = await createFixture();
+    await commitWithoutOutcome(2, "commitAll", "copy");
+    await seed(2);
+    await publish();
+    await (await open()).waitUntilSynced();
+    expect(countParts()).toBeGreaterThan(0);
+    expect(await readServerLog(storeId, getNode().url)).toHaveLength(EVENT_COUNT + 4);
+  });
+
+  test("pushes an event without conflicts during catch-up after a restart", async () => {
+    const { storeId, open } = await createFixture();
+    await seedNotes(getNode(), storeId, 20_000);
+    const offline = await open({ startOffline: true });
+    const { id } = await offline.commit({ type: "note", data: { index: 0 }, conflictKeys: [] });
+    await offline.close();
+    const store = await open({ minSnapshotBacklog: Infinity });
+    await expect.poll(async () => (await readServerLog(storeId, getNode().url)).at(-1)?.id).toBe(id);
+    expect(store.getStatus().hasSynced).toBe(false);
+  });
+
   test("joins from a snapshot, and reduces only the events after it", async () => {
     const { open, publish, seed, expectReplayedView } = await createFixture();
     await publish();

@@ -65,6 +65,11 @@ export class RemoteSnapshots extends RemoteLog {
     return this.requestBytes({ resource: `snapshot-parts/${id}`, signal });
   }
 
+  /** Returns the clients that have an outcome for an event ID of the form idPrefix.COUNTER. */
+  listAuthors(idPrefix: string, signal: AbortSignal): Promise<string[]> {
+    return this.requestValue({ resource: `authors/${idPrefix}`, signal }, (text) => [...JSON.parse(text).client_ids]);
+  }
+
   /** Returns the logged versions of those events of clientId that are at or before cursor. */
   async readLoggedEvents(
     clientId: string,

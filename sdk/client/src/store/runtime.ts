@@ -14,6 +14,7 @@ import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue, toOutcome } from "./callbacks.js";
+import { startCopyCheck } from "./copies.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
@@ -160,7 +161,10 @@ export class DeviceRuntime {
       callbacks,
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
-      prepareConnection: (attemptSignal: AbortSignal) => this.#delayFormerEvents(attemptSignal),
+      prepareConnection: (attemptSignal: AbortSignal) => {
+        startCopyCheck(this.replica, new RemoteSnapshots(this.endpoint), attemptSignal, () => syncer.flush());
+        return this.#delayFormerEvents(attemptSignal);
+      },
       onEffects: (effects: Effects) => {
         if (term.signal.aborted) return;
         this.#handleEffects(effects, callbacks);

@@ -6,6 +6,7 @@ import { computePartId, decodePart, type Entry, splitView } from "../snapshot/pa
 import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
 import type { DownloadRows } from "../storage/download-rows.js";
 import type { StoredView } from "../syncstate/stored-view.js";
+import { listOtherAuthors } from "./copies.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
@@ -248,7 +249,8 @@ export class SnapshotLoader {
     if (cursor.seq <= machine.cursor.seq) return [];
     const ids = this.replica.pending.map(({ record }) => record.id);
     let records: LogRecord[] = [];
-    for (const clientId of [config.clientId, config.formerClientId])
+    const otherAuthors = await listOtherAuthors(this.replica, this.remote, signal);
+    for (const clientId of new Set([config.clientId, config.formerClientId, ...otherAuthors]))
       if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
     const last = records.sort((first, second) => first.seq - second.seq).at(-1);
     if (last?.seq === cursor.seq && this.replica.machine.hasSuccessor(last))

@@ -53,6 +53,7 @@ export interface ChainContext {
   reportError(error: LinealError): void;
   /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
   hasReachedBase(pending: PendingEvent): boolean;
+  areCopiesExcluded(): boolean;
   /** Reports whether version must wait for the recovery of other devices. */
   holdVersion(now: number, pending: PendingEvent, version: Version): boolean;
   /** Ends the connection with the last reported error. */
@@ -246,7 +247,8 @@ export class Chain {
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
     // Without a conflict, nothing would make the device read a copy's version of the event first.
     const needsHead = ({ original: { conflictKeys }, metadata }: PendingEvent) =>
-      conflictKeys === null || (isScopeEmpty(conflictKeys) && metadata.mayHaveOtherClientId);
+      conflictKeys === null ||
+      (isScopeEmpty(conflictKeys) && metadata.mayHaveOtherClientId && !this.#context.areCopiesExcluded());
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || !needsHead(pending)) && this.#context.hasReachedBase(pending);
     let [size, eventCount] = [this.#size, this.#inFlightCount];

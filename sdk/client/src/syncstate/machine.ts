@@ -117,6 +117,8 @@ export class Machine {
   deadline = Infinity;
   /** All pushes wait until the cursor has reached it. */
   minPushSeq = 0;
+  /** Whether a node has just reported that no other client has pushed a pending event. */
+  areCopiesExcluded = false;
   /** A change of its state causes a checkpoint. */
   readonly recovery: RecoveryProgress | undefined;
 
@@ -183,6 +185,7 @@ export class Machine {
       reportError: (error) => {
         this.pushError = error;
       },
+      areCopiesExcluded: () => this.areCopiesExcluded,
       hasReachedBase: (pending) => this.cursor.seq >= this.minPushSeq && this.#hasReachedBase(pending),
       holdVersion: (now, pending, version) => this.#holdVersion(now, pending, version),
       failConnection: () => {
