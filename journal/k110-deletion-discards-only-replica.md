@@ -13,7 +13,7 @@ Status: fixed
 - A failed digest goes through `ReportDamage`.
 - A compaction that read the damage made the node exit, again after each start. Compactions now stop, and the node serves until its writes stall.
 
-A replica whose Raft state is unreadable still stops. Its stores stay on the disk.
+A replica whose Raft state is unreadable still stops, and so does a partition with a damaged majority. Their stores stay on the disk, and `accept-data-loss` keeps the readable ones (`TestStoreThatIsDamagedOnEveryReplicaCostsNoOtherStore`).
 
 **Failed attempt.** Exiting at any stall of writes after that ended the service within seconds, because brief waits for a flush are ordinary.
 

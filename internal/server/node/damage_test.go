@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -88,4 +89,42 @@ func TestEntryThatStorageRefusesIsNoDamage(t *testing.T) {
 			require.Zero(t, status.Counters.DamageCount)
 		}
 	}
+}
+
+func TestStoreThatIsDamagedOnEveryReplicaCostsNoOtherStore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
+	appendEvent(c, 0, "first")
+	c.WaitUntil(func(ctx context.Context) error {
+		_, _, err := tryAppend(ctx, c.Node(0), "damaged", "first")
+		for _, replica := range c.Node(0).Cluster.DescribeStore(ctx, "damaged").Copies {
+			if replica.HeadSeq == 0 {
+				return fmt.Errorf("node %d lacks the event", replica.NodeID)
+			}
+		}
+		return err
+	})
+	for index := range 3 {
+		c.Stop(index)
+		damageHead(t, c.DataDirectory(index), "damaged")
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
+	for index := range 3 {
+		require.ErrorIs(t, c.Node(index).Maintenance.VerifyReplicas(t.Context()), eventlog.ErrCorrupt)
+	}
+	waitForProblem(c, 0, "have lost their data")
+	acceptDataLoss(c, 0)
+	seq, _ := appendEvent(c, 0, "second")
+	require.EqualValues(t, 2, seq)
+
+	c.WaitUntil(func(ctx context.Context) error { return c.Node(0).Backend.DeleteStore(ctx, "damaged") })
+	c.WaitUntil(func(ctx context.Context) error {
+		if status := c.Node(0).Cluster.DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.PartitionsAtRisk) > 0 {
+			return fmt.Errorf("the partition lacks replicas: %v", status.Problems)
+		}
+		return nil
+	})
+	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
 }
