@@ -18,6 +18,6 @@ A cursor thus has one position for each leader and at most four store IDs. If it
 
 **Test.** `TestStoreCursorIsShortAndNamesNoForeignStore` failed before the fix. `TestCursorOfALargeClusterFitsARequestLine` has 128 nodes and the longest IDs, and `TestCursorOfReleasedNodeKeepsItsPositionWithoutForeignStores` a cursor in the form of 0.2.0.
 
-**Rerun.** The script held with and without its control: the longest cursor had 1,144 bytes.
+**Rerun.** The script held with and without its control: the longest cursor had 1,144 bytes. In a rolling upgrade of three nodes from 0.2.0, lists and feeds were complete at each step, with cursors of either release on nodes of either.
 
 **Cost.** At most four nodes list at a time, and a page can be shorter than before. Cursors of 0.2.0 stay valid. Nodes of 0.2.0 read the plain form, but refuse the packed one, which is version 2 of the cursor.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestListTakesOneAnswerForAPartitionWithTwoLeaders` and `TestLeaderWithoutMajorityListsNoStores`. The second failed before the fix, and the first fails if a second answer is accepted.
 
-**Rerun.** The script held with and without its control: 0 of 132 lists differed.
+**Rerun.** The script held with and without its control: 0 of 132 lists differed. In one run of `history/record-under-faults`, none of 38,822 heads in the feed decreased.
 
 **Cost.** One read barrier for each listed partition. A leader that has lost its majority lists nothing.
