@@ -5,6 +5,8 @@
  * starts as a learner and becomes a voter; with WITH_EXCLUSION, it becomes a learner
  * and then a voter again. Every change of voters passes through a joint configuration.
  * The model lets the last node act throughout, so it covers any length of its silence.
+ * WITH_SUBSTITUTION adds to WITH_EXCLUSION, for three nodes, and starts after the exclusion: once, before
+ * any loss, node 1 stops and the last node substitutes for it (substitution.go). That may end at any time.
  *
  * Asserted: a term has one leader; of any two committed logs one is a prefix of the
  * other (P1, P2); a replica that can campaign holds every committed entry; and an
@@ -78,8 +80,17 @@
 #define voters(n) votersIn(stage[n])
 #define isVoter(n) (voters(n) & node(n))
 #define isMajorityOf(members, s) (2 * countNodes((s & members)) > countNodes(members))
-#define isMajority(n, s) (isJoint(stage[n]) -> isMajorityOf(OLD_VOTERS, s) && isMajorityOf(NEW_VOTERS, s) : \
+#define isVoterMajority(n, s) (isJoint(stage[n]) -> isMajorityOf(OLD_VOTERS, s) && isMajorityOf(NEW_VOTERS, s) : \
 	(voters(n) == ALL -> isMajorityOf(ALL, s) : isMajorityOf(OTHERS, s)))
+#ifdef WITH_SUBSTITUTION
+#define SUBSTITUTED 1
+#define leadsSubstitution(n) (isSubstituting && n == 0)
+#define isStopped(n) (isSubstituting && n == SUBSTITUTED)
+#else
+#define leadsSubstitution(n) false
+#define isStopped(n) false
+#endif
+#define isMajority(n, s) (leadsSubstitution(n) -> s == (node(0) | node(MOVER)) : isVoterMajority(n, s))
 
 /* A learner need not answer if the number of voters is even and no answer shows its promotion. */
 #ifdef IGNORE_JOINT_END
@@ -88,7 +99,7 @@
 #define isLearnerIn(s) (votersIn(s) != ALL)
 #endif
 #if (N - 1) % 2 == 0 || defined(IGNORE_DEMOTION)
-#define canSkipMover(n) (isLearnerIn(newest[n]) && !knowsPromotion[n])
+#define canSkipMover(n) (isLearnerIn(newest[n]) && !knowsPromotion[n] && !hasEmptyPeer[n])
 #else
 #define canSkipMover(n) (newest[n] == REMOVED)
 #endif
@@ -102,6 +113,12 @@
 #define reportsPromotion(n) 0
 #else
 #define reportsPromotion(n) hasPromotion(n)
+#endif
+/* An intact one of two voters needs the learner's answer if the other has lost its data. */
+#if defined(WITH_SUBSTITUTION) && !defined(IGNORE_SUBSTITUTE)
+#define isEmptyPeer(n, p) (n != MOVER && p != MOVER && log[p] == 0)
+#else
+#define isEmptyPeer(n, p) false
 #endif
 
 /* A change in the log shows that the one before it is committed. */
@@ -137,7 +154,8 @@ bit backupHasVoted;
 mtype role[N] = FOLLOWER;
 byte peers[N], termFloor[N], newest[N];
 entries logFloor[N];
-bit knowsPromotion[N];
+bit knowsPromotion[N], hasEmptyPeer[N];
+bit isSubstituting, hasSubstituted;
 /* acknowledged[n * N + p] is the log that leader n knows p to have. */
 entries acknowledged[N * N];
 
@@ -162,13 +180,27 @@ inline observeTerm(n, t) {
 	fi
 }
 
-inline restart(n) {
+inline endSubstitution() {
+	if
+	:: isSubstituting && role[0] != COMPARING -> becomeFollower(0)
+	:: else
+	fi;
+	isSubstituting = 0
+}
+
+inline startComparison(n) {
 	becomeFollower(n);
 	role[n] = COMPARING;
 	termFloor[n] = 0;
 	logFloor[n] = 0;
 	newest[n] = stage[n];
 	knowsPromotion[n] = 0;
+	hasEmptyPeer[n] = 0
+}
+
+inline restart(n) {
+	endSubstitution();
+	startComparison(n);
 	restartCount++
 }
 
@@ -186,6 +218,7 @@ inline finishComparison(n) {
 	termFloor[n] = 0;
 	newest[n] = 0;
 	knowsPromotion[n] = 0;
+	hasEmptyPeer[n] = 0;
 	becomeFollower(n)
 }
 
@@ -247,19 +280,20 @@ inline confirmLearner(n, l) {
 
 /* The steps between n and another node p. */
 #define PEER_STEPS(p) \
-	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) -> \
+	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) && !isStopped(n) && !isStopped(p) -> \
 		peers[n] = peers[n] | node(p); \
 		termFloor[n] = max(termFloor[n], term[p]); \
 		answer = (mayBeVoter(p) -> log[p] : moverCommitted); \
 		logFloor[n] = max(logFloor[n], answer); \
 		knowsPromotion[n] = (knowsPromotion[n] || reportsPromotion(p)); \
+		hasEmptyPeer[n] = (hasEmptyPeer[n] || isEmptyPeer(n, p)); \
 		newest[n] = max(newest[n], stage[p]) } \
 	:: d_step { p < MOVER && n == MOVER && role[n] == COMPARING && role[p] == LEADER && voters(p) != ALL && !hasPromotion(p) -> \
 		confirmLearner(n, p) } \
-	:: d_step { p < N && p != n && role[n] == CANDIDATE && (voters(n) & node(p)) && role[p] != COMPARING && term[p] <= term[n] -> \
+	:: d_step { p < N && p != n && role[n] == CANDIDATE && ((voters(n) & node(p)) || leadsSubstitution(n)) && role[p] != COMPARING && term[p] <= term[n] -> \
 		observeTerm(p, term[n]); \
 		if \
-		:: !hasVoted[p] && log[n] >= log[p] && log[n] >= logFloor[p] -> hasVoted[p] = 1; peers[n] = peers[n] | node(p) \
+		:: !hasVoted[p] && log[n] >= (leadsSubstitution(n) && !mayBeVoter(p) -> moverCommitted : log[p]) && log[n] >= logFloor[p] -> hasVoted[p] = 1; peers[n] = peers[n] | node(p) \
 		:: else \
 		fi } \
 	:: d_step { p < N && p != n && role[n] == LEADER && role[p] != COMPARING && term[p] <= term[n] -> \
@@ -269,7 +303,7 @@ inline confirmLearner(n, l) {
 		logFloor[p] = (logFloor[p] > log[p] -> logFloor[p] : 0); \
 		acknowledged[n * N + p] = log[n] }
 
-#ifdef FIRST_LEADER
+#if defined(FIRST_LEADER) || defined(WITH_SUBSTITUTION)
 #define hasStarted (electedTerms != 0)
 #else
 #define hasStarted true
@@ -295,7 +329,18 @@ end:
 		electedTerms = electedTerms | (1 << term[n]);
 		role[n] = LEADER; peers[n] = 0; log[n] = log[n] | entry(term[n], 0) }
 	:: d_step { role[n] == CANDIDATE || role[n] == LEADER -> becomeFollower(n) }
-	:: d_step { role[n] == LEADER -> commit(n) }
+	:: d_step { role[n] == LEADER && !leadsSubstitution(n) -> commit(n) }
+#ifdef WITH_SUBSTITUTION
+	:: d_step { n == 0 && !hasSubstituted && restartCount == 0 && role[n] == FOLLOWER && stage[n] == NEW ->
+		isSubstituting = 1; hasSubstituted = 1; startComparison(SUBSTITUTED) }
+	:: d_step { leadsSubstitution(n) -> endSubstitution() }
+#ifdef IGNORE_PROMOTION_IN_FIRST_COMMIT
+	:: d_step { role[n] == LEADER && leadsSubstitution(n) -> commit(n) }
+#endif
+	/* The learner is the first to know of the commit. */
+	:: d_step { role[n] == LEADER && leadsSubstitution(n) && hasPromotion(n) && acknowledged[n * N + MOVER] == log[n] && term[MOVER] == term[n] ->
+		commit(n); moverCommitted = log[n]; stage[MOVER] = max(stage[MOVER], READMITTING) }
+#endif
 #if defined(WITH_REMOVAL) || defined(WITH_PROMOTION) || defined(WITH_EXCLUSION)
 	/* A leader never proposes its own demotion, but may complete it. */
 	:: d_step { role[n] == LEADER && n != MOVER && !(log[n] & jointStarts) -> proposeChange(n, jointStarts) }
@@ -337,6 +382,18 @@ active proctype Start() {
 		jointStarts = entry(1, 1); committed = entry(1, 0) | jointStarts; moverCommitted = committed;
 		for (i : 0 .. N - 1) { term[i] = 1; hasVoted[i] = 1; log[i] = committed; stage[i] = JOINT };
 		role[FIRST_LEADER] = LEADER; electedTerms = 1 << 1
+	};
+end:
+	false
+}
+#endif
+
+#ifdef WITH_SUBSTITUTION
+active proctype Start() {
+	d_step {
+		jointStarts = entry(1, 1); jointEnds = entry(1, 2); committed = entry(1, 0) | jointStarts | jointEnds; moverCommitted = committed;
+		for (i : 0 .. N - 1) { term[i] = 1; hasVoted[i] = 1; log[i] = committed; stage[i] = NEW };
+		electedTerms = 1 << 1
 	};
 end:
 	false

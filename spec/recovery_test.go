@@ -33,6 +33,13 @@ func TestRecoveryModel(t *testing.T) {
 	for _, mistake := range []string{"IGNORE_JOINT_END", "IGNORE_PENDING_PROMOTION", "N=4"} {
 		t.Run("exclusion with "+mistake, func(t *testing.T) { requireModelFails(t, model, slices.Concat(exclusion, []string{mistake})...) })
 	}
+	substitution := []string{"WITH_EXCLUSION", "WITH_SUBSTITUTION", "MAX_TERM=3", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS"}
+	for name, loser := range map[string]string{"its leader": "LOSER=0", "the learner": "LOSER=2"} {
+		t.Run("substitution with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(substitution, []string{loser})...) })
+	}
+	for _, rule := range []string{"SUBSTITUTE", "PROMOTION_IN_FIRST_COMMIT"} {
+		t.Run("substitution without "+rule, func(t *testing.T) { requireModelFails(t, model, slices.Concat(substitution, []string{"IGNORE_" + rule})...) })
+	}
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
 		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "FIRST_LEADER=1", "IGNORE_DEMOTION")
