@@ -92,6 +92,8 @@ type Manager struct {
 	// movingUntil is the time until which reports are frequent, because this node may finish a move.
 	movingUntil time.Duration
 	requests    []pendingRequest
+	// uncheckedNodes lists the nodes whose maps the start still awaits.
+	uncheckedNodes []uint64
 }
 
 type pendingRequest struct {
@@ -111,6 +113,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	if config.Map.Version < config.MinMapVersion {
 		host.MarkDiskOld()
 	}
+	m.beginStartCheck()
 	return m
 }
 
@@ -273,7 +276,9 @@ func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
 	if incoming.Controller != 0 && (incoming.Controller != m.controllerID || next.Version < incoming.MapVersion) {
 		m.controllerID, m.attemptCount, m.reportTime = incoming.Controller, 0, m.now
 	}
-	m.adoptMap(next)
+	if m.adoptMap(next); next.Version >= incoming.MapVersion {
+		m.endStartCheck(from)
+	}
 	for _, order := range incoming.Transfers {
 		// The controller learns from the next report whether it worked.
 		_ = m.host.TransferLeadership(order.Group, order.To)
@@ -303,6 +308,7 @@ func (m *Manager) runTimers() {
 		m.sendReport(isReportDue)
 	}
 	m.notifyRemovedNodes()
+	m.repeatStartCheck()
 	m.sendRequests()
 }
 

@@ -125,6 +125,7 @@ type Host struct {
 	cacheSize int
 
 	avoidsLeadership bool
+	holdsComparisons bool
 	counters         Counters
 	output           Output
 }

@@ -269,7 +269,7 @@ func (c *recovery) evaluateAnswers() {
 		return
 	}
 	c.updateLogFloor()
-	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 && !c.hasUnknownHolders() {
+	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 && !c.hasUnknownHolders() && !r.host.holdsComparisons {
 		if !r.mayBeVoter() {
 			c.markComplete()
 		}

@@ -187,3 +187,11 @@ func (h *Host) SetEpochStart(group, term uint64) {
 		r.markObsolete()
 	}
 }
+
+// HoldComparisons keeps restarted replicas from ending their comparison while a call of SetEpochStart may be imminent.
+func (h *Host) HoldComparisons(shouldHold bool) {
+	if h.holdsComparisons != shouldHold {
+		h.holdsComparisons = shouldHold
+		h.repeatProbes()
+	}
+}

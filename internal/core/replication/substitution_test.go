@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
@@ -41,6 +42,14 @@ func assertDisks(t *testing.T, c *replicationtest.Cluster) {
 			n.Wake()
 		}
 	}
+}
+
+// assertDisksWithout is assertDisks while the operator cannot reach a node.
+func assertDisksWithout(t *testing.T, c *replicationtest.Cluster, unreachable *replicationtest.Node) {
+	host := unreachable.Host
+	unreachable.Host = nil
+	assertDisks(t, c)
+	unreachable.Host = host
 }
 
 func assertUntilResumed(t *testing.T, c *replicationtest.Cluster) {
@@ -141,20 +150,15 @@ func TestSubstitutedVoterDoesNotReviveItsHistory(t *testing.T) {
 		t.Run(fmt.Sprint("paused=", isPaused), func(t *testing.T) {
 			c := excludeThirdNode(t, 1)
 			substituted, learner := c.GetNode(2), c.GetNode(3)
-			host := substituted.Host
 			if isPaused {
 				substituted.Pause(time.Minute)
 			} else {
 				substituted.Crash(true)
 			}
 			learner.Start()
-			// The operator's commands do not reach a paused node.
 			for range 3 {
 				c.Run(2 * time.Second)
-				substituted.Host = nil
-				if assertDisks(t, c); isPaused {
-					substituted.Host = host
-				}
+				assertDisksWithout(t, c, substituted)
 			}
 			c.Run(exclusionTime)
 			c.Isolate(substituted.ID, true, true)
@@ -208,4 +212,34 @@ func TestLearnerSubstitutesAmongFiveReplicas(t *testing.T) {
 	c.GetNode(5).Start()
 	assertUntilResumed(t, c)
 	require.True(t, slices.Contains(getGroupStatus(c.FindLeader(0), 0).Voters, 5))
+}
+
+// In both cases, nodes 1 and 2 are in a state that they also reach without an assertion, and in which they must continue.
+func TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent(t *testing.T) {
+	knownbug.ExpectFailure(t, "K45")
+	t.Run("beside a copy from before the assertion", func(t *testing.T) {
+		c := failVoterBeforeReadmission(t, 1)
+		backup := c.GetNode(1).Engine.Clone()
+		assertUntilResumed(t, c)
+		c.GetNode(3).Crash(true)
+		restartWithDisk(c.GetNode(1), backup)
+		c.GetNode(2).Start()
+		c.Run(time.Minute)
+		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+	})
+	t.Run("after it was only cut off", func(t *testing.T) {
+		c := excludeThirdNode(t, 1)
+		cutOff := c.GetNode(2)
+		c.Isolate(cutOff.ID, true, true)
+		c.GetNode(3).Start()
+		c.Run(5 * time.Second)
+		assertDisksWithout(t, c, cutOff)
+		c.Run(exclusionTime)
+		commitEvents(t, c)
+		c.GetNode(3).Crash(true)
+		restartWithDisk(c.GetNode(1), kv.NewMemory())
+		c.HealLinks()
+		c.Run(time.Minute)
+		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+	})
 }
