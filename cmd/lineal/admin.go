@@ -77,6 +77,7 @@ func (c *drainCommand) Run(ctx context.Context, admin *adminCommand) error {
 		switch {
 		case index < 0 || status.Nodes[index].State != placement.NodeDraining:
 			return fmt.Errorf("node %d was activated or removed during its drain", c.NodeID)
+		case status.Nodes[index].ReplicaCount == 0 && status.Nodes[index].MayBeMember:
 		case status.Nodes[index].ReplicaCount == 0:
 			_, err := fmt.Printf("Node %d is drained. To retire it, run: lineal admin remove %[1]d\n", c.NodeID)
 			return err

@@ -137,3 +137,22 @@ func TestRemovedInitialNodesOnEmptyDisksLearnOfTheirRemoval(t *testing.T) {
 		require.Contains(t, getManager(n).Map().ListRemovedNodes(), n.ID)
 	}
 }
+
+func TestNodeThatCountsAsDrainedCanBeRemoved(t *testing.T) {
+	for seed := range uint64(40) {
+		c := startCluster(t, seed, clusterSize{nodeCount: 3, partitionCount: 16})
+		c.joinNodes(1)
+		describeJoinedNode := func() placement.NodeStatus { return c.submit(placement.ActionDescribe, 0).Status.Nodes[3] }
+		for describeJoinedNode().ReplicaCount == 0 {
+			c.Run(20 * time.Millisecond)
+		}
+		// The drain cancels the moves at a different stage in each seed.
+		c.Run(time.Duration(seed) * 40 * time.Millisecond)
+		require.NoError(t, c.submit(placement.ActionDrain, 4).Err)
+		for status := describeJoinedNode(); status.ReplicaCount > 0 || status.MayBeMember; status = describeJoinedNode() {
+			require.Less(t, c.Elapsed(), 5*time.Minute, "seed %d", seed)
+			c.Run(20 * time.Millisecond)
+		}
+		require.NoError(t, c.submit(placement.ActionRemove, 4).Err, "seed %d", seed)
+	}
+}

@@ -121,9 +121,11 @@ type NodeStatus struct {
 	Node
 	IsLive        bool    `json:"is_live"`
 	SilentSeconds float64 `json:"silent_seconds"`
-	// ReplicaCount includes the replicas that are arriving and leaving. A node is drained at 0.
+	// ReplicaCount includes the replicas that are arriving and leaving. A node is drained at 0, unless MayBeMember.
 	ReplicaCount int `json:"replica_count"`
 	LeaderCount  int `json:"leader_count"`
+	// MayBeMember: a move that the drain has cancelled may have left the node in a group.
+	MayBeMember bool `json:"may_be_member,omitempty"`
 	// The loads are in bytes per second, with a fixed cost per Raft entry.
 	ReplicaLoad uint64 `json:"replica_load"`
 	LeaderLoad  uint64 `json:"leader_load"`

@@ -127,6 +127,17 @@ func (c *controller) checkCancelledMove(now time.Duration, next *Map, index int,
 	return nil
 }
 
+// mayBeMember reports whether a leader names the draining node as incoming, or has not reported since it learned of the drain.
+func (c *controller) mayBeMember(now time.Duration, m *Map, draining Node) bool {
+	for index, health := range c.groups {
+		isReported := m.groups[index].Version > 1 && health.leader != 0 && now-health.reportTime < c.getSilenceLimit()
+		if isReported && (slices.Contains(health.incomingNodes, draining.ID) || c.getNodeHealth(now, health.leader).mapVersion < draining.Version) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 	p := c.newPlanner(now, m)
 	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version}
@@ -152,6 +163,7 @@ func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 			status.Nodes = append(status.Nodes, NodeStatus{
 				Node: node.Node, IsLive: c.isLive(now, health), SilentSeconds: (now - health.reportTime).Seconds(),
 				ReplicaCount: replicaCounts[node.ID], LeaderCount: len(node.roles[leaderRole].groups),
+				MayBeMember: node.State == NodeDraining && c.mayBeMember(now, m, node.Node),
 				ReplicaLoad: uint64(node.roles[replicaRole].load), LeaderLoad: uint64(node.roles[leaderRole].load),
 			})
 		}
