@@ -38,7 +38,9 @@ func TestRecoveryModel(t *testing.T) {
 		t.Run("substitution with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(substitution, []string{loser})...) })
 	}
 	for _, rule := range []string{"SUBSTITUTE", "PROMOTION_IN_FIRST_COMMIT"} {
-		t.Run("substitution without "+rule, func(t *testing.T) { requireModelFails(t, model, slices.Concat(substitution, []string{"IGNORE_" + rule})...) })
+		t.Run("substitution without "+rule, func(t *testing.T) {
+			requireModelFails(t, model, slices.Concat(substitution, []string{"IGNORE_" + rule})...)
+		})
 	}
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
