@@ -206,5 +206,6 @@ func (a *appender) appendImport(now time.Time, from Origin, block eventlog.Block
 	a.log.proposedHead, a.log.reorderedSeq = block.End, block.End.Seq
 	a.log.proposedSize += block.PlainSize
 	a.index.recordImport(block.End.Seq)
+	a.index.watch.recordWrites(records)
 	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})
 }

@@ -51,6 +51,7 @@ func (x *logIndex) recordWrite(seq, chainID uint64, scope eventlog.Scope, isQueu
 	for _, key := range scope {
 		account.addWrite(&h.keyIndex, xxh3.HashString(key), seq, chainID, isQueued)
 	}
+	x.watch.recordWrite(seq, chainID, scope)
 	if len(h.current) >= x.config.GenerationKeyCount && x.canDropGeneration() {
 		account.dropGeneration(&h.keyIndex)
 	}

@@ -102,6 +102,9 @@ func newInterleaving(t *testing.T, seed uint64, config Config) *interleaving {
 	r := &interleaving{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1000, 0), replays: map[replayProof]bool{}}
 	if r.random.IntN(4) == 0 {
 		config.ChainWindowSize, config.UnpublishedSize, config.MaxProposedSize, config.GenerationKeyCount = 100, 100, 100, 2
+		if seed%2 == 0 {
+			config.MaxKeyIndexSize = 0
+		}
 	}
 	r.sequencer = New(config, 1, eventlog.StartCursor("store"))
 	r.scopes, r.maxID = []eventlog.Scope{{"x"}, {"y"}}, 8+r.random.Uint64N(12)

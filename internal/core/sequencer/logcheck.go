@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxCheckCount bounds the lookups for one event, which then counts as a conflict. A second one
-	// is needed only if the first failed, or if the memory limit moved the horizon beyond it.
+	// is needed only if the first failed, or if the horizon moved beyond it. A keyWatch makes that one the last.
 	maxCheckCount = 4
 	// maxOwnRangeCount bounds chain.ownSeqs. An older event of the chain counts as another's.
 	maxOwnRangeCount = 4096
@@ -24,10 +24,15 @@ type logCheck struct {
 	// requiredSeq is the event up to which the next lookup must read, or 0.
 	requiredSeq uint64
 	lookupCount int
+	// isQueried is cleared when the check starts again, perhaps with other keys than its query has.
+	isQueried bool
 }
 
 func (c *logCheck) recordResult(query *lookup.ConflictQuery, err error) {
-	if c.requiredSeq, c.lookupCount = 0, c.lookupCount+1; err == nil {
+	if !c.isQueried {
+		return
+	}
+	if c.requiredSeq, c.lookupCount, c.isQueried = 0, c.lookupCount+1, false; err == nil {
 		c.checkedSeq, c.conflictSeq = query.UntilSeq, query.ConflictSeq
 	}
 }
@@ -47,8 +52,14 @@ func (x *logIndex) findConflict(scope eventlog.Scope, baseSeq uint64, own *chain
 		return latestSeq, true
 	}
 	seq, afterSeq := x.history.findLastWrite(scope, chainID), max(baseSeq, check.checkedSeq)
+	horizonSeq := x.history.horizonSeq
+	if x.watch.writes != nil && x.watch.horizonSeq < horizonSeq {
+		if watchedSeq, isWatched := x.watch.findLastWrite(scope, chainID); isWatched {
+			seq, horizonSeq = max(seq, watchedSeq), x.watch.horizonSeq
+		}
+	}
 	// A duplicate in ownSeqs was written by an earlier chain, and hides the write before it.
-	requiredSeq := max(seq, x.history.horizonSeq)
+	requiredSeq := max(seq, horizonSeq)
 	switch {
 	case seq > afterSeq && !ownSeqs.Contains(seq):
 		return seq, true
@@ -107,16 +118,20 @@ func (x *logIndex) addChainQueries(c *chain) {
 	}
 }
 
-// addConflictQuery does nothing until check.requiredSeq is applied. The query reaches the next
-// horizon, so that its result still suffices after the index has dropped a generation.
+// addConflictQuery adds a query that reaches the next horizon, so that its result still suffices after
+// the index has dropped a generation. If the horizon has passed a lookup or the head, a keyWatch continues it.
 func (x *logIndex) addConflictQuery(check *logCheck, scope eventlog.Scope, baseSeq uint64, excluded lookup.SeqSet) {
-	if check.requiredSeq > x.log.head.Seq {
-		return
+	isAheadOfLog := check.requiredSeq > x.log.head.Seq
+	if isAheadOfLog && len(excluded) > 0 {
+		return // The watch could not tell which write an excluded event hides.
 	}
 	l, untilSeq := &x.lookups, min(x.history.currentSeq, x.log.head.Seq)
-	l.checks, l.checkedSeq = append(l.checks, check), untilSeq
+	l.checks, l.checkedSeq, check.isQueried = append(l.checks, check), untilSeq, true
+	if untilSeq = max(untilSeq, check.requiredSeq); isAheadOfLog || check.lookupCount > 0 {
+		untilSeq, l.needsWatch = x.log.head.Seq, true
+	}
 	l.batch.Conflicts = append(l.batch.Conflicts, lookup.ConflictQuery{
-		Keys: scope, AfterSeq: max(baseSeq, check.checkedSeq), UntilSeq: max(untilSeq, check.requiredSeq), Excluded: excluded,
+		Keys: scope, AfterSeq: max(baseSeq, check.checkedSeq), UntilSeq: untilSeq, Excluded: excluded,
 	})
 }
 

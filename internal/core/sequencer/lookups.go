@@ -52,6 +52,8 @@ type lookupState struct {
 	// checks[i] gets the result of batch.Conflicts[i]. Each reaches checkedSeq.
 	checks     []*logCheck
 	checkedSeq uint64
+	// needsWatch reports that a conflict query of batch relies on a keyWatch.
+	needsWatch bool
 	// unchecked lists the chains that the current Flush has found to need a logCheck.
 	unchecked []*chain
 	outcomeTable
@@ -64,6 +66,7 @@ type logIndex struct {
 	log    *proposalLog
 
 	history  writeHistory
+	watch    keyWatch
 	lookups  lookupState
 	heldSize int
 }
@@ -133,7 +136,10 @@ func (x *logIndex) withdrawHeldInputs(isMatch func(Origin) bool) {
 func (x *logIndex) startLookup() {
 	l := &x.lookups
 	unchecked := l.unchecked
-	if l.unchecked = nil; l.batch != nil || len(l.held)+len(unchecked) == 0 {
+	if l.unchecked = nil; l.batch != nil {
+		return
+	}
+	if x.watch = (keyWatch{}); len(l.held)+len(unchecked) == 0 {
 		return
 	}
 	l.batch = &lookup.Batch{}
@@ -152,6 +158,9 @@ func (x *logIndex) startLookup() {
 	}
 	for _, c := range unchecked {
 		x.addChainQueries(c)
+	}
+	if l.needsWatch {
+		x.watchKeys(l.batch.Conflicts)
 	}
 	if l.coveredCount+len(l.checks) == 0 {
 		l.batch = nil

@@ -92,6 +92,17 @@ func parseEvent(clientID, text string) []byte {
 	return eventlog.AppendRecord(nil, &event)
 }
 
+func decodeEvent(t *testing.T, clientID, text string) eventlog.Record {
+	record, err := eventlog.DecodeRecord(parseEvent(clientID, text))
+	require.NoError(t, err)
+	return record
+}
+
+// proposeEvent commits an event without the lookup that a push would wait for.
+func (s *testStore) proposeEvent(t *testing.T, clientID, text string) {
+	s.sequencer.chains.proposeItem(&item{record: decodeEvent(t, clientID, text)}, noChain)
+}
+
 func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) string {
 	var name string
 	var events []string
