@@ -83,10 +83,13 @@ type connection struct {
 	minRoundTrip    atomic.Int64
 	// idleDeadline is in nanoseconds after Gateway.startTime, or 0 outside a read.
 	idleDeadline atomic.Int64
+	// transferDeadline postpones it while a ping may wait behind a large message.
+	transferDeadline atomic.Int64
 }
 
 // Send implements delivery.Sink.
 func (c *connection) Send(prefix, suffix []byte) {
+	c.allowForTransfer(len(prefix) + len(suffix))
 	c.socket.sendFrame(binaryFrame, prefix, suffix)
 	c.gateway.scheduler.RecordPacket()
 	c.gateway.metrics.sentEnvelopes.Inc()

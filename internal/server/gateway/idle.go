@@ -11,6 +11,8 @@ const (
 	idleTimeout = delivery.MaxPingInterval + 30*time.Second
 	// A sweep enforces it, because the runtime scans the timers of read deadlines many times a second.
 	idleSweepInterval = 5 * time.Second
+	// minDownloadRate is that of the slowest supported link, in bytes per second.
+	minDownloadRate = 8 << 10
 )
 
 // setReadTimeout limits the following reads. Only the reader calls it.
@@ -26,13 +28,25 @@ func (c *connection) setReadTimeout(timeout time.Duration) {
 	c.idleDeadline.Store(int64(time.Since(c.gateway.startTime) + timeout))
 }
 
+// allowForTransfer gives the device time to receive size bytes, which the buffers of a kernel or a proxy may hide.
+func (c *connection) allowForTransfer(size int) {
+	if size <= smallEnvelopeSize {
+		return
+	}
+	deadline := int64(time.Since(c.gateway.startTime) + idleTimeout + time.Duration(size/minDownloadRate)*time.Second)
+	// A concurrent call can replace it only by its own deadline.
+	if deadline > c.transferDeadline.Load() {
+		c.transferDeadline.Store(deadline)
+	}
+}
+
 // closeIdleConnections returns false once the gateway has no connections and accepts none.
 func (g *Gateway) closeIdleConnections(now time.Time) (shouldRepeat bool) {
 	var expired []*connection
 	elapsed := int64(now.Sub(g.startTime))
 	g.mutex.Lock()
 	for current := range g.connections {
-		if deadline := current.idleDeadline.Load(); deadline != 0 && deadline < elapsed {
+		if deadline := current.idleDeadline.Load(); deadline != 0 && max(deadline, current.transferDeadline.Load()) < elapsed {
 			expired = append(expired, current)
 		}
 	}
