@@ -98,6 +98,7 @@ func (m *Machine) endChain() {
 	}
 	c := &m.connection.chain
 	c.eventCount, c.inFlightCount, c.size, c.offer = 0, 0, 0, nil
+	c.window.recordChainEnd()
 }
 
 // failChain ends the chain and delays the next by at least minDelay.
@@ -175,6 +176,7 @@ func (m *Machine) advanceChain(now time.Time) {
 		if c.progressTime.IsZero() {
 			c.progressTime = now
 		}
+		c.window.recordWait(now)
 		m.setDeadline(c.getDeadline())
 	} else if now.Before(c.retryTime) {
 		m.setDeadline(c.retryTime)

@@ -106,7 +106,7 @@ func (m *Machine) CommitToGroup(event eventlog.Event, groupID string) {
 func (m *Machine) Disconnect() {
 	m.endChain()
 	m.scratch.reset()
-	m.connection, m.effects.Messages, m.deadline = connection{}, nil, time.Time{}
+	m.connection, m.effects.Messages, m.deadline = connection{chain: chain{window: m.connection.chain.window.newSuccessor()}}, nil, time.Time{}
 }
 
 func (m *Machine) send(message *wire.ClientMessage) {

@@ -9,19 +9,46 @@ const (
 	// A link may have more in flight if it has just resolved as much within windowPeriod.
 	maxWindowSize = 512 << 10
 	windowPeriod  = 500 * time.Millisecond
+	// A chain that ends after stallDuration without a resolution leaves a window of stalledWindowSize.
+	// The cluster may lack bandwidth, and would lose its leader to the next upload of all backlogs.
+	stallDuration     = 3 * time.Second
+	stalledWindowSize = 4 << 10
 )
 
 // uploadWindow is the number of unresolved bytes at which a connection stops pushing.
 // It grows with the resolved bytes. The zero value is ready.
 type uploadWindow struct {
-	resolvedSize, periodSize, previousPeriodSize int
-	periodStartTime                              time.Time
+	// growth is the size above minWindowSize, and is negative after a stall.
+	growth, periodSize, previousPeriodSize int
+	periodStartTime                        time.Time
+	// waitStartTime is since when events are in flight without a resolution, or zero.
+	waitStartTime time.Time
+	isStalled     bool
 }
 
 func (w *uploadWindow) recordResolution(size int) {
-	w.resolvedSize += size
+	w.growth += size
 	w.periodSize += size
+	w.waitStartTime, w.isStalled = time.Time{}, false
 }
+
+// recordWait notes that events are in flight at now.
+func (w *uploadWindow) recordWait(now time.Time) {
+	if w.waitStartTime.IsZero() {
+		w.waitStartTime = now
+	}
+	w.isStalled = now.Sub(w.waitStartTime) >= stallDuration
+}
+
+func (w *uploadWindow) recordChainEnd() {
+	if w.isStalled {
+		w.growth = stalledWindowSize - minWindowSize
+	}
+	w.waitStartTime, w.isStalled = time.Time{}, false
+}
+
+// newSuccessor returns the window of the next connection, which keeps a reduction.
+func (w *uploadWindow) newSuccessor() uploadWindow { return uploadWindow{growth: min(w.growth, 0)} }
 
 func (w *uploadWindow) advancePeriod(now time.Time) {
 	elapsed := now.Sub(w.periodStartTime)
@@ -35,5 +62,5 @@ func (w *uploadWindow) advancePeriod(now time.Time) {
 }
 
 func (w *uploadWindow) getSize() int {
-	return min(max(min(minWindowSize+w.resolvedSize, slowLinkWindowSize), w.periodSize, w.previousPeriodSize), maxWindowSize)
+	return min(max(min(minWindowSize+w.growth, slowLinkWindowSize), w.periodSize, w.previousPeriodSize), maxWindowSize)
 }

@@ -76,6 +76,24 @@ describe("commits", () => {
     for (const device of devices) await expect.poll(() => device.query((view) => view.get("ticket"))).toBe(1200);
   });
 
+  // Every replay replaces every event behind it.
+  test("devices that commit last + 1 without waiting all make progress", async () => {
+    const storeId = createStoreId();
+    const devices = await Promise.all(Array.from({ length: 8 }, () => openDevice(storeId, getNode().url)));
+    await Promise.all(
+      devices.map(async (device) => {
+        for (let index = 0; index < 150; index++) {
+          await device.commit({ type: "ticket", data: { number: 0 } });
+          // Each event then has a push of its own.
+          await new Promise((resolve) => setTimeout(resolve));
+        }
+        await device.waitUntilSynced();
+      }),
+    );
+    const log = await readServerLog(storeId, getNode().url);
+    expect(log.map((event) => event.data)).toEqual(Array.from({ length: 1200 }, (_, index) => ({ number: index + 1 })));
+  });
+
   test("a backlog above the limits of one push is confirmed in order", async () => {
     const storeId = createStoreId();
     const outcomes: Outcome<Events>[] = [];

@@ -73,7 +73,7 @@ export class Chain {
   #acknowledgedIndex = 0;
   /** As sent last. */
   #isLagging = false;
-  readonly #window = new UploadWindow();
+  readonly #window: UploadWindow;
   /** The latest offer, until it is answered. */
   #offer: Offer | undefined;
   /** When the chain was last known to be alive; undefined means now. */
@@ -84,8 +84,10 @@ export class Chain {
   #retryTime = -Infinity;
   #failureCount = 0;
 
-  constructor(context: ChainContext) {
+  /** previous is the ended chain of the last connection. */
+  constructor(context: ChainContext, previous?: Chain) {
     this.#context = context;
+    this.#window = previous ? previous.#window.createSuccessor() : new UploadWindow();
   }
 
   get hasOffer(): boolean {
@@ -128,6 +130,7 @@ export class Chain {
     for (const pending of this.#listSentEvents()) pending.sent = undefined;
     this.#eventCount = this.#inFlightCount = this.#size = 0;
     this.#offer = undefined;
+    this.#window.recordChainEnd();
   }
 
   /** Ends the chain and delays the next by at least minDelayMs. */
@@ -184,6 +187,7 @@ export class Chain {
     // This requests acknowledgements for events that were pushed while the connection was in step.
     if (!this.#isLagging && !this.#context.queue.isInStep) this.#sendPush(cursorSeq, [], false);
     this.#progressTime ??= now;
+    this.#window.recordWait(now);
     return Math.min(pushTime, this.#getDeadline(now));
   }
 

@@ -17,7 +17,7 @@ import type { LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
-import { Chain, type OutgoingMessage } from "./chain.js";
+import { Chain, type ChainContext, type OutgoingMessage } from "./chain.js";
 import { splitIncompleteGroup } from "./group.js";
 import { Layer } from "./layer.js";
 import { LocalView } from "./local-view.js";
@@ -174,9 +174,9 @@ export class Machine {
     return this.#pending.hasSuccessor(record);
   }
 
-  #createConnectionState(): ConnectionState {
+  #createConnectionState(previousChain?: Chain): ConnectionState {
     const queue = new TentativeQueue();
-    const chain = new Chain({
+    const context: ChainContext = {
       app: this.#config,
       pending: this.#pending,
       scratch: this.#scratch,
@@ -191,7 +191,8 @@ export class Machine {
       failConnection: () => {
         this.#effects.error = this.pushError;
       },
-    });
+    };
+    const chain = new Chain(context, previousChain);
     return { isWelcomed: false, isCurrent: false, queue, chain, waitStartTime: undefined };
   }
 
@@ -245,7 +246,7 @@ export class Machine {
   disconnect(): void {
     this.#connection.chain.end();
     this.#scratch.reset();
-    this.#connection = this.#createConnectionState();
+    this.#connection = this.#createConnectionState(this.#connection.chain);
     this.#effects.messages.length = 0;
     this.deadline = Infinity;
   }

@@ -4,17 +4,49 @@ const SLOW_LINK_SIZE = 256 << 10;
 // A link may have more in flight if it has just resolved as much within PERIOD_MS.
 const MAX_SIZE = 512 << 10;
 const PERIOD_MS = 500;
+// A chain that ends after STALL_MS without a resolution leaves a window of STALLED_SIZE.
+// The cluster may lack bandwidth, and would lose its leader to the next upload of all backlogs.
+const STALL_MS = 3000;
+const STALLED_SIZE = 4 << 10;
 
 /** The number of unresolved bytes at which a connection stops pushing. It grows with the resolved bytes. */
 export class UploadWindow {
-  #resolvedSize = 0;
+  /** The size above MIN_SIZE. It is negative after a stall. */
+  #growth = 0;
   #periodSize = 0;
   #previousPeriodSize = 0;
   #periodStartTime = -Infinity;
+  /** Since when events are in flight without a resolution. */
+  #waitStartTime: number | undefined;
+  #isStalled = false;
 
   recordResolution(size: number): void {
-    this.#resolvedSize += size;
+    this.#growth += size;
     this.#periodSize += size;
+    this.#endWait();
+  }
+
+  /** Notes that events are in flight at now. */
+  recordWait(now: number): void {
+    this.#waitStartTime ??= now;
+    this.#isStalled = now - this.#waitStartTime >= STALL_MS;
+  }
+
+  recordChainEnd(): void {
+    if (this.#isStalled) this.#growth = STALLED_SIZE - MIN_SIZE;
+    this.#endWait();
+  }
+
+  #endWait(): void {
+    this.#waitStartTime = undefined;
+    this.#isStalled = false;
+  }
+
+  /** Returns the window of the next connection, which keeps a reduction. */
+  createSuccessor(): UploadWindow {
+    const successor = new UploadWindow();
+    successor.#growth = Math.min(this.#growth, 0);
+    return successor;
   }
 
   advancePeriod(now: number): void {
@@ -26,7 +58,7 @@ export class UploadWindow {
   }
 
   get size(): number {
-    const grownSize = Math.min(MIN_SIZE + this.#resolvedSize, SLOW_LINK_SIZE);
+    const grownSize = Math.min(MIN_SIZE + this.#growth, SLOW_LINK_SIZE);
     return Math.min(Math.max(grownSize, this.#periodSize, this.#previousPeriodSize), MAX_SIZE);
   }
 }
