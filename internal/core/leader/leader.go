@@ -54,6 +54,13 @@ type Config struct {
 	ObserveCommit func(latency time.Duration)
 }
 
+const (
+	// minCongestedExtension is the TimeoutExtension from which the network counts as congested, for congestionMemory.
+	// That spans the elections that follow, during which the links are idle.
+	minCongestedExtension = time.Second
+	congestionMemory      = 30 * time.Second
+)
+
 // Leader is the state of one node.
 type Leader struct {
 	// TimeoutExtension prolongs the timeout of the sessions. It may change at any time.
@@ -61,7 +68,8 @@ type Leader struct {
 
 	config Config
 	// clock converts the time that each exported method receives.
-	clock deadline.Clock
+	clock             deadline.Clock
+	congestionEndTime time.Time
 
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
@@ -108,6 +116,9 @@ func (l *Leader) newID() uint64 {
 // time between two calls that exceeds deadline.MaxClockStep.
 func (l *Leader) Flush(now time.Time) {
 	now = l.clock.AdvanceTime(now)
+	if l.TimeoutExtension >= minCongestedExtension {
+		l.congestionEndTime = now.Add(congestionMemory)
+	}
 	if deadline.IsDue(l.sessionCheckTime, now) {
 		l.expireSessions(now)
 	}

@@ -20,6 +20,8 @@ type scheduler struct {
 	chains *chainTable
 
 	searchTime time.Time // of the last search for blocking chains
+	// keepAliveTime is that of the next round of sendKeepAlives.
+	keepAliveTime time.Time
 	// See recordBacklog.
 	backlogTime    time.Time
 	maxBacklogWait time.Duration
@@ -44,14 +46,16 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		case s.queue.hasWindowRoom():
 			s.enqueueEntry(now, c)
 			// With a long backlog it must not keep the first claim on the window.
-			admitted, s.queue.waiting[index] = append(admitted, c), nil
+			admitted, s.queue.waiting[index], c.ticket = append(admitted, c), nil, s.queue.takeTicket()
 		}
 	}
 	s.queue.waiting = slices.DeleteFunc(append(s.queue.waiting, admitted...), func(c *chain) bool {
 		if c == nil {
 			return true
 		}
-		c.isWaiting = c.queuedCount < len(c.items)
+		if c.isWaiting = c.queuedCount < len(c.items); !c.isWaiting {
+			c.ticket = 0
+		}
 		return !c.isWaiting
 	})
 }
@@ -87,7 +91,7 @@ func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.config.ChainWindowSize && !s.queue.isFull()
+		hasRoom := c.queuedSize < s.queue.congestion.scaleSize(s.config.ChainWindowSize) && !s.queue.isFull()
 		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}

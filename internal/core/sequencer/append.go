@@ -125,6 +125,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 	case (isStale || isDependent) && request.WaitForTurn:
 		a.turns.requestTurn(now, from, link, records[0].ID, turnScope)
 	case isStale || isDependent:
+		a.turns.recordRejection(scope)
 		a.log.rejectAppend(from, "")
 	case isBlocked:
 		// Its events depend on nothing, but they may not pass a whole-store entry.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -15,6 +16,8 @@ type batch struct {
 	imported []eventlog.EventKey
 	messages []Message
 	replies  []Reply
+	// proposalTime is that of the Flush that returned commit.
+	proposalTime time.Time
 }
 
 // proposalLog holds the commits from their proposal to their confirmation, and the answers that wait for it.
@@ -89,6 +92,12 @@ func (p *proposalLog) closeBatch() {
 			}
 		}
 		p.output.effects.Commits = append(p.output.effects.Commits, open.commit)
+	}
+}
+
+func (p *proposalLog) setProposalTimes(now time.Time) {
+	for index := len(p.batches) - 1; index >= 0 && p.batches[index].proposalTime.IsZero(); index-- {
+		p.batches[index].proposalTime = now
 	}
 }
 

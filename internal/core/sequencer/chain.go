@@ -104,6 +104,8 @@ type chain struct {
 
 	isWaiting, isActive bool // membership of rebaseQueue.waiting and rebaseQueue.active
 	activeTime          time.Time
+	// ticket orders rebaseQueue.waiting.
+	ticket uint64
 }
 
 func (c *chain) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.items)) }
@@ -138,7 +140,9 @@ func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number
 // endChain discards the unproposed items of c. The chain stays in t.byOrigin, so
 // that its pipelined pushes are ignored.
 func (t *chainTable) endChain(c *chain) {
-	c.isEnded = true
+	if c.isEnded = true; len(c.items) > 0 && !c.isAppend {
+		c.link.interruptedWait = c.getWaitProgress()
+	}
 	t.queue.dequeueItems(c, 0)
 	for _, discarded := range c.items {
 		t.queue.unstageItem(discarded)
@@ -225,9 +229,13 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 		return
 	}
 	items = t.adoptItems(c, items)
+	pushTime := c.activeTime
+	if len(c.items) == 0 && len(items) > 0 && !c.isAppend {
+		pushTime = t.resumeWait(c, items[0])
+	}
 	c.items = slices.Grow(c.items, len(items))
 	for _, added := range items {
-		added.chain, added.pushTime = c, c.activeTime
+		added.chain, added.pushTime = c, pushTime
 		if earlier := t.unproposed[added.record.Key()]; earlier != nil {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
 			added.pushTime = earlier.pushTime

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/base/planted"
@@ -92,6 +95,22 @@ func (s *scopeSet) add(scope eventlog.Scope) {
 		}
 		s.keys[key] = struct{}{}
 	}
+}
+
+func (s *scopeSet) addSet(other scopeSet) {
+	s.hasAny, s.hasWholeStore = s.hasAny || other.hasAny, s.hasWholeStore || other.hasWholeStore
+	for key := range other.keys {
+		s.add(eventlog.Scope{key})
+	}
+}
+
+// cloneScope copies the keys of scope, which would retain their request.
+func cloneScope(scope eventlog.Scope) eventlog.Scope {
+	cloned := slices.Clone(scope)
+	for index, key := range cloned {
+		cloned[index] = strings.Clone(key)
+	}
+	return cloned
 }
 
 // isDependencyOf reports whether scope depends on an event in the set.

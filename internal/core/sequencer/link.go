@@ -35,6 +35,8 @@ type link struct {
 	activeTime    time.Time
 	turnUsage     turnUsage
 	wasRejected   bool // since the client's last commit
+	// interruptedWait is that of the client's last chain that ended with events.
+	interruptedWait waitProgress
 }
 
 // setNode discards the measurements of a client that has moved. They include the delay of

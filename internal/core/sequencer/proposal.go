@@ -77,6 +77,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.queue.unstageItem(first)
 	if first.isQueued() {
 		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
+		t.queue.congestion.recordProposal(len(first.record.Bytes), t.config.WindowSize)
 		t.queue.releaseWindow(first)
 	}
 	if c.isAppend && c.firstIndex == 0 {

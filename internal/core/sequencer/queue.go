@@ -19,14 +19,16 @@ type rebaseQueue struct {
 	items        []*item // by position, until confirmed
 	byScope      scopeIndex
 	lastPosition uint64
+	lastTicket   uint64
 	revision     uint64
 	changes      tentative.ChangeList // since the last Flush
 	// These describe the unproposed items. size covers the published ones.
 	entryCount, size, unpublishedSize int
 	window                            window
+	congestion                        congestionControl
 	staged                            stagingArea
 	released                          []*item  // see releaseItems
-	waiting                           []*chain // chains with items beyond the window, oldest first
+	waiting                           []*chain // chains with items beyond the window, by ticket
 	active                            []*chain // chains that need or await a replay
 
 	isDirty     bool // an item may have become ready
@@ -171,13 +173,6 @@ func (q *rebaseQueue) invalidateItem(queued *item) {
 		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.findMinSeq(queued.scope)
 		q.needsSearch = true
 		q.requestOffer(queued.chain)
-	}
-}
-
-func (q *rebaseQueue) markWaiting(c *chain) {
-	if !c.isWaiting {
-		c.isWaiting = true
-		q.waiting = append(q.waiting, c)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestComparisonWithTheQueueIsLinearInTheKeys(t *testing.T) {
 	}
 	s := newTestStore()
 	turns, queue := s.sequencer.appends.turns, s.sequencer.appends.queue
-	used := &turn{link: &link{}, scopes: newTurnScopes(nil)}
+	used := &turn{link: &link{}, scopes: scopeSet{hasAny: true, hasWholeStore: true}}
 	used.position = &item{turn: used}
 	queue.appendItem(used.position)
 	for index := range 8 * eventlog.MaxPushEventCount {

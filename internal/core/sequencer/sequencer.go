@@ -61,14 +61,14 @@ func New(config Config, term uint64, head eventlog.Cursor) *Sequencer {
 		term: term, head: head, proposedHead: head, proposed: map[eventlog.EventKey]eventlog.Outcome{},
 	}
 	s.index = logIndex{config: &s.config, output: &s.output, log: &s.log, history: newWriteHistory(head.Seq)}
-	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, window: window{entryLimit: config.WindowEntryCount}}
+	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, window: window{entryLimit: config.WindowEntryCount}, congestion: congestionControl{share: 1}}
 	s.links = linkMonitor{config: &s.config, queue: &s.queue, byClient: linkTable{}}
 	s.chains = chainTable{
 		config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links,
 		byOrigin: map[Origin]*chain{}, unproposed: map[eventlog.EventKey]*item{},
 	}
 	s.scheduler = scheduler{config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links, chains: &s.chains}
-	s.turns = turnTable{config: &s.config, output: &s.output, log: &s.log, queue: &s.queue}
+	s.turns = turnTable{config: &s.config, output: &s.output, log: &s.log, queue: &s.queue, links: &s.links}
 	s.appends = appender{config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links, chains: &s.chains, turns: &s.turns}
 	return s
 }
@@ -122,15 +122,18 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.runHeldInputs(now)
 	s.turns.expireTurns(now)
 	s.chains.expireClosedChains(now)
+	s.queue.controlCongestion(now)
 	s.scheduler.evictOverdueChains(now)
 	s.queue.shrinkWindow()
 	s.chains.proposeReadyItems()
 	s.scheduler.admitWaitingChains(now)
 	s.turns.advanceTurns(now)
 	s.scheduler.sendOffers(now)
+	s.scheduler.sendKeepAlives(now)
 	s.scheduler.scheduleEvictions(now)
 	s.chains.sendAcknowledgements()
 	s.log.closeBatch()
+	s.log.setProposalTimes(now)
 	s.index.startLookup()
 	s.wasUncontended = len(s.queue.items) == 0 && len(s.chains.unproposed) == 0
 
@@ -216,6 +219,9 @@ func (s *Sequencer) Confirm() {
 	s.log.batches[0] = nil
 	s.log.batches = s.log.batches[1:]
 	s.log.head = confirmed.commit.Block.End
+	if c := &s.queue.congestion; c.confirmedTime.IsZero() {
+		c.confirmedTime = confirmed.proposalTime
+	}
 	s.config.Counters.ConfirmedEventCount += uint64(confirmed.commit.Block.EventCount())
 	s.config.Counters.DroppedEventCount += uint64(max(len(confirmed.items)-confirmed.commit.Block.EventCount(), 0))
 

@@ -84,7 +84,8 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 // recordBacklog keeps slow chains out for the next threshold. A store commits at most one
 // window per round, so with their round trips it would hardly exceed the rate of new events.
 func (s *scheduler) recordBacklog(now time.Time) {
-	if s.chains.unproposedSize < s.config.WindowSize || float64(s.queue.size) < backlogQueuedShare*float64(s.config.WindowSize) {
+	windowSize := s.queue.congestion.scaleSize(s.config.WindowSize)
+	if s.chains.unproposedSize < windowSize || float64(s.queue.size) < backlogQueuedShare*float64(windowSize) {
 		return
 	}
 	if typical := s.queue.items[len(s.queue.items)/2]; typical.turn == nil {

@@ -43,7 +43,7 @@ func (a *stagingArea) addSnapshot(changes *tentative.ChangeList) {
 
 func (q *rebaseQueue) canStage(waiting *item) bool {
 	size := len(waiting.record.Bytes)
-	return waiting.chain.stagedSize+size <= q.config.ChainWindowSize && q.staged.size+size <= q.config.StagingSize
+	return waiting.chain.stagedSize+size <= q.config.ChainWindowSize && q.staged.size+size <= q.congestion.scaleSize(q.config.StagingSize)
 }
 
 // stageItems publishes the waiting items of c that its next entry can hold, if

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -18,9 +17,11 @@ const (
 	defaultTurnTimeout = time.Second
 	minTurnTimeout     = 125 * time.Millisecond
 	maxTurnCount       = 10_000
-	// maxQueuedTurnCount and maxTurnKeyCount bound the cost of comparing a push with the queue.
+	// maxQueuedTurnCount bounds the cost of comparing a push with the queue.
 	maxQueuedTurnCount = 256
-	maxTurnKeyCount    = eventlog.MaxPushEventCount
+	// A turn with more than maxNarrowKeyCount keys is wide. maxWideKeyCount bounds the keys of a store's wide turns.
+	maxNarrowKeyCount = eventlog.MaxPushEventCount
+	maxWideKeyCount   = maxQueuedTurnCount * maxNarrowKeyCount
 )
 
 // turn is a request for exclusive use of a scope, from a client that cannot replay
@@ -38,6 +39,11 @@ type turn struct {
 	// The client gets its token at startTime, once the log is confirmed up to grantSeq.
 	grantSeq            uint64
 	startTime, deadline time.Time
+
+	// See turnshare.go. delayed holds the scopes of the writers that have waited for the turn.
+	delayed               scopeSet
+	wasExempt, isPromoted bool
+	isQueued              bool
 }
 
 // turnTable holds the turns of a store, each list oldest first.
@@ -46,11 +52,17 @@ type turnTable struct {
 	output *flushOutput
 	log    *proposalLog
 	queue  *rebaseQueue
+	links  *linkMonitor
 
 	waiting, queued []*turn
 	// isDirty reports that a waiting turn may have become eligible, as one will at admissionTime.
 	isDirty       bool
 	admissionTime time.Time
+
+	pauses []turnPause
+	// missCount counts the unused turns in a row, apart from promoted ones.
+	missCount      int
+	promotesNewest bool
 }
 
 func (t *turnTable) countTurns() int { return len(t.waiting) + len(t.queued) }
@@ -64,6 +76,8 @@ type turnUsage struct {
 	// eventID and requestTime are those of its latest turn.
 	eventID     string
 	requestTime time.Time
+	// isFast reports that its latest turn took no longer than the slow threshold.
+	isFast bool
 }
 
 func (u *turnUsage) getTimeout() time.Duration { return cmp.Or(u.timeout, defaultTurnTimeout) }
@@ -78,22 +92,17 @@ func (u *turnUsage) recordMiss(missed *turn) {
 	u.missedToken, u.missedStartTime = missed.token, missed.startTime
 }
 
-// newTurnScopes copies the keys of scope, which would retain their request.
-func newTurnScopes(scope eventlog.Scope) scopeSet {
-	scopes := scopeSet{hasAny: true, hasWholeStore: scope.IsWholeStore()}
-	for _, key := range scope {
-		if scopes.add(eventlog.Scope{strings.Clone(key)}); len(scopes.keys) > maxTurnKeyCount {
-			return newTurnScopes(nil)
+// hasRoomForKeys reports whether the store can hold another turn with keyCount keys.
+func (t *turnTable) hasRoomForKeys(keyCount int) bool {
+	if keyCount <= maxNarrowKeyCount {
+		return true
+	}
+	for _, other := range slices.Concat(t.waiting, t.queued) {
+		if otherCount := len(other.position.scope); otherCount > maxNarrowKeyCount {
+			keyCount += otherCount
 		}
 	}
-	return scopes
-}
-
-func (t *turn) getScope() eventlog.Scope {
-	if t.scopes.hasWholeStore {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(t.scopes.keys))
+	return keyCount <= maxWideKeyCount
 }
 
 // requestTurn gives a retry the turn of its earlier request, whose answer may be lost, or at least its
@@ -113,7 +122,7 @@ func (t *turnTable) requestTurn(now time.Time, from Origin, link *link, eventID 
 			return
 		}
 	}
-	if turnCount := t.countTurns(); turnCount >= maxTurnCount {
+	if turnCount := t.countTurns(); turnCount >= maxTurnCount || !t.hasRoomForKeys(len(scope)) {
 		t.config.Counters.RefusalCount++
 		t.log.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
 		return
@@ -122,8 +131,9 @@ func (t *turnTable) requestTurn(now time.Time, from Origin, link *link, eventID 
 	if usage.eventID != eventID {
 		usage.eventID, usage.requestTime = strings.Clone(eventID), now
 	}
-	requested := &turn{origin: from, link: link, eventID: usage.eventID, requestTime: usage.requestTime, scopes: newTurnScopes(scope)}
-	requested.position = &item{turn: requested, scope: requested.getScope()}
+	requested := &turn{origin: from, link: link, eventID: usage.eventID, requestTime: usage.requestTime}
+	requested.position = &item{turn: requested, scope: cloneScope(scope)}
+	requested.scopes.add(requested.position.scope)
 	index := sort.Search(len(t.waiting), func(index int) bool { return t.waiting[index].requestTime.After(requested.requestTime) })
 	t.waiting, t.isDirty = slices.Insert(t.waiting, index, requested), true
 }
@@ -191,21 +201,38 @@ func (t *turnTable) enqueueTurns(now time.Time) {
 	for _, queued := range t.queued {
 		ahead.add(queued.position.scope)
 	}
-	t.waiting = slices.DeleteFunc(t.waiting, func(next *turn) bool {
-		if ahead.hasWholeStore || len(t.queued) >= maxQueuedTurnCount {
-			return false
+	paused := t.collectPauses(now)
+	enqueueTurn := func(next *turn) {
+		if next.isQueued || ahead.hasWholeStore || len(t.queued) >= maxQueuedTurnCount {
+			return
 		}
 		if now.Before(next.link.admissionTime) {
 			t.admissionTime = deadline.Earliest(t.admissionTime, next.link.admissionTime)
-			return false
+			return
 		}
-		isBlocked := ahead.blocks(next.position.scope)
-		if ahead.add(next.position.scope); !isBlocked {
+		scope := next.position.scope
+		isInPause := paused.all.blocks(scope)
+		if isInPause && (!next.link.turnUsage.isFast || paused.strict.blocks(scope)) {
+			if now.Sub(next.requestTime) >= maxPausedWait {
+				paused.all.add(scope)
+			}
+			return
+		}
+		isBlocked := ahead.blocks(scope)
+		if ahead.add(scope); !isBlocked {
+			next.isQueued, next.wasExempt = true, isInPause
 			t.queued = append(t.queued, next)
 			t.queue.appendItem(next.position)
 		}
-		return !isBlocked
-	})
+	}
+	if promoted := t.findPromotedTurn(now); promoted != nil {
+		enqueueTurn(promoted)
+		promoted.isPromoted, t.promotesNewest = promoted.isQueued, !promoted.isQueued
+	}
+	for _, next := range t.waiting {
+		enqueueTurn(next)
+	}
+	t.waiting = slices.DeleteFunc(t.waiting, func(next *turn) bool { return next.isQueued })
 }
 
 func (t *turnTable) grantTurns() {
@@ -236,6 +263,8 @@ func (t *turnTable) expireTurns(now time.Time) {
 		link.admissionTime = now.Add(4 * link.growTimeout(defaultTurnTimeout, t.config.MaxTimeout))
 		link.missCount++
 		link.turnUsage.recordMiss(granted)
+		t.recordMiss(granted)
+		t.chargeTurn(now, granted)
 		return true
 	})
 }
@@ -243,6 +272,10 @@ func (t *turnTable) expireTurns(now time.Time) {
 // endTurn follows the proposal of events with scope, which the queue never showed.
 func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
 	used.link.turnUsage.recordUse(now.Sub(used.startTime), t.config.MaxTimeout)
+	if !used.isPromoted && !used.wasExempt {
+		t.missCount = 0
+	}
+	t.chargeTurn(now, used)
 	t.removeTurn(used)
 	var written scopeSet
 	written.add(scope)

@@ -18,13 +18,17 @@ func TestTurnIsValidAfterALongWait(t *testing.T) {
 		return store.runCommand(t, &datadriven.TestData{Cmd: command, CmdArgs: commandArguments})
 	}
 	runLine("append client=first events=(e)")
-	// Each of these misses its turn, so the last request waits through two sweeps of idle clients.
+	// Each of these misses its turn, so the request of "last" waits through two sweeps of idle clients.
 	absentCount := int(2*idleTimeout/defaultTurnTimeout) + 1
 	for index := range absentCount {
 		runLine("append client=absent%d events=(e) wait", index)
 	}
 	runLine("append client=last events=(e) wait")
-	require.Contains(t, runLine("sleep ms=%d", int64(absentCount)*defaultTurnTimeout.Milliseconds()), "queue [last/turn]")
+	// The newest requests go between the oldest.
+	for index := range absentCount {
+		runLine("append client=later%d events=(e) wait", index)
+	}
+	require.Contains(t, runLine("sleep ms=%d", int64(2*absentCount-1)*defaultTurnTimeout.Milliseconds()), "queue [last/turn]")
 	require.Contains(t, runLine("append client=last base=1 events=(e) turn"), "last: committed")
 }
 

@@ -1,0 +1,105 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/base/ordered"
+)
+
+// Every device downloads and replays the whole window before the events at its end can commit. If the
+// network or the devices cannot do that within the timeouts, evictions and elections discard each
+// attempt, and the next one publishes everything again. So the window follows what they can carry.
+const (
+	// minWindowShare is the least share of the configured sizes. initialWindowShare is that of a new
+	// term on a congested network, which has probably ended the previous one.
+	minWindowShare, initialWindowShare = 1.0 / 64, 1.0 / 32
+	// stallTimeout is the time without a proposal from a filled window after which the window is too large.
+	stallTimeout = 4 * time.Second
+	// maxCommitDelay is the excess over the fastest recent commit that leaves Raft's timeouts a margin.
+	maxCommitDelay = 200 * time.Millisecond
+	// baselinePeriod is the least time for which the fastest commit counts. Then a constant delay is no queue.
+	baselinePeriod = 5 * time.Second
+	// The window doubles in each round. On a congested network, it grows only by slowGrowth
+	// while commits have an excess of minQueueDelay, and not at all beyond maxCommitDelay.
+	slowGrowth    = 0.25
+	minQueueDelay = 25 * time.Millisecond
+)
+
+// congestionControl scales WindowSize, ChainWindowSize and StagingSize.
+type congestionControl struct {
+	share       float64
+	isCongested bool
+	// progressTime is when the window last had room, a proposal or a reduction.
+	progressTime, reductionTime time.Time
+	hasProposed                 bool
+	// minLatencies holds the fastest commits of the current and the previous period, or 0.
+	minLatencies [2]time.Duration
+	periodTime   time.Time
+	// commitDelay is the excess of the latest commit.
+	commitDelay time.Duration
+	// confirmedTime is the proposal time of the oldest commit that was confirmed since the last Flush.
+	confirmedTime time.Time
+}
+
+// SetCongested reports whether the links between the nodes have recently had long queues.
+func (s *Sequencer) SetCongested(isCongested bool) {
+	c := &s.queue.congestion
+	if c.isCongested = isCongested; isCongested && c.progressTime.IsZero() {
+		c.share, c.commitDelay = initialWindowShare, minQueueDelay
+	}
+}
+
+func (c *congestionControl) scaleSize(size int) int { return max(int(c.share*float64(size)), 1) }
+
+// recordProposal takes the size of a published event, in bytes.
+func (c *congestionControl) recordProposal(size, windowSize int) {
+	growth := float64(size) / float64(windowSize)
+	switch {
+	case c.isCongested && c.commitDelay > maxCommitDelay:
+		growth = 0
+	case c.isCongested && c.commitDelay >= minQueueDelay:
+		growth *= slowGrowth
+	}
+	c.share, c.hasProposed = min(c.share+growth, 1), true
+}
+
+// recordLatency returns the excess of a commit's latency over the baseline.
+func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) time.Duration {
+	if now.Sub(c.periodTime) >= baselinePeriod {
+		c.minLatencies, c.periodTime = [2]time.Duration{latency, c.minLatencies[0]}, now
+	}
+	if c.minLatencies[0] = min(c.minLatencies[0], latency); c.minLatencies[1] == 0 {
+		return latency - c.minLatencies[0]
+	}
+	return latency - min(c.minLatencies[0], c.minLatencies[1])
+}
+
+// controlCongestion reduces the window after a stall, and at most once per commit for a queue on the network.
+func (q *rebaseQueue) controlCongestion(now time.Time) {
+	c := &q.congestion
+	if c.hasProposed || c.progressTime.IsZero() || 2*q.size < c.scaleSize(q.config.WindowSize) {
+		c.progressTime, c.hasProposed = now, false
+	}
+	proposalTime := c.confirmedTime
+	c.confirmedTime = time.Time{}
+	if !proposalTime.IsZero() {
+		c.commitDelay = c.recordLatency(now, now.Sub(proposalTime))
+	}
+	switch {
+	case now.Sub(c.progressTime) >= stallTimeout:
+		q.reduceWindow(now, 4)
+	case c.isCongested && c.commitDelay > maxCommitDelay && proposalTime.After(c.reductionTime):
+		q.reduceWindow(now, 2)
+	}
+}
+
+func (q *rebaseQueue) reduceWindow(now time.Time, divisor float64) {
+	c := &q.congestion
+	c.share, c.progressTime, c.reductionTime = max(c.share/divisor, minWindowShare), now, now
+	// Each device that returns to live delivery would download them.
+	for _, staged := range ordered.ListValues(q.staged.items) {
+		if q.staged.size > c.scaleSize(q.config.StagingSize) {
+			q.unstageItem(staged)
+		}
+	}
+}

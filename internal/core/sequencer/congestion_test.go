@@ -1,0 +1,67 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newBackloggedStore has a window of about 100 events, and 8 devices with 200 events each.
+func newBackloggedStore(t *testing.T, isCongested bool) *testStore {
+	s := newTestStore()
+	s.config.SlowRoundTrip = 2 * time.Second
+	s.config.WindowSize, s.config.ChainWindowSize = 100*len(parseEvent("d0", "e.100")), 1000
+	s.startTerm(1)
+	s.sequencer.SetCongested(isCongested)
+	s.runLine(t, "append client=first events=(e)")
+	events := "e.100"
+	for counter := 101; counter < 300; counter++ {
+		events += fmt.Sprint(",e.", counter)
+	}
+	for index := range 8 {
+		s.runLine(t, fmt.Sprintf("push client=d%d events=(%s)", index, events))
+	}
+	return s
+}
+
+// runRound answers all offers, and confirms the commits after latency. It returns the size of the next window, in events.
+func (s *testStore) runRound(t *testing.T, latency time.Duration) int {
+	s.answerOffers(t)
+	s.now = s.now.Add(latency)
+	s.runLine(t, "confirm")
+	return len(s.sequencer.queue.items)
+}
+
+func TestNewTermOnCongestedNetworkStartsWithSmallWindow(t *testing.T) {
+	require.Len(t, newBackloggedStore(t, false).sequencer.queue.items, 100)
+	s := newBackloggedStore(t, true)
+	require.Len(t, s.sequencer.queue.items, 4)
+	for s.runRound(t, time.Millisecond) < 100 {
+		require.Less(t, s.head.Seq, uint64(1000), "the window does not recover")
+	}
+}
+
+func TestWindowFollowsQueuesButNotAConstantDelay(t *testing.T) {
+	s := newBackloggedStore(t, false)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	s.sequencer.SetCongested(true)
+	s.runRound(t, time.Millisecond)
+	for range 7 {
+		s.runRound(t, 500*time.Millisecond)
+	}
+	require.Less(t, len(s.sequencer.queue.items), 25)
+	for s.runRound(t, 500*time.Millisecond) < 100 {
+		require.Less(t, s.head.Seq, uint64(1400), "the window does not recover")
+	}
+}
+
+func TestStalledWindowShrinks(t *testing.T) {
+	s := newBackloggedStore(t, false)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	// No device can replay the window within the longest timeout.
+	s.runLine(t, "sleep ms=8000")
+	require.NotZero(t, s.config.Counters.EvictionCount)
+	require.LessOrEqual(t, s.runRound(t, time.Millisecond), 25)
+}
