@@ -41,7 +41,8 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.log.canPropose()):
 		case s.index.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
-		case c.isEvicted || (!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(c, wasQueueEmpty)):
+		case c.isEvicted || (!c.isAppend && !c.isLagging && s.links.isOnProbation(now, c.link)) ||
+			(!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(c, wasQueueEmpty)):
 			s.deferChain(now, c)
 		case s.queue.hasWindowRoom():
 			s.enqueueEntry(now, c)

@@ -18,6 +18,7 @@ const gracePeriodFactor = 4
 // closeChain ends the input of c. Its items may still be proposed, as if the disconnect had come later.
 func (t *chainTable) closeChain(c *chain) {
 	delete(t.byOrigin, c.origin)
+	c.recordDisconnect()
 	if c.isAppend || c.queuedCount == 0 {
 		t.endChain(c)
 		return

@@ -277,6 +277,7 @@ func (t *chainTable) removeChains(isMatch func(*chain) bool) {
 	slices.SortFunc(matches, func(a, b *chain) int { return int(a.id) - int(b.id) })
 	for _, c := range matches {
 		t.endChain(c)
+		c.recordDisconnect()
 		delete(t.byOrigin, c.origin)
 	}
 }

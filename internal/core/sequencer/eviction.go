@@ -57,6 +57,7 @@ func (s *scheduler) evictOverdueChains(now time.Time) {
 		if !c.isEvicted {
 			c.link.recordMiss(now, c.getUnansweredTime(now))
 		}
+		s.links.recordEviction(now, c.link)
 		c.isEvicted = true
 		s.queue.releaseItems(c, c.findInvalidOffset())
 		s.queue.markWaiting(c)

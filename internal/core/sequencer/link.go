@@ -25,8 +25,10 @@ type link struct {
 	nodeID     uint64        // of the client's latest connection
 	roundTrip  time.Duration // the average; see addSample
 	isMeasured bool
-	sample     time.Duration // the latest round trip, measured at sampleTime
-	sampleTime time.Time
+	// isConnected reports that the connection origin is open.
+	isConnected bool
+	sample      time.Duration // the latest round trip, measured at sampleTime
+	sampleTime  time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
 	missTime      time.Time     // see recordMiss
@@ -53,7 +55,13 @@ func (t *chainTable) transferLink(l *link, to Origin) {
 	if previous := t.byOrigin[l.origin]; l.origin != to && previous != nil && previous.link == l {
 		previous.link = new(*l)
 	}
-	l.origin = to
+	l.origin, l.isConnected = to, true
+}
+
+func (c *chain) recordDisconnect() {
+	if c.link.origin == c.origin {
+		c.link.isConnected = false
+	}
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {

@@ -37,6 +37,7 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		return
 	}
 	c.offers = slices.Delete(c.offers, 0, offerIndex+1)
+	t.links.recordAnswer(c)
 	c.isEvicted, c.isContended = false, false
 	if t.recordLag(c, replay.GetIsLagging(), replay.GetBaseSeq()); replay.GetTerm() == 0 {
 		t.applyLogReplay(c, replay.GetBaseSeq(), replacements)

@@ -195,7 +195,9 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "add-fast-links":
 		// They hold the median, so the threshold stays at SlowRoundTrip.
 		for index := range 16 {
-			s.sequencer.links.byClient.getLink(s.now.Add(time.Hour), fmt.Sprint("fast", index)).setInitialRoundTrip(time.Millisecond)
+			fast := s.sequencer.links.byClient.getLink(s.now.Add(time.Hour), fmt.Sprint("fast", index))
+			fast.setInitialRoundTrip(time.Millisecond)
+			fast.isConnected = true
 		}
 	case "fail-over":
 		s.startTerm(s.sequencer.log.term + 1)

@@ -9,6 +9,8 @@ const (
 	thresholdLifetime = 50 * time.Millisecond
 	// commonDelayFactor leaves room for the spread of a delay that overload causes.
 	commonDelayFactor = 2
+	// Evictions that are less than maxEvictionGap apart count towards a probation.
+	maxEvictionGap, probationDuration = 2 * time.Second, 10 * time.Second
 )
 
 // thresholds holds the round trips above which a link counts as slow.
@@ -31,21 +33,56 @@ type linkMonitor struct {
 
 	byClient   linkTable
 	thresholds thresholds
+	// See recordEviction.
+	newcomerEvictionTime, probationEndTime time.Time
+	newcomerEvictionCount                  int
+}
+
+// recordEviction starts a probation if links that have never answered time out in quick succession, as when
+// a faulty device keeps taking new client IDs. During it, such a link enters only after it has answered a probe.
+func (m *linkMonitor) recordEviction(now time.Time, evicted *link) {
+	if !evicted.sampleTime.IsZero() || now.Equal(m.newcomerEvictionTime) {
+		return
+	}
+	if now.Sub(m.newcomerEvictionTime) >= maxEvictionGap {
+		m.newcomerEvictionCount = 0
+	}
+	if m.newcomerEvictionTime, m.newcomerEvictionCount = now, m.newcomerEvictionCount+1; m.newcomerEvictionCount > toleratedMissCount {
+		m.probationEndTime = now.Add(probationDuration)
+	}
+}
+
+// recordAnswer precedes the sample of a replay. A late first answer shows that the link was slow and not silent.
+func (m *linkMonitor) recordAnswer(c *chain) {
+	if c.isEvicted && c.link.sampleTime.IsZero() {
+		m.newcomerEvictionCount = max(m.newcomerEvictionCount-1, 0)
+	}
+}
+
+func (m *linkMonitor) isOnProbation(now time.Time, l *link) bool {
+	return l.sampleTime.IsZero() && now.Before(m.probationEndTime)
 }
 
 func (m *linkMonitor) updateThresholds(now time.Time) {
-	t, linkCount := &m.thresholds, len(m.byClient)
-	if now.Sub(t.updateTime) < thresholdLifetime || linkCount == 0 {
+	t := &m.thresholds
+	if now.Sub(t.updateTime) < thresholdLifetime || len(m.byClient) == 0 {
 		return
 	}
-	roundTrips, delays := make([]time.Duration, 0, linkCount), make([]time.Duration, 0, linkCount)
+	roundTrips, delays := make([]time.Duration, 0, len(m.byClient)), make([]time.Duration, 0, len(m.byClient))
 	for _, c := range m.queue.active {
 		c.link.delay = max(c.link.delay, c.estimateDelay(now))
 	}
+	// A client can take any number of IDs. So only open connections count, and all other IDs as one link.
 	for _, l := range m.byClient {
-		roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
+		if l.isConnected {
+			roundTrips, delays = append(roundTrips, l.roundTrip), append(delays, max(l.delay, l.estimateRoundTrip(now)))
+		}
 		l.delay = 0
 	}
+	if len(roundTrips) < len(m.byClient) {
+		roundTrips, delays = append(roundTrips, defaultRoundTrip), append(delays, defaultRoundTrip)
+	}
+	linkCount := len(roundTrips)
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
 	t.usual = max(m.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], m.config.SlowFactor)+m.config.SlowMargin)

@@ -1,0 +1,53 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClientIDsWithoutAConnectionDoNotMoveTheThreshold(t *testing.T) {
+	s := newTestStore()
+	for index := range 3 {
+		s.runLine(t, fmt.Sprintf("push client=device%d rtt=600 events=(e:none)", index))
+	}
+	requireThreshold := func() {
+		s.runLine(t, "sleep ms=100")
+		s.sequencer.links.updateThresholds(s.now)
+		require.Equal(t, 810*time.Millisecond, s.sequencer.links.thresholds.usual)
+	}
+	for index := range 20 {
+		s.runLine(t, fmt.Sprintf("push client=gone%d rtt=7000 events=(e:none)", index))
+		s.runLine(t, fmt.Sprintf("disconnect client=gone%d", index))
+	}
+	requireThreshold()
+	for index := range 50 {
+		s.runLine(t, fmt.Sprintf("append client=http%d events=(e:none)", index))
+	}
+	requireThreshold()
+}
+
+func TestSilentDeviceGetsBoundedShareUnderNewClientIDs(t *testing.T) {
+	const stepCount, stepsPerID = 3000, 20
+	s := newTestStore()
+	s.runLine(t, "add-fast-links")
+	s.runLine(t, "append client=first events=(e)")
+	blockedCount := 0
+	for step := range stepCount {
+		if id := step / stepsPerID; step%stepsPerID == 0 {
+			s.runLine(t, fmt.Sprintf("disconnect client=faulty%d", id-1))
+			s.runLine(t, fmt.Sprintf("push client=faulty%d events=(e)", id))
+		}
+		s.advanceVictim(t, "device", nil, step)
+		for _, queued := range s.sequencer.queue.items {
+			if queued.chain.link.clientID != "device" {
+				blockedCount++
+				break
+			}
+		}
+		s.runLine(t, "sleep ms=10")
+	}
+	require.Less(t, blockedCount, stepCount/4)
+}
