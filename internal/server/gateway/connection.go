@@ -75,6 +75,7 @@ type connection struct {
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
 	refusedChain uint64
+	credit       rateCredit
 	// lastChain is the highest chain that it has forwarded.
 	lastChain       uint64
 	busyUntil       time.Time
@@ -230,7 +231,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 	}
 	if push := message.GetPush(); push != nil {
 		push.Order = c.order
-		if retryAfter := c.gateway.AdmitPush(c.feed.storeID, c.clientID, len(push.GetVersions()), size); retryAfter > 0 {
+		if retryAfter := c.admitRate(push, size); retryAfter > 0 {
 			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
 			return nil
 		}
@@ -260,7 +261,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 
 // refuseChain ends chain, on the leader too, where its events would wait for replays.
 func (c *connection) refuseChain(chain uint64, code, reason string, retryAfter time.Duration) {
-	c.refusedChain = chain
+	c.refusedChain, c.credit.isRefunded = chain, true
 	c.releaseLeaderState()
 	restart := &wire.Restart{Chain: chain, Code: code, Message: reason, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
