@@ -131,6 +131,17 @@ func TestSmallestBudgetServesTheLargestPush(t *testing.T) {
 	require.Len(t, f.readStream(apiwire.Query{}), 4)
 }
 
+func TestSmallestBudgetServesTheRetryOfTheLargestPush(t *testing.T) {
+	f := startSmallFixture(t)
+	push := apiwire.Push{ClientID: "c", Events: generateLargeEvents(4)}
+	body := string(push.EncodeBody())
+	for _, isDuplicate := range []bool{false, true} {
+		pushed := f.send(http.MethodPost, eventsPath, body+strings.Repeat(" ", apiwire.MaxPushBodySize-len(body)))
+		require.Equal(t, http.StatusOK, pushed.status, pushed.body)
+		require.Equal(t, 4, strings.Count(pushed.body, fmt.Sprintf(`"duplicate":%t`, isDuplicate)))
+	}
+}
+
 func TestReadersCountAsConnections(t *testing.T) {
 	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.MaxConnectionCount = 2 })
 	closeAll := f.openStalledRequests(2, func(index int) string { return formatRead([]string{"stream", "events?wait_ms=60000&type=x"}[index]) })

@@ -26,11 +26,12 @@ const pushElementSize = 64
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
 	storeID string
-	// shareName is that of the token.
-	shareName string
-	request   sequencer.AppendRequest
-	records   [][]byte
-	results   []apiwire.PushResult
+	// reservation is that of the request, and size that of records, in bytes.
+	reservation *memory.Reservation
+	size        int
+	request     sequencer.AppendRequest
+	records     [][]byte
+	results     []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
 }
@@ -44,7 +45,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pending, size := newPendingPush(current.storeID, &push)
-	pending.shareName = current.grant.GetShareName()
+	pending.reservation, pending.size = &current.requestMemory, size
 	if size > eventlog.MaxPushSize {
 		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
 	}
@@ -59,11 +60,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 			return err
 		}
 	}
-	timeout := s.config.BackendTimeout
-	if push.WaitForTurn {
-		timeout = apiwire.MaxTurnWait
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := s.limitPushWait(ctx, current.storeID, &push)
 	defer cancel()
 	if push.WaitForTurn {
 		// A turn for a client that has left would delay the store's other writers.
@@ -201,14 +198,13 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 	// In log order, each block is decoded once.
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(push.results[a].Seq, push.results[b].Seq) })
 	var committed []eventlog.Record
-	reservation := s.memory.requestBodies.NewGroupReservation(push.storeID, push.shareName)
-	defer reservation.Release()
 	for _, index := range indexes {
 		result := push.results[index]
 		if len(committed) == 0 || result.Seq > committed[len(committed)-1].Seq {
 			block, err := s.clusterLog.ReadBefore(ctx, push.storeID, result.Seq)
 			if err == nil {
-				err = reserveBuffer(&reservation, estimateDecodedSize(block))
+				// The block replaces the parsed body. Beside it, a large retry would exceed its own share.
+				err = reserveBuffer(push.reservation, 2*push.size+estimateDecodedSize(block))
 			}
 			if err == nil {
 				committed, err = block.AppendRecords(committed[:0], result.Seq-1)

@@ -1,0 +1,46 @@
+package httpapi_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const independentPush = `{"client_id":"sensor","base_seq":0,"events":[{"id":"s","type":"t","data":0,"conflict_keys":[]}]}`
+
+func TestIndependentPushOutwaitsALongTurn(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	events := generateEvents(2)
+	events[0].ConflictKeys, events[1].ConflictKeys = nil, nil
+	acquireTurn := func(index int) string {
+		_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "holder", WaitForTurn: true, Events: events[index : index+1]})
+		rejection, isRejection := errors.AsType[*apiwire.Error](err)
+		require.True(t, isRejection, err)
+		require.NotEmpty(t, rejection.Turn)
+		return rejection.Turn
+	}
+	// The next turn has twice this time, which exceeds the 5 s of a wait for a leader.
+	turn := acquireTurn(0)
+	time.Sleep(3 * time.Second)
+	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "holder", BaseSeq: 1, Turn: turn, Events: events[:1]})
+	require.NoError(t, err)
+	acquireTurn(1)
+	pushed := f.send(http.MethodPost, eventsPath, independentPush)
+	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
+}
+
+func TestIndependentPushDoesNotOutwaitALostMajority(t *testing.T) {
+	f := startFixture(t, 3, nil)
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	f.Isolate(0)
+	startTime := time.Now()
+	f.requireError(f.send(http.MethodPost, eventsPath, independentPush), http.StatusServiceUnavailable, wire.CodeUnavailable)
+	require.Less(t, time.Since(startTime), apiwire.MaxTurnWait/4)
+}
