@@ -134,6 +134,10 @@ func (s *Store) newHello(attempt *failover.Attempt, token string) *wire.Hello {
 	hello := s.machine.NewHello(token)
 	if s.planner.CompleteHello(attempt, hello); s.reducerErr != nil {
 		hello.Report = s.newReport()
+		// The node then verifies that its log still has the event, which a restore may have removed.
+		if failed := s.machine.FailedCursor(); failed.Seq > hello.GetCursorSeq() {
+			hello.CursorSeq, hello.CursorHash = failed.Seq, failed.Hash
+		}
 	}
 	return hello
 }
@@ -159,6 +163,10 @@ func (s *Store) recordFailure(failed *connection, err error) {
 		switch {
 		case s.recordReducerError(err):
 			s.disconnect()
+		case code == wire.CodeHistoryMismatch && s.namesFailedEvent(failed.hello):
+			// The next connection verifies the cursor itself. The marks were those of the lost history.
+			s.markedSeqs = nil
+			s.resumeAfterFailure()
 		case code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
 			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
 		case s.planner.RecordFailure(now, failed.attempt, err):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"strings"
 )
 
 // randomIDPattern matches the results of newRandomID.
@@ -14,7 +15,7 @@ var generatedEventIDPattern = regexp.MustCompile(`^[\w-]{12}\.\d+$`)
 
 // identityOrigin says where the client ID of a storage came from.
 type identityOrigin struct {
-	// IsChosen reports that the app set the ID. Schema version 2 did not record that.
+	// IsChosen reports that the app set the ID.
 	IsChosen bool `json:"is_chosen"`
 	// FormerClientID is the random ID that the chosen one has replaced.
 	FormerClientID string `json:"former_client_id,omitempty"`
@@ -23,10 +24,17 @@ type identityOrigin struct {
 // adoptClientID lets Options.ClientID replace a random ID, which a token may not
 // permit. A chosen ID is never replaced: its events might pass for another user's.
 func (t *sqliteTransaction) adoptClientID(state, initial *storedState) {
-	t.loadProperty(identityProperty, &state.origin)
+	var origin *identityOrigin
+	if t.loadProperty(identityProperty, &origin); origin == nil {
+		origin = &identityOrigin{IsChosen: isMigratedIDChosen(state.clientID, initial)}
+		t.saveProperty(identityProperty, origin)
+	}
+	state.origin = *origin
 	switch {
-	case t.err != nil || !initial.origin.IsChosen || initial.clientID == state.clientID:
-	case state.origin.IsChosen || !randomIDPattern.MatchString(state.clientID):
+	case t.err != nil || !initial.hasClientIDOption || initial.clientID == state.clientID:
+	case !initial.origin.IsChosen && initial.clientID == origin.FormerClientID:
+		// A later recovery snapshot has the random ID that this storage has replaced.
+	case state.origin.IsChosen || !initial.origin.IsChosen || !randomIDPattern.MatchString(state.clientID):
 		t.err = fmt.Errorf("the storage belongs to client %q, not %q: %w", state.clientID, initial.clientID, ErrInvalid)
 	default:
 		state.clientID, state.origin = initial.clientID, identityOrigin{IsChosen: true, FormerClientID: state.clientID}
@@ -41,11 +49,24 @@ func (t *sqliteTransaction) adoptClientID(state, initial *storedState) {
 	}
 }
 
+// isMigratedIDChosen infers the origin that schema version 2 did not record. An app that chose clientID
+// passes it. If it passes another, clientID counts as random only with letters of both cases, as 99.6% have.
+func isMigratedIDChosen(clientID string, initial *storedState) bool {
+	if !initial.hasClientIDOption {
+		return false
+	}
+	return initial.clientID == clientID || strings.ToLower(clientID) == clientID || strings.ToUpper(clientID) == clientID
+}
+
 // delayFormerEvents makes the events that were committed under the former client ID
 // wait for the current head. The log may hold them under that ID, and the server
 // would not recognize them as duplicates.
 func (s *Store) delayFormerEvents(ctx context.Context) error {
-	if !s.hasFormerEvents {
+	s.mutex.Lock()
+	// A restore may have removed the head that an earlier session has read.
+	needsHead := s.hasFormerEvents || s.machine.ArePushesDelayed()
+	s.mutex.Unlock()
+	if !needsHead {
 		return nil
 	}
 	head, err := s.endpoint.getAPI().ReadHead(ctx, s.options.StoreID)

@@ -67,6 +67,19 @@ func (s *Store) haltIfFailed() {
 	}
 }
 
+// namesFailedEvent reports whether hello, which may be nil, has the position after the event that Reduce failed on.
+func (s *Store) namesFailedEvent(hello *wire.Hello) bool {
+	return hello.GetReport().GetFailedSeq() != 0 && s.machine.FailedCursor() == Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}
+}
+
+// resumeAfterFailure reads the log again after a failure of Reduce.
+func (s *Store) resumeAfterFailure() {
+	if s.reducerErr, s.failedSeq = nil, 0; s.halted.Err() != nil {
+		s.halted, s.halt = context.WithCancelCause(s.ctx)
+	}
+	s.disconnect() // The next attempt starts without a backoff.
+}
+
 // handleMarkMessage replaces the machine after a failure of Reduce. The connection then
 // gets no events, and shows the failure to operators.
 func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMessage) error {
@@ -85,10 +98,7 @@ func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMe
 			s.haltIfFailed()
 			return nil
 		}
-		if s.reducerErr, s.failedSeq = nil, 0; s.halted.Err() != nil {
-			s.halted, s.halt = context.WithCancelCause(s.ctx)
-		}
-		s.disconnect() // The next attempt starts without a backoff.
+		s.resumeAfterFailure()
 		return errInterrupted
 	case *wire.ServerMessage_Error:
 		return syncstate.NewServerError(body.Error)

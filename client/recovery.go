@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -15,15 +17,41 @@ type Recovery struct {
 	GroupIDs map[string]string `json:"group_ids,omitempty"`
 	// FormerClientID is the random ID that the storage had before Options.ClientID replaced it.
 	FormerClientID string `json:"former_client_id,omitempty"`
+	// RandomClientID is the client ID unless the app has chosen that. It stays replaceable.
+	RandomClientID string `json:"random_client_id,omitempty"`
+	// ConfirmedCount is the number of leading pending events that the old storage has confirmed.
+	ConfirmedCount int `json:"confirmed_count,omitempty"`
+}
+
+// recoverySource is the part of a RecoverySnapshot that is known at Open.
+type recoverySource struct {
+	initialView    []keyvalue.Entry
+	randomClientID string
+}
+
+// newRecoverySource takes the view before the first event from where a rebuild would.
+func newRecoverySource(state, initial *storedState, start *Snapshot) recoverySource {
+	source := recoverySource{initialView: state.initialView}
+	if start.canStartRebuild(initial.reducerVersion, Cursor{}) {
+		source.initialView = initial.initialView
+	}
+	if !state.origin.IsChosen {
+		source.randomClientID = state.clientID
+	}
+	return source
 }
 
 // RecoverySnapshot returns the Start for a new storage, with the same ClientID,
-// after sync has stopped with ErrHistoryMismatch. It begins at the start of the log.
+// after sync has stopped with ErrHistoryMismatch. It begins at the start of the log,
+// with the view that Options.Start gave the storage there.
 // Its pending events are this client's confirmed events (see Options.RecoverySize)
 // and then its pending ones, with their IDs. Those that the server still has are
 // confirmed where they are. The others are rebased and committed again (see
 // Options.RecoveryTimeout). The new Store's Status.UnrecoverableCount reports the rest.
+//
+// After a mismatch, the call marks this storage so that it stays stopped at every later Open.
 func (s *Store) RecoverySnapshot() *Snapshot {
+	s.abandonStorage()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	start := s.machineStatus.Cursor
@@ -32,8 +60,12 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 	}
 	snapshot := &Snapshot{Recovery: &Recovery{
 		History:  s.machine.DescribeHistory(start, s.retained.decodeAll(), s.own.discarded),
-		GroupIDs: map[string]string{}, FormerClientID: s.formerClientID,
+		GroupIDs: map[string]string{}, FormerClientID: s.formerClientID, RandomClientID: s.randomClientID,
 	}}
+	snapshot.View = make(map[string][]byte, len(s.initialView))
+	for _, entry := range s.initialView {
+		snapshot.View[entry.Key] = bytes.Clone(entry.Value)
+	}
 	isListed := map[string]bool{}
 	addEvent := func(event Event, groupID string) {
 		if !isListed[event.ID] {
@@ -48,6 +80,7 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
 		addEvent(record.Event, own.GroupID)
 	}
+	snapshot.Recovery.ConfirmedCount = len(snapshot.Pending)
 	for _, receipt := range s.pending {
 		addEvent(receipt.record.Event, receipt.metadata.GroupID)
 	}
@@ -55,9 +88,9 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 }
 
 // addLateEvents saves the events that the old storage received after the recovery snapshot
-// from which state was created. initial has the current snapshot.
-func addLateEvents(database *sqliteDatabase, state, initial *storedState) error {
-	if state.Recovery == nil || initial.Recovery == nil {
+// from which state was created. initial is the state that start, the current snapshot, describes.
+func addLateEvents(database *sqliteDatabase, state, initial *storedState, start *Snapshot) error {
+	if state == initial || state.Recovery == nil || initial.Recovery == nil {
 		return nil
 	}
 	isStored, isDropped := map[string]bool{}, map[string]bool{}
@@ -71,22 +104,32 @@ func addLateEvents(database *sqliteDatabase, state, initial *storedState) error 
 	for _, drop := range state.drops {
 		isDropped[drop.EventID] = true
 	}
-	startIndex := len(initial.Pending)
-	for startIndex > 0 && !isStored[initial.Pending[startIndex-1].Event.ID] {
-		startIndex--
+	startIndex := 0
+	for index, pending := range slices.Backward(initial.Pending) {
+		if isStored[pending.Event.ID] || state.recoveredIDs.Contains(pending.Event.ID) {
+			startIndex = index + 1
+			break
+		}
 	}
-	if startIndex == 0 && state.own.discarded.EventCount > 0 {
-		return nil // The snapshot precedes all events that the storage retains.
+	if state.recoveredIDs == nil && state.own.discarded.EventCount > 0 {
+		// Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
+		startIndex = max(startIndex, min(start.Recovery.ConfirmedCount, len(initial.Pending)))
 	}
-	var change storageChange
+	if startIndex == len(initial.Pending) && state.recoveredIDs != nil {
+		return nil
+	}
+	change := storageChange{recoveredIDs: state.recoveredIDs}
+	if state.recoveredIDs == nil {
+		change.recoveredIDs = initial.recoveredIDs
+	}
 	for _, pending := range initial.Pending[startIndex:] {
+		if state.recoveredIDs != nil {
+			change.recoveredIDs.Append(pending.Event.ID)
+		}
 		if !isDropped[pending.Event.ID] {
 			state.Pending = append(state.Pending, pending)
 			change.commits = append(change.commits, &Receipt{record: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata})
 		}
-	}
-	if len(change.commits) == 0 {
-		return nil
 	}
 	return database.save(&change)
 }

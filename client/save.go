@@ -42,6 +42,8 @@ type saveState struct {
 	checkpoint      *summedCheckpoint
 	isCheckpointDue bool
 	isSaving        bool
+	// isDatabaseClosed is set once the saver takes no more work.
+	isDatabaseClosed bool
 	// deliveredCursor is that of the latest addCheckpoint. The machine's may be ahead, by events that wait for a callback.
 	deliveredCursor Cursor
 	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
@@ -54,6 +56,8 @@ type saveState struct {
 // commitGroup holds the commits that share one transaction.
 type commitGroup struct {
 	receipts []*Receipt
+	// isAbandoned adds the mark of abandonStorage.
+	isAbandoned bool
 	// saved is closed once err is set.
 	saved chan struct{}
 	err   error
@@ -141,7 +145,7 @@ func (s *Store) runSaver() {
 func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	group, change := s.group, &storageChange{}
 	if group != nil {
-		change.commits = group.receipts
+		change.commits, change.isAbandoned = group.receipts, group.isAbandoned
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
@@ -198,7 +202,7 @@ func (s *Store) closeDatabase() error {
 		return nil
 	}
 	s.mutex.Lock()
-	s.isCheckpointDue = s.isCheckpointDue || s.checkpoint != nil
+	s.isCheckpointDue, s.isDatabaseClosed = s.isCheckpointDue || s.checkpoint != nil, true
 	s.startSaver()
 	s.mutex.Unlock()
 	s.saver.Wait()

@@ -89,6 +89,12 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
 			t.saveOwnLog(change.own)
 		}
+		if change.recoveredIDs != nil {
+			t.saveProperty(recoveredIDsProperty, change.recoveredIDs)
+		}
+		if change.isAbandoned {
+			t.saveProperty(abandonedProperty, true)
+		}
 		if change.isStoreDeleted != nil {
 			t.saveProperty(deletedProperty, change.isStoreDeleted)
 		}
@@ -157,6 +163,9 @@ func (t *sqliteTransaction) createState(state *storedState) {
 	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
 	t.saveProperty(identityProperty, state.origin)
 	t.saveProperty(recoveryProperty, state.Recovery)
+	if state.recoveredIDs != nil {
+		t.saveProperty(recoveredIDsProperty, state.recoveredIDs)
+	}
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record, pending.Metadata)
@@ -223,6 +232,8 @@ func (t *sqliteTransaction) loadState(storeID string) *storedState {
 	})
 	state.Pending, state.own = t.loadPending(), t.loadOwnLog()
 	t.loadProperty(recoveryProperty, &state.Recovery)
+	t.loadProperty(recoveredIDsProperty, &state.recoveredIDs)
+	t.loadProperty(abandonedProperty, &state.isAbandoned)
 	t.loadProperty(deletedProperty, &state.isStoreDeleted)
 	state.retained = t.loadConfirmed(state.Cursor)
 	return state

@@ -41,6 +41,14 @@ func (s Storage) open(initial *storedState) (*sqliteDatabase, *storedState, erro
 type storedState struct {
 	storeID, clientID string
 	origin            identityOrigin
+	// hasClientIDOption reports that Options.ClientID is set. It is not stored.
+	hasClientIDOption bool
+	// recoveredIDs lists the events that recovery snapshots have added. It is nil in a storage of release 0.2.0.
+	recoveredIDs eventstream.IDList
+	// isAbandoned is the mark of abandonStorage.
+	isAbandoned bool
+	// initialView is the view before the first event.
+	initialView []keyvalue.Entry
 	// reducerVersion is the option, which is not stored.
 	reducerVersion int
 	syncstate.State
@@ -48,7 +56,6 @@ type storedState struct {
 	// These views are loaded only if reducerVersion needs them.
 	downloadView   *keyvalue.Table
 	rebuildView    *keyvalue.Table
-	initialView    []keyvalue.Entry
 	own            ownLog
 	isStoreDeleted bool
 	retained       retainedLog
@@ -57,6 +64,9 @@ type storedState struct {
 
 type storageChange struct {
 	commits []*Receipt
+	// recoveredIDs is nil if it has not changed.
+	recoveredIDs eventstream.IDList
+	isAbandoned  bool
 	// isStoreDeleted is nil if it has not changed.
 	isStoreDeleted *bool
 	// checkpoint may be nil. The fields below belong to it.
@@ -78,8 +88,15 @@ func newStoredState(options *Options) (*storedState, error) {
 	}
 	start := cmp.Or(options.Start, &Snapshot{})
 	recovery := cmp.Or(start.Recovery, &Recovery{})
-	state.origin = identityOrigin{IsChosen: options.ClientID != "", FormerClientID: recovery.FormerClientID}
+	state.hasClientIDOption = options.ClientID != ""
+	state.origin = identityOrigin{
+		IsChosen: state.hasClientIDOption && options.ClientID != recovery.RandomClientID, FormerClientID: recovery.FormerClientID,
+	}
 	if start.Recovery != nil {
+		state.recoveredIDs = eventstream.IDList{}
+		for _, event := range start.Pending {
+			state.recoveredIDs.Append(event.ID)
+		}
 		state.Recovery = new(recovery.History)
 		state.Recovery.StartTime = time.Now().Round(0) // The monotonic clock stops while a device sleeps.
 	}

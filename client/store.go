@@ -38,6 +38,7 @@ type Store struct {
 	// hasFormerEvents belongs to the sync goroutine; see delayFormerEvents.
 	hasFormerEvents bool
 	formerClientID  string
+	recoverySource
 	// ctx ends when sync stops for good. Its cause is the reason.
 	ctx       context.Context
 	stop      context.CancelCauseFunc
@@ -108,7 +109,7 @@ func openStore(options Options) (*Store, error) {
 		return nil, err
 	}
 	if database != nil {
-		if err := addLateEvents(database, state, initial); err != nil {
+		if err := addLateEvents(database, state, initial, options.Start); err != nil {
 			return nil, errors.Join(err, database.close())
 		}
 	}
@@ -123,6 +124,7 @@ func openStore(options Options) (*Store, error) {
 		options: options, endpoint: endpoint, database: database, idPrefix: newRandomID() + ".",
 		drops: state.drops, retained: state.retained, formerClientID: state.origin.FormerClientID,
 	}
+	s.recoverySource = newRecoverySource(state, initial, start)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.halted, s.halt = context.WithCancelCause(s.ctx)
 	s.closeOnce = sync.OnceValue(s.shutDown)
@@ -155,6 +157,9 @@ func openStore(options Options) (*Store, error) {
 	s.prepareRebuild(state, initial, start)
 	if s.downloadView = state.downloadView; s.downloadView == nil && s.header.manifest != nil {
 		s.resetDownload(nil)
+	}
+	if state.isAbandoned {
+		s.stopSync(fmt.Errorf("sync store %q: %w", options.StoreID, errAbandoned))
 	}
 	s.resumeSkippedEvents()
 	// Stored outcomes may be ready for OnOutcome without a connection.

@@ -74,9 +74,10 @@ func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version
 	}
 	if version == state.header.RebuildVersion {
 		state.rebuildView = v.rebuild.loadView(t)
-	} else if version != state.header.ReducerVersion {
-		log := viewLog{table: initialViewTable}
-		log.createTable(t)
+	}
+	var tableCount int
+	t.scanRows(`SELECT count(*) FROM sqlite_schema WHERE name = ?`, []any{&tableCount}, func() error { return nil }, initialViewTable)
+	if log := (viewLog{table: initialViewTable}); tableCount > 0 {
 		state.initialView = log.loadView(t).Entries()
 	}
 }

@@ -11,3 +11,5 @@ An independent tester of recovery found it: the device was `live` with 2 pending
 **Test.** `spec/scenarios/restore_drop.txt`, for both SDKs; Go reported no outcome without the fix. The original script and its control hold.
 
 **Cost.** None.
+
+**The same mistake elsewhere.** After a replaced client ID, pushes waited for a head that was read once, and that a restore could remove. Each session now reads it again until the cursor has reached it (`TestFormerEventsDoNotWaitForAHeadThatARestoreHasRemoved`, and its counterpart in `recovery.test.ts`).

@@ -128,7 +128,7 @@ func (s *step) rollBack(keptCount int) bool {
 }
 
 func (s *step) confirm(record *eventlog.Record) bool {
-	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.contains(record.ID)
+	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.Contains(record.ID)
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
@@ -177,7 +177,7 @@ func (s *step) showPending() bool {
 		digest := computeDigest(record)
 		s.shown.Append(record.ID)
 		s.digests, s.digestSum = append(s.digests, digest), s.digestSum+digest
-		if !s.open.contains(record.ID) {
+		if !s.open.Contains(record.ID) {
 			s.open.Append(record.ID)
 		}
 		if !s.emit(Message{Kind: Pending, Event: record.Event}) {
@@ -196,7 +196,7 @@ func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.By
 func (s *step) reportDrops() bool {
 	drops := s.device.Drops
 	for id := range slices.DeleteFunc(slices.Clone(s.open), s.device.Unresolved.containsRange).all() {
-		if s.device.Unresolved.contains(id) {
+		if s.device.Unresolved.Contains(id) {
 			continue
 		}
 		s.open.Remove(id)

@@ -62,7 +62,8 @@ func (l *IDList) Remove(id string) bool {
 	return true
 }
 
-func (l IDList) contains(id string) bool {
+// Contains reports whether l has id.
+func (l IDList) Contains(id string) bool {
 	index, _ := l.findRange(id)
 	return index >= 0
 }

@@ -28,6 +28,9 @@ func (m *Machine) hasReachedBase(pending *pendingEvent) bool {
 // DelayPushes makes all pushes wait until the cursor has reached seq.
 func (m *Machine) DelayPushes(seq uint64) { m.minPushSeq = seq }
 
+// ArePushesDelayed reports whether the cursor precedes the seq of DelayPushes.
+func (m *Machine) ArePushesDelayed() bool { return m.cursor.Seq < m.minPushSeq }
+
 // checkBase detects a log that was restored to a position between the stored
 // cursor and the base of a pending event, which the handshake cannot notice.
 func (m *Machine) checkBase(now time.Time) {

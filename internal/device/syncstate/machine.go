@@ -25,7 +25,7 @@ import (
 type Machine struct {
 	config Config
 
-	cursor, checkpointCursor eventlog.Cursor
+	cursor, checkpointCursor, failedCursor eventlog.Cursor
 	// confirmed holds the writes since the last checkpoint, on top of the rest.
 	confirmed *layer
 	pending   pendingList

@@ -1,6 +1,7 @@
 package syncstate
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -130,7 +131,8 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	m.headSeq = max(m.headSeq, end.Seq)
 	m.recovery.checkAnchor(m.cursor, records[firstIndex:])
 	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
-	if err != nil {
+	if failure, hasFailed := errors.AsType[*ReducerError](err); hasFailed {
+		m.failedCursor = advanceOverRecords(m.cursor, records[firstIndex:][:failure.Seq-m.cursor.Seq])
 		records = slices.Clip(records[:firstIndex+appliedCount])
 		end = advanceOverRecords(m.cursor, records[firstIndex:])
 		m.connection.queue, m.connection.incompleteGroup = tentative.Queue{}, nil
@@ -149,6 +151,9 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	m.cursor, m.effects.Confirmed = end, records
 	return err
 }
+
+// FailedCursor returns the position after the last confirmed event that has stopped the cursor, or the zero value.
+func (m *Machine) FailedCursor() eventlog.Cursor { return m.failedCursor }
 
 // reduceConfirmed applies records to the confirmed view. A failure also undoes the
 // earlier events of an atomic commit of this device.

@@ -70,6 +70,10 @@ func (g *Gateway) ListDevices(storeID string) (devices []Device) {
 		}
 		if device.FailedSeq != 0 {
 			device.State = "stopped"
+			// Such a device names the position after that event, which it has not applied.
+			if device.FailedSeq == c.device.appliedSeq.Load() {
+				device.Lag++
+			}
 		}
 		devices = append(devices, device)
 	}

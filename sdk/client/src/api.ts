@@ -189,6 +189,7 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   /**
    * Returns the `start` for a new storage with the same clientId, after a `history_mismatch`. Its pending
    * events are this client's confirmed events (see `recoverySize`) and then its pending ones, with their IDs.
+   * After a mismatch, the call marks this storage so that it stays stopped at every later open.
    */
   getRecoverySnapshot(): Snapshot<Events>;
   /** Returns the latest confirmed events of all clients; see `retainedSize`. */

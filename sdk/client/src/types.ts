@@ -238,5 +238,9 @@ export interface Snapshot<Events = Untyped> {
     readonly history: import("./syncstate/recovery.js").Recovery;
     readonly groupIds: readonly (readonly [eventId: string, groupId: string])[];
     readonly formerClientId?: string | undefined;
+    /** The client ID unless the app has chosen that. It stays replaceable. */
+    readonly randomClientId?: string | undefined;
+    /** The number of leading pending events that the old storage has confirmed. */
+    readonly confirmedCount?: number;
   };
 }

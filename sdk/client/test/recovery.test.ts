@@ -2,10 +2,12 @@ import { execFile } from "node:child_process";
 import { copyFileSync } from "node:fs";
 import { promisify } from "node:util";
 import { describe, expect, test } from "vitest";
-import { memoryStorage, type Store, type StoreOptions } from "../src/index.js";
+import { getStartCursor } from "../src/eventlog/cursor.js";
+import { memoryStorage, type Snapshot, type StorageBackend, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import type { Batch } from "../src/storage/database.js";
 import { OwnRows } from "../src/storage/own-rows.js";
+import { encodeInitialRows } from "../src/storage/saved-state.js";
 import { OwnLog } from "../src/store/own-log.js";
 import {
   createTemporaryPath,
@@ -14,6 +16,7 @@ import {
   readServerLog,
   shareNode,
   startOwnNode,
+  startProxy,
 } from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, type Values } from "./support/jobs.js";
 import { FIXTURE_STORE_ID } from "./support/observe.js";
@@ -131,6 +134,71 @@ describe("after a restore", () => {
     expect(lostCount).toBe(20);
     expect((await openDevice(storeId, undefined, options)).getStatus().unrecoverableCount).toBe(lostCount);
   });
+
+  /** Returns the URL of a restored node that lacks the last event of the closed device. */
+  async function loseEvent(storeId: string, options: Options, event: Parameters<typeof confirmEvents>[1]) {
+    const node = await startOwnNode();
+    const store = await openDevice(storeId, node.url, options);
+    await confirmEvents(store, createOrder(1));
+    const url = await restoreBackup(node.url);
+    await confirmEvents(store, event);
+    await store.close();
+    return { url, originalUrl: node.url };
+  }
+
+  test.each(["open", "closed"])("the %s old storage stays stopped after its history is reproduced", async (state) => {
+    const [storeId, options] = [createStoreId(), { storage: createStorage() }];
+    const { url, originalUrl } = await loseEvent(storeId, options, createOrder(2));
+    // Neither a mismatch nor a snapshot alone is stored.
+    let old = await openDevice(storeId, url, options);
+    await expect(old.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+    await old.close();
+    old = await openDevice(storeId, originalUrl, options);
+    await old.waitUntilSynced();
+    expect(old.getRecoverySnapshot().pending).toHaveLength(2);
+    await old.close();
+
+    old = await openDevice(storeId, url, options);
+    await expect(old.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+    if (state === "closed") await old.close();
+    const recovered = await openDevice(storeId, url, { clientId: old.clientId, start: old.getRecoverySnapshot() });
+    await recovered.waitUntilSynced();
+    expect(recovered.getStatus().cursor).toBe(old.getStatus().cursor);
+    for (const startOffline of [false, true]) {
+      await old.close();
+      old = await openDevice(storeId, url, { ...options, startOffline });
+      expect(old.getStatus()).toMatchObject({ state: "stopped", lastError: { code: "history_mismatch" } });
+      await expect((await old.commit(createOrder(3))).wait()).rejects.toMatchObject({ code: "history_mismatch" });
+    }
+  });
+
+  test("a recovery keeps the start view", async () => {
+    const [storeId, options] = [createStoreId(), { reduce, storage: createStorage() }];
+    const view = [["note/7", { index: 7 }]] as const;
+    const { url } = await loseEvent(storeId, { ...options, start: { view } }, createClaim("7"));
+    const recoveryOptions = { ...(await prepareRecovery(storeId, url, options)), recoveryTimeoutMs: -1 };
+    const recovered = await openDevice(storeId, url, recoveryOptions);
+    await recovered.waitUntilSynced();
+    expect(recovered.query((current) => current.get("job/7"))).toBe("Alice");
+    expect(recovered.getRecoverySnapshot().view).toEqual(view);
+  });
+
+  test("a device that is stopped on a removed event resumes", async () => {
+    const [storeId, node] = [createStoreId(), await startOwnNode()];
+    const writer = await openDevice(storeId, node.url);
+    await confirmEvents(writer, createOrder(1));
+    const url = await restoreBackup(node.url);
+    await confirmEvents(writer, createClaim("9"));
+    await confirmEvents(await openDevice(storeId, url), createOrder(2));
+    const proxy = await startProxy(node.url);
+    const store = await openDevice(storeId, proxy.url, { reduce });
+    await expect.poll(() => store.getStatus()).toMatchObject({ state: "stopped", lastError: { code: "reducer" } });
+    await store.commit(createOrder(3));
+    proxy.targetUrl = url;
+    store.goOffline();
+    store.goOnline();
+    await expect.poll(() => store.getStatus()).toMatchObject({ state: "live", seq: 3, pendingCount: 0 });
+  });
 });
 
 test("a released storage keeps its own retained events", async () => {
@@ -236,4 +304,89 @@ test("a later snapshot adds its new events to the recovered storage", async () =
     await recovered.close();
   }
   expect((await openDevice(storeId, node.url, { reduce, storage })).getStatus().seq).toBe(3);
+});
+
+/** Creates the storage without a field of its identity, as an earlier release would have. */
+function omitIdentityField(storage: StorageBackend, field: string): StorageBackend {
+  const omitField = (row: unknown) => JSON.stringify({ ...JSON.parse(row as string), [field]: undefined });
+  return { ...storage, open: (rows) => storage.open({ ...rows, device: (rows.device ?? []).map(omitField) }) };
+}
+
+test.each(["none", "recoveredIds"])("a late commit is added once after discards, with %s missing", async (field) => {
+  const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+  const old = await openDevice(storeId, node.url);
+  const [expectedIds, outcomeIds] = [[(await old.commit(createOrder(0))).id], [] as string[]];
+  await old.waitUntilSynced();
+  old.goOffline();
+  const snapshots: Snapshot<Events>[] = [old.getRecoverySnapshot()];
+  for (const index of [1, 2, 3]) {
+    expectedIds.push((await old.commit(createOrder(index))).id);
+    snapshots.push(old.getRecoverySnapshot());
+  }
+  for (const index of [0, 2, 2, 0, 1, 3, 2, 3]) {
+    const recovered = await openDevice(storeId, node.url, {
+      storage: omitIdentityField(storage, field),
+      clientId: old.clientId,
+      start: snapshots[index] as Snapshot<Events>,
+      recoverySize: 0,
+      onOutcome: ({ event }) => void outcomeIds.push(event.id),
+    });
+    await recovered.waitUntilSynced();
+    await recovered.close();
+  }
+  expect(outcomeIds).toEqual(expectedIds);
+});
+
+test("a recovery keeps a random client ID replaceable, and no other", async () => {
+  const storeId = createStoreId();
+  const recover = (old: Store<Events, Values>, storage: StorageBackend) =>
+    openDevice(storeId, undefined, { storage, clientId: old.clientId, start: old.getRecoverySnapshot() });
+  const [old, storage, chosenStorage] = [await openDevice(storeId, undefined), createStorage(), createStorage()];
+  await (await recover(old, storage)).close();
+  await expect(recover(await openDevice(storeId, undefined), storage)).rejects.toMatchObject({ code: "invalid" });
+  await (await openDevice(storeId, undefined, { storage, clientId: "tablet" })).close();
+  await old.commit(createOrder(1));
+  expect((await recover(old, storage)).getPendingEvents()).toMatchObject([{ clientId: "tablet" }]);
+
+  await (await recover(await openDevice(storeId, undefined, { clientId: "AliceTablet1" }), chosenStorage)).close();
+  const replaced = openDevice(storeId, undefined, { storage: chosenStorage, clientId: "tablet" });
+  await expect(replaced).rejects.toMatchObject({ code: "invalid" });
+});
+
+test.each([
+  ["alice-tablet", [], "invalid"],
+  ["00A0C914C829", [], "invalid"],
+  ["AliceTablet1", [{ clientId: "AliceTablet1" }], "invalid"],
+  ["q3Zk_0aB9xYw", [], "bob"],
+  ["q3zk_0ab9xyw", [{}], "bob"],
+])("a migrated storage of %s, after opens with %j, gives %s to bob", async (clientId, firstOptions, expected) => {
+  const [storeId, storage] = [createStoreId(), createStorage()];
+  await (await storage.open(await encodeInitialRows({ storeId, clientId }, getStartCursor(storeId), [], []))).close();
+  for (const options of firstOptions) await (await openDevice(storeId, undefined, { ...options, storage })).close();
+  const opened = openDevice(storeId, undefined, { storage, clientId: "bob" });
+  expect(await opened.then((store) => store.clientId).catch(({ code }) => code)).toBe(expected);
+});
+
+test("events of a former ID do not wait for a head that a restore has removed", async () => {
+  const [storeId, longerId, node, storage] = [createStoreId(), createStoreId(), await startOwnNode(), createStorage()];
+  await node.seed(longerId, 5);
+  const random = await openDevice(storeId, undefined, { storage });
+  await random.commit(createOrder(1));
+  await random.close();
+  let headCount = 0;
+  const server: StoreOptions["server"] = {
+    urls: [node.url],
+    fetch: (url, init) =>
+      fetch(
+        url.includes("/head") && headCount++ === 0
+          ? url.replace(encodeURIComponent(storeId), encodeURIComponent(longerId))
+          : url,
+        init as RequestInit,
+      ),
+  };
+  const store = await openDevice(storeId, undefined, { storage, server, clientId: "tablet" });
+  await expect.poll(() => store.getStatus()).toMatchObject({ state: "live", pendingCount: 1 });
+  store.goOffline();
+  store.goOnline();
+  await expect.poll(() => store.getStatus()).toMatchObject({ seq: 1, pendingCount: 0 });
 });

@@ -1,7 +1,7 @@
 // The content of a storage's logs. Each is a queue: rows are appended at the end
 // and deleted from the front.
 //
-//   device     one row of JSON with the store ID and the client ID
+//   device     the Identity in JSON; a later row replaces some of its fields
 //   pending    commits, in order (pending-rows.ts); all tabs write it
 //   view       ViewRows, whose changes add up to the confirmed view
 //   rebuild    the same for the incomplete view of another reducer version
@@ -22,6 +22,7 @@ import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
+import type { IdRange } from "../eventstream/id-list.js";
 import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
@@ -44,6 +45,16 @@ export interface Identity {
   readonly formerClientId?: string | undefined;
   /** The view before the first event, which the log cannot supply again. */
   readonly initialView?: readonly (readonly [string, Json])[] | undefined;
+  /** The events that recovery snapshots have added. Release 0.2.0 did not record them. */
+  readonly recoveredIds?: readonly Readonly<IdRange>[] | undefined;
+  /** Whether a recovery has replaced this storage (store/abandon.ts). */
+  readonly isAbandoned?: boolean;
+}
+
+/** Returns a transaction that stores fields and commits atomically. Any tab may run it, and a full quota fails it. */
+export function createIdentityBatch(fields: Partial<Identity>, commits: readonly Commit[] = []): Batch {
+  const append = { device: [JSON.stringify(fields)], pending: encodePendingRows(commits) };
+  return { append, deleteThrough: {}, readAfter: {} };
 }
 
 export interface SavedOutcome {
@@ -189,6 +200,8 @@ export class SavedState {
   };
   /** The bytes of the view that the last checkpoint wrote. */
   checkpointSize = 0;
+  /** The sum of the device rows so far. */
+  #identity: Identity | undefined;
 
   constructor(
     readonly database: Database,
@@ -206,6 +219,14 @@ export class SavedState {
       own: new OwnRows(),
       recovery: new LogIndex(0),
     };
+  }
+
+  get isAbandoned(): boolean {
+    return this.#identity?.isAbandoned ?? false;
+  }
+
+  get identityKey(): number {
+    return this.#indexes.device.lastKey;
   }
 
   /**
@@ -229,7 +250,7 @@ export class SavedState {
       batch.deleteThrough.versions = this.#indexes.versions.lastKey;
     }
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
-    for (const name of isOwner ? (["pending", "versions"] as const) : STATE_LOG_NAMES)
+    for (const name of isOwner ? (["device", "pending", "versions"] as const) : STATE_LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
     const lastKeys = Object.fromEntries(STATE_LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
     const rows = await this.database.runBatch({ ...batch, lastKeys, isOwnLogEmpty: checkpoint?.own.size === 0 });
@@ -289,8 +310,9 @@ export class SavedState {
       });
     for (const name of ["device", "pending", "versions"] as const)
       this.#indexes[name].lastKey = rows[name]?.at(-1)?.key ?? this.#indexes[name].lastKey;
+    for (const { value } of rows.device ?? []) this.#identity = { ...this.#identity, ...JSON.parse(value as string) };
     return {
-      identity: rows.device?.[0] && JSON.parse(rows.device[0].value as string),
+      identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
       view: await this.#indexes.view.decodeRows(rows.view),
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),

@@ -2,8 +2,7 @@ import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { StoreOptions } from "../api.js";
 import { LinealError } from "../errors.js";
 import { formatJson } from "../eventlog/json.js";
-import type { Database } from "../storage/database.js";
-import type { Identity } from "../storage/saved-state.js";
+import { createIdentityBatch, type Identity, type SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 
 const RANDOM_ID_PATTERN = /^[\w-]{12}$/;
@@ -20,13 +19,27 @@ export function createRandomId(): string {
  * which a token may not permit. A chosen ID is never replaced: its events might pass for another user's.
  */
 export async function adoptIdentity(
-  database: Database,
+  { database, identityKey }: SavedState,
   stored: Identity,
-  { storeId, clientId = stored.clientId }: StoreOptions,
+  options: StoreOptions,
   isOnlyTab: boolean,
 ): Promise<Identity> {
-  if (stored.storeId === storeId && stored.clientId === clientId) return stored;
-  const isReplaceable = stored.storeId === storeId && !stored.isChosen && RANDOM_ID_PATTERN.test(stored.clientId);
+  const { storeId, clientId = stored.clientId } = options;
+  const isChosen = stored.isChosen ?? isMigratedIdChosen(stored.clientId, options.clientId);
+  // A later recovery snapshot may have the random ID that this storage has replaced.
+  const isRandom = clientId === options.start?.recovery?.randomClientId;
+  if (
+    stored.storeId === storeId &&
+    (stored.clientId === clientId || (isRandom && stored.formerClientId === clientId))
+  ) {
+    // At a full quota the store must still open, and the next open records the origin.
+    if (stored.isChosen === undefined)
+      await database.runBatch(createIdentityBatch({ isChosen })).catch((error) => {
+        if (error !== database.quotaError) throw error;
+      });
+    return { ...stored, isChosen };
+  }
+  const isReplaceable = stored.storeId === storeId && !isChosen && !isRandom && RANDOM_ID_PATTERN.test(stored.clientId);
   if (!isReplaceable || !isOnlyTab) {
     const hint = isReplaceable ? `; close its other tabs to change clientId to "${clientId}"` : "";
     throw new LinealError(
@@ -37,11 +50,19 @@ export async function adoptIdentity(
   const identity = { ...stored, clientId, isChosen: true, formerClientId: stored.clientId };
   await database.runBatch({
     append: { device: [formatJson(identity)] },
-    deleteThrough: { device: 1 },
+    deleteThrough: { device: identityKey },
     readAfter: {},
     needsOwnership: true,
   });
   return identity;
+}
+
+/**
+ * Infers the origin that format version 2 did not record. An app that chose storedId passes it. If it
+ * passes another, storedId counts as random only with letters of both cases, as 99.6% have.
+ */
+function isMigratedIdChosen(storedId: string, optionId: string | undefined): boolean {
+  return optionId !== undefined && (optionId === storedId || !/[a-z]/.test(storedId) || !/[A-Z]/.test(storedId));
 }
 
 /** Marks a commit that was stored before this open if a copy of the storage may have another client ID. */

@@ -17,6 +17,11 @@ export class EventMarks {
     return true;
   }
 
+  /** Forgets the marks of a history that the server has lost. */
+  clear(): void {
+    this.#seqs.clear();
+  }
+
   /**
    * Resolves once the event at failedSeq is marked. The connection gets no events, and shows
    * the failure to operators. It calls onUnmarked if the node has no mark yet.

@@ -2,6 +2,7 @@ import type { Store, StoreOptions } from "../api.js";
 import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
+import { IdList } from "../eventstream/id-list.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
@@ -10,12 +11,13 @@ import { normalizeEntries } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
+import { waitForAbandonment } from "./abandon.js";
 import { adoptIdentity, createRandomId, markCopyableCommit } from "./identity.js";
 import { EventMarks } from "./marks.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
-import { selectLateCommits } from "./recovery-snapshot.js";
+import { createLateCommitBatch } from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
@@ -47,13 +49,14 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
   let database: Database | undefined;
   const term = new AbortController();
   try {
+    await waitForAbandonment(storeId);
     database = await options.storage.open(initialRows);
     // Once this tab is the owner, no checkpoint can follow its first read.
     const isOwner = (await database.tabs?.acquire("if_free", term)) ?? true;
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
     if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
-    const identity = await adoptIdentity(database, rows.identity, options, isOwner);
+    const identity = await adoptIdentity(state, rows.identity, options, isOwner);
     const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
     const marks = new EventMarks();
     const skipEvent: StoreOptions["skipEvent"] = (event, error) =>
@@ -62,10 +65,13 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows({ ...rows, pending: rows.pending.map((row) => markCopyableCommit(row, identity)) }, () => {});
     let { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
-    const lateCommits = selectLateCommits(replica, recoveredCommits);
-    if (lateCommits.length > 0) {
-      const addedRows = await state.runTransaction(lateCommits, undefined, false);
-      if (database.quotaError) throw database.quotaError;
+    const lateBatch = createLateCommitBatch(replica, recoveredCommits, options.start?.recovery?.confirmedCount);
+    if (lateBatch) {
+      // At a full quota the store must still open, unless it would lack a commit.
+      await database.runBatch(lateBatch).catch((error) => {
+        if (error !== database?.quotaError || lateBatch.append.pending?.length) throw error;
+      });
+      const addedRows = await state.runTransaction([], undefined, false);
       replica.applyRows(addedRows, () => {});
       claimedVersion = addedRows.claimedVersion ?? claimedVersion;
     }
@@ -104,7 +110,7 @@ async function parseStart(
 ): Promise<{ initialRows: Batch["append"]; start: StartView; recoveredCommits: Commit[] }> {
   const clientId = chosenClientId ?? createRandomId();
   validateName("clientId", clientId);
-  const { history, formerClientId } = start.recovery ?? {};
+  const { history, formerClientId, randomClientId } = start.recovery ?? {};
   const groupIds = new Map(start.recovery?.groupIds);
   const ids = new Set<string>();
   const pending = (start.pending ?? []).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
@@ -122,7 +128,10 @@ async function parseStart(
   const view = normalizeEntries(start.view);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validatePositiveInteger("start.reducerVersion", start.reducerVersion ?? reducerVersion);
-  const identity = { storeId, clientId, isChosen: clientId === chosenClientId, formerClientId };
+  const recoveredIds = new IdList();
+  for (const id of ids) recoveredIds.append(id);
+  const isChosen = clientId === chosenClientId && clientId !== randomClientId;
+  const identity = { storeId, clientId, isChosen, formerClientId, recoveredIds: history && recoveredIds.ranges };
   const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
   if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];
   return {

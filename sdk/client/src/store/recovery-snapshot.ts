@@ -1,10 +1,18 @@
+import { formatJson } from "../eventlog/json.js";
 import { decodeRecord } from "../eventlog/record.js";
+import { IdList } from "../eventstream/id-list.js";
+import type { Batch } from "../storage/database.js";
+import { createIdentityBatch } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
-import type { LogEvent, Snapshot } from "../types.js";
+import type { Json, LogEvent, Snapshot } from "../types.js";
+import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
-/** Implements Store.getRecoverySnapshot. */
-export function createRecoverySnapshot({ machine, retained, own, pending, config }: Replica): Snapshot {
+/** Implements Store.getRecoverySnapshot. It takes the view before the first event from where a rebuild would. */
+export function createRecoverySnapshot(
+  { machine, retained, own, pending, config }: Replica,
+  rebuildStart: RebuildStart,
+): Snapshot {
   const commits = [
     ...own.events.map(({ bytes, seq, groupId }) => ({ record: decodeRecord(bytes, seq), metadata: { groupId } })),
     ...pending,
@@ -17,18 +25,36 @@ export function createRecoverySnapshot({ machine, retained, own, pending, config
   }
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
   const history = machine.describeHistory(batch, own.discarded);
-  return { pending: [...eventById.values()], recovery: { history, groupIds, formerClientId: config.formerClientId } };
+  const { clientId, formerClientId, isChosen, initialView = [] } = config;
+  const randomClientId = isChosen ? undefined : clientId;
+  return {
+    view: JSON.parse(formatJson([...(rebuildStart.cursor.seq === 0 ? rebuildStart.view : initialView)] as Json)),
+    pending: [...eventById.values()],
+    recovery: { history, groupIds, formerClientId, randomClientId, confirmedCount: own.events.length },
+  };
 }
 
-/** Returns those commits of a recovery snapshot that the old storage received after replica's storage was created. */
-export function selectLateCommits(replica: Replica, commits: readonly Commit[]): Commit[] {
+/**
+ * Returns the transaction that adds those commits of a recovery snapshot that the old storage received
+ * after replica's storage was created, if one is needed.
+ */
+export function createLateCommitBatch(
+  replica: Replica,
+  commits: readonly Commit[],
+  confirmedCount = 0,
+): Batch | undefined {
   const { machine, own, pending } = replica;
-  if (!machine.recovery || commits.length === 0) return [];
+  const { recoveredIds } = replica.config;
+  if (!machine.recovery || commits.length === 0) return undefined;
   const storedIds = new Set(own.events.map(({ bytes, seq }) => decodeRecord(bytes, seq).id));
   for (const { record } of pending) storedIds.add(record.id);
-  const startIndex = commits.findLastIndex(({ record }) => storedIds.has(record.id)) + 1;
-  // The snapshot precedes all events that the storage retains.
-  if (startIndex === 0 && own.discarded.eventCount > 0) return [];
+  const addedIds = new IdList(recoveredIds);
+  let startIndex = commits.findLastIndex(({ record }) => storedIds.has(record.id) || addedIds.has(record.id)) + 1;
+  // Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
+  if (!recoveredIds && own.discarded.eventCount > 0) startIndex = Math.max(startIndex, confirmedCount);
+  if (startIndex === commits.length && recoveredIds) return undefined;
+  for (const { record } of commits.slice(recoveredIds ? startIndex : 0)) addedIds.append(record.id);
   const droppedIds = new Set(replica.getDevice().drops.map(({ id }) => id));
-  return commits.slice(startIndex).filter(({ record }) => !droppedIds.has(record.id));
+  const lateCommits = commits.slice(startIndex).filter(({ record }) => !droppedIds.has(record.id));
+  return createIdentityBatch({ recoveredIds: addedIds.ranges }, lateCommits);
 }

@@ -5,7 +5,13 @@ import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
-import { decodeOutcome, type LoadedRows, listDrops, type SavedCheckpoint } from "../storage/saved-state.js";
+import {
+  decodeOutcome,
+  type Identity,
+  type LoadedRows,
+  listDrops,
+  type SavedCheckpoint,
+} from "../storage/saved-state.js";
 import { applyViewRows } from "../storage/view-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
@@ -70,7 +76,7 @@ export class Replica {
   #savedRecovery: Recovery | undefined;
 
   constructor(
-    readonly config: MachineConfig,
+    readonly config: MachineConfig & Identity,
     readonly retainedSize: number,
     readonly reducerVersion = DEFAULT_REDUCER_VERSION,
     recoverySize = DEFAULT_RECOVERY_SIZE,

@@ -12,6 +12,7 @@ import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
+import { createAbandonedError } from "./abandon.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue, toOutcome } from "./callbacks.js";
 import { startCopyCheck } from "./copies.js";
@@ -97,8 +98,10 @@ export class DeviceRuntime {
       onNetworkAvailable: this.#onOnline,
     });
     globalThis.addEventListener?.("online", this.#onOnline);
+    if (state.isAbandoned) this.#stopController.abort(createAbandonedError());
     this.#ownership = this.#runTerms(ownedTerm).catch((cause) => this.saver.fail(cause));
     this.#status = this.#computeStatus();
+    if (state.isAbandoned) this.#haltController.abort(this.#status.lastError);
   }
 
   /** Aborts when sync has ended for good, with the reason. */
@@ -210,7 +213,9 @@ export class DeviceRuntime {
   /** The server would not recognize these events as duplicates, so they wait for a head that is certain to be current. */
   async #delayFormerEvents(signal: AbortSignal): Promise<void> {
     const { machine, hasFormerEvents } = this.replica;
-    if (hasFormerEvents && machine.pendingCount > 0 && machine.minPushSeq === 0)
+    // A restore may have removed the head that an earlier session has read.
+    const isDelayed = machine.cursor.seq < machine.minPushSeq;
+    if (isDelayed || (hasFormerEvents && machine.pendingCount > 0 && machine.minPushSeq === 0))
       machine.minPushSeq = (await new RemoteLog(this.endpoint).readHead(signal)).seq;
   }
 
@@ -277,6 +282,7 @@ export class DeviceRuntime {
 
   #handleSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void {
     this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) => this.#resolveReceipt(id, resolution));
+    if (rows.identity?.isAbandoned) this.#stop(createAbandonedError());
     // An older version that opens beside this one must not downgrade the view.
     if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
       this.saver.claimVersion();

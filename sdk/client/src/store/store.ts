@@ -17,6 +17,7 @@ import type {
   View,
   WaitOptions,
 } from "../types.js";
+import { abandonStorage } from "./abandon.js";
 import { DeviceReader } from "./device-reader.js";
 import { createRecoverySnapshot } from "./recovery-snapshot.js";
 import { measureRecords } from "./retained.js";
@@ -169,7 +170,8 @@ export class LocalStore implements Store {
   }
 
   getRecoverySnapshot(): Snapshot {
-    return createRecoverySnapshot(this.#runtime.replica);
+    abandonStorage(this.#runtime);
+    return createRecoverySnapshot(this.#runtime.replica, this.#runtime.rebuilder.start);
   }
 
   getRetainedEvents(): LogEvent[] {

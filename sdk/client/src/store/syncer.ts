@@ -191,7 +191,18 @@ export class Syncer {
     if (error instanceof ReducerError) {
       this.#reducerError = error;
       this.flush();
+    } else if (error.code === "history_mismatch" && this.#reducerError && this.machine.failedCursor) {
+      // The next connection verifies the cursor itself.
+      this.host.marks.clear();
+      this.#resumeAfterFailure();
     } else this.host.onFatalError(error);
+  }
+
+  /** Ends the session, so that the next one reads the log without a backoff. */
+  #resumeAfterFailure(): void {
+    this.#reducerError = this.#error = this.machine.failedCursor = undefined;
+    this.#isUnmarked = false;
+    this.#interrupt();
   }
 
   /** Syncs until stopSignal aborts. */
@@ -199,7 +210,8 @@ export class Syncer {
     const sessionHost: SessionHost = {
       prepare: (signal) => this.#prepareSession(signal),
       createHello: (token) => ({
-        ...this.machine.createHello(token),
+        // The node then verifies that its log still has the failed event, which a restore may have removed.
+        ...this.machine.createHello(token, this.#reducerError && this.machine.failedCursor),
         report: this.#reducerError && this.#createReport(),
       }),
       readPrimary: (connection, hello) => this.#readPrimary(connection, hello),
@@ -321,9 +333,7 @@ export class Syncer {
       this.#isUnmarked = true;
       this.flush();
     });
-    this.#reducerError = this.#error = undefined;
-    this.#isUnmarked = false;
-    this.#interrupt();
+    this.#resumeAfterFailure();
     throw new LinealError("network", "the failed event is marked");
   }
 

@@ -109,6 +109,8 @@ interface ConnectionState {
 /** Synchronizes one store on one device. */
 export class Machine {
   cursor: Cursor;
+  /** The position after the last confirmed event that has stopped the cursor. */
+  failedCursor: Cursor | undefined;
   /** The highest confirmed sequence number that a node has reported. */
   headSeq: number;
   /** Why the last push was delayed, until an event is resolved. */
@@ -216,13 +218,13 @@ export class Machine {
   }
 
   /** Returns the first message for another connection. The current one is unaffected. */
-  createHello(token: string): Hello {
+  createHello(token: string, cursor = this.cursor): Hello {
     const { storeId, clientId } = this.#config;
     return {
       storeId,
       clientId,
-      cursorSeq: BigInt(this.cursor.seq),
-      cursorHash: getHash(this.cursor),
+      cursorSeq: BigInt(cursor.seq),
+      cursorHash: getHash(cursor),
       token,
       acceptsRedirect: false,
       report: undefined,
@@ -335,6 +337,7 @@ export class Machine {
         this.#confirmed.rollBack(completeWrite);
         this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq), firstWrite);
         this.#connection.queue.invalidate();
+        this.failedCursor = sliceBatch(batch, batch.start, record.seq).end;
         throw new ReducerError(record.seq, error);
       }
       if (this.#pending.hasSuccessor(record)) continue;

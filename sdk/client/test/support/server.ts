@@ -110,6 +110,8 @@ export function mintToken(secret: string, ...flags: string[]): string {
 /** Forwards TCP connections to a node, and can discard their bytes in either direction. */
 export class LinkProxy {
   url = "";
+  /** The node for new connections. */
+  targetUrl = "";
   discardsUpstream = false;
   discardsDownstream = false;
   connectionCount = 0;
@@ -119,7 +121,8 @@ export class LinkProxy {
 
   static async start(targetUrl: string): Promise<LinkProxy> {
     const proxy = new LinkProxy();
-    proxy.#server.on("connection", (socket) => proxy.#forward(socket, new URL(targetUrl)));
+    proxy.#server.on("connection", (socket) => proxy.#forward(socket, new URL(proxy.targetUrl)));
+    proxy.targetUrl = targetUrl;
     proxy.url = await listenOnLoopback(proxy.#server);
     return proxy;
   }

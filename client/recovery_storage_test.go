@@ -1,0 +1,141 @@
+package client_test
+
+import (
+	"database/sql"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/base/knownbug"
+)
+
+// deleteProperty leaves the closed file at path as an earlier release would have.
+func deleteProperty(t *testing.T, path, name string) {
+	database, err := sql.Open("sqlite", path)
+	require.NoError(t, err)
+	_, err = database.Exec(`DELETE FROM properties WHERE name = ?`, name)
+	require.NoError(t, err)
+	require.NoError(t, database.Close())
+}
+
+func TestLateCommitIsAddedOnceAfterTheRecoveredEventsAreDiscarded(t *testing.T) {
+	cluster := startCluster(t)
+	for _, isReleasedStorage := range []bool{false, true} {
+		var outcomeIDs []string
+		path, storeID := newPath(t), fmt.Sprint("late-", isReleasedStorage)
+		old := openStore(t, cluster.URLs(), client.Options{StoreID: storeID})
+		expectedIDs := []string{confirm(t, old, newNotes(1)...).ID}
+		old.GoOffline()
+		syncRecovered := func(start *client.Snapshot) {
+			recovered := openStore(t, cluster.URLs(), client.Options{
+				StoreID: storeID, ClientID: old.ClientID(), Storage: client.SQLite(path), Start: start, RecoverySize: -1, RetainedSize: -1,
+				OnOutcome: func(outcome client.Outcome) { outcomeIDs = append(outcomeIDs, outcome.Event.ID) },
+			})
+			require.NoError(t, recovered.WaitUntilSynced(newContext(t)))
+			require.NoError(t, recovered.Close())
+		}
+		snapshots := []*client.Snapshot{old.RecoverySnapshot()}
+		if syncRecovered(snapshots[0]); isReleasedStorage {
+			deleteProperty(t, path, "recovered_ids")
+		}
+		for range 3 {
+			expectedIDs = append(expectedIDs, commit(t, old, newNotes(1)...).ID)
+			snapshots = append(snapshots, old.RecoverySnapshot())
+		}
+		for _, index := range []int{2, 2, 0, 1, 3, 2, 3} {
+			syncRecovered(snapshots[index])
+		}
+		require.Equal(t, expectedIDs, outcomeIDs)
+	}
+}
+
+func TestRecoveryKeepsARandomClientIDReplaceable(t *testing.T) {
+	for _, clientID := range []string{"", "AliceTablet1"} {
+		old := openStore(t, nil, client.Options{ClientID: clientID})
+		options := client.Options{StoreID: storeID, ClientID: old.ClientID(), Storage: client.SQLite(newPath(t)), Start: old.RecoverySnapshot()}
+		require.NoError(t, openStore(t, nil, options).Close())
+		stranger := openStore(t, nil, client.Options{})
+		_, err := client.Open(client.Options{StoreID: storeID, ClientID: stranger.ClientID(), Storage: options.Storage, Start: stranger.RecoverySnapshot()})
+		require.ErrorIs(t, err, client.ErrInvalid)
+
+		replaced, err := client.Open(client.Options{StoreID: storeID, ClientID: "tablet", Storage: options.Storage})
+		if clientID != "" {
+			require.ErrorIs(t, err, client.ErrInvalid)
+			continue
+		}
+		require.NoError(t, err)
+		require.NoError(t, replaced.Close())
+		commit(t, old, newNotes(1)...)
+		options.Start = old.RecoverySnapshot()
+		reopened := openStore(t, nil, options)
+		require.Equal(t, "tablet", reopened.ClientID())
+		require.Equal(t, 1, reopened.Status().PendingCount)
+	}
+}
+
+func TestMigratedStorageKeepsAChosenClientID(t *testing.T) {
+	for _, test := range []struct {
+		storedID      string
+		firstOptions  []string
+		isReplaceable bool
+	}{
+		{"alice-tablet", nil, false},
+		{"00A0C914C829", nil, false},
+		{"AliceTablet1", []string{"AliceTablet1"}, false},
+		{"q3Zk_0aB9xYw", nil, true},
+		{"q3zk_0ab9xyw", []string{""}, true},
+	} {
+		path := newPath(t)
+		options := client.Options{StoreID: storeID, ClientID: test.storedID, Storage: client.SQLite(path)}
+		require.NoError(t, openStore(t, nil, options).Close())
+		deleteProperty(t, path, "identity")
+		for _, options.ClientID = range test.firstOptions {
+			require.NoError(t, openStore(t, nil, options).Close())
+		}
+		options.ClientID = "bob"
+		store, err := client.Open(options)
+		if test.isReplaceable {
+			require.NoError(t, err, test.storedID)
+			require.NoError(t, store.Close())
+		} else {
+			require.ErrorIs(t, err, client.ErrInvalid, test.storedID)
+		}
+	}
+}
+
+func TestFormerEventsDoNotWaitForAHeadThatARestoreHasRemoved(t *testing.T) {
+	f := newSnapshotFixture(t)
+	confirm(t, openStore(t, f.server.URLs, client.Options{StoreID: "longer"}), newNotes(5)...)
+	var hasAnswered atomic.Bool
+	f.mutex.Lock()
+	f.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+		if strings.HasSuffix(request.URL.Path, "/head") && !hasAnswered.Swap(true) {
+			request.URL.Path = strings.Replace(request.URL.Path, storeID, "longer", 1)
+		}
+		return false
+	}
+	f.mutex.Unlock()
+	_, replaced := commitAndCopy(t, nil)
+	store := openStore(t, f.proxyURLs, replaced)
+	require.Equal(t, 3, waitForState(t, store, client.StateLive).PendingCount)
+	store.GoOffline()
+	store.GoOnline()
+	require.Len(t, checkConvergence(t, f.server, store), 3)
+}
+
+func TestKnownBugMigratedStorageKeepsAMixedCaseClientID(t *testing.T) {
+	knownbug.ExpectFailure(t, "K114")
+	path := newPath(t)
+	require.NoError(t, openStore(t, nil, client.Options{ClientID: "AliceTablet1", Storage: client.SQLite(path)}).Close())
+	deleteProperty(t, path, "identity")
+	store, err := client.Open(client.Options{StoreID: storeID, ClientID: "bob", Storage: client.SQLite(path)})
+	if err == nil {
+		require.NoError(t, store.Close())
+	}
+	require.ErrorIs(t, err, client.ErrInvalid)
+}

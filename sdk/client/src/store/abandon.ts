@@ -1,0 +1,53 @@
+// A recovery can reproduce the lost history, so that no node refuses the old storage's cursor any
+// longer. The old storage is therefore marked, and never syncs again.
+import { LinealError } from "../errors.js";
+import { formatCursor, getStartCursor } from "../eventlog/cursor.js";
+import type { Database } from "../storage/database.js";
+import { createIdentityBatch, encodeInitialRows, SavedState } from "../storage/saved-state.js";
+import type { DeviceRuntime } from "./runtime.js";
+
+/** The marks that are being stored, by store ID. */
+const writes = new Map<string, Promise<unknown>>();
+
+export function createAbandonedError(): LinealError {
+  const message =
+    "a recovery snapshot was taken from this storage after a history mismatch; open the recovered storage";
+  return new LinealError("history_mismatch", message);
+}
+
+/** Starts to mark the storage if sync has stopped with a history mismatch. */
+export function abandonStorage(runtime: DeviceRuntime): void {
+  if (runtime.getStatus().lastError?.code !== "history_mismatch" || runtime.saver.state.isAbandoned) return;
+  const { storeId, clientId, isChosen = false, initialView = [] } = runtime.replica.config;
+  const markDatabase = (database: Database) => database.runBatch(createIdentityBatch({ isAbandoned: true }));
+  const markClosedStorage = async () => {
+    await Promise.allSettled([writes.get(storeId), runtime.close()]);
+    const initialRows = await encodeInitialRows(
+      { storeId, clientId, isChosen },
+      getStartCursor(storeId),
+      [...initialView],
+      [],
+    );
+    const database = await runtime.options.storage.open(initialRows);
+    try {
+      // The app may have deleted the storage, or replaced it with another.
+      const { view, identity } = await new SavedState(database, 0).runTransaction([], undefined, false);
+      const isSameStorage = view.at(-1)?.header?.cursor === formatCursor(runtime.replica.machine.cursor);
+      if (isSameStorage && !identity?.isAbandoned) await markDatabase(database);
+    } finally {
+      await database.close();
+    }
+  };
+  const marked = runtime.isClosed ? markClosedStorage() : runtime.saver.runExclusively(markDatabase);
+  // The snapshot is needed even if the storage is in use or not writable.
+  const write = Promise.allSettled([writes.get(storeId), marked]).then(() => {
+    if (writes.get(storeId) === write) writes.delete(storeId);
+  });
+  writes.set(storeId, write);
+  if (!runtime.isClosed) runtime.saver.refresh();
+}
+
+/** Resolves once the marks are stored, so that a recovered storage accepts no commit before. */
+export function waitForAbandonment(storeId: string): Promise<unknown> | undefined {
+  return writes.get(storeId);
+}
