@@ -4,7 +4,8 @@ import { WebSocketServer } from "ws";
 import { TIME_SLICE_MS } from "../src/async.js";
 import { advanceCursor, getHash, getStartCursor } from "../src/eventlog/cursor.js";
 import { createRecord } from "../src/eventlog/record.js";
-import { Block, ServerEnvelope, type ServerMessage, Welcome } from "../src/generated/lineal/v1/sync_pb.js";
+import * as encoders from "../src/generated/lineal/v1/sync_encode_pb.js";
+import { Block, type ServerMessage, Welcome } from "../src/generated/lineal/v1/sync_pb.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
@@ -123,7 +124,7 @@ test("a slow device never shows a part of a commit that spans the messages of on
   const server = createServer();
   onTestFinished(() => server.close().closeAllConnections());
   new WebSocketServer({ server }).on("connection", (socket) =>
-    socket.send(ServerEnvelope.encode({ messages }).finish()),
+    socket.send(encoders.ServerEnvelope.encode({ messages }).finish()),
   );
   const seqs: number[] = [];
   await openDevice(storeId, await listenOnLoopback(server), {

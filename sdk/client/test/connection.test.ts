@@ -1,7 +1,8 @@
 import { createServer } from "node:http";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { WebSocketServer } from "ws";
-import { ClientEnvelope, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
+import * as encoders from "../src/generated/lineal/v1/sync_encode_pb.js";
+import { ClientEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { createReader, ServerError } from "../src/index.js";
 import { Planner } from "../src/transport/failover.js";
 import { openDevice, shareNode, startProxy } from "./support/fixture.js";
@@ -95,7 +96,7 @@ describe("addresses", () => {
           $case: "error",
           value: { code: "redirect", message: "", retryAfterMs: 0, redirectUrl: getNode().url },
         } as const;
-        socket.send(ServerEnvelope.encode({ messages: [{ body }] }).finish());
+        socket.send(encoders.ServerEnvelope.encode({ messages: [{ body }] }).finish());
         socket.close();
       }),
     );

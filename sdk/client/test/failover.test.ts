@@ -1,5 +1,6 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import * as encoders from "../src/generated/lineal/v1/sync_encode_pb.js";
 import { ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { ServerError, type Socket } from "../src/index.js";
 import { Planner } from "../src/transport/failover.js";
@@ -118,7 +119,7 @@ class ControlledSocket implements Socket {
   }
 
   receiveMove() {
-    const data = ServerEnvelope.encode({
+    const data = encoders.ServerEnvelope.encode({
       messages: [{ body: { $case: "move", value: { redirectUrl: "" } } }],
     }).finish();
     this.#onMessage?.({ data });

@@ -3,7 +3,8 @@ import { expect, test } from "vitest";
 import { LinealError } from "../src/errors.js";
 import { areBytesEqual, concatenateBytes } from "../src/eventlog/bytes.js";
 import { createRecord, decodeRecords } from "../src/eventlog/record.js";
-import { ClientMessage, Push, Version } from "../src/generated/lineal/v1/sync_pb.js";
+import * as encoders from "../src/generated/lineal/v1/sync_encode_pb.js";
+import { type ClientMessage, Push, Version } from "../src/generated/lineal/v1/sync_pb.js";
 import { StructureDecoder } from "../src/structure/decoder.js";
 import { StructureEncoder } from "../src/structure/encoder.js";
 import { encodeUpload, UploadEncoder } from "../src/structure/upload.js";
@@ -115,7 +116,7 @@ test("an upload shrinks to less than a third, and a small one stays as it is", (
   if (body?.$case !== "structured") throw new Error(`the upload is a ${body?.$case}`);
   expect(body.value.data.length).toBeLessThan(body.value.plainSize / 3);
   expect(new StructureDecoder().decodeMessage(body.value.data, body.value.plainSize)).toEqual(
-    ClientMessage.encode(push).finish(),
+    encoders.ClientMessage.encode(push).finish(),
   );
   expect(encodeUpload(createPush(1)).body?.$case).toBe("push");
 });

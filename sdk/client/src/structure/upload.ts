@@ -1,6 +1,6 @@
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { areBytesEqual } from "../eventlog/bytes.js";
-import { ClientMessage } from "../generated/lineal/v1/sync_pb.js";
+import { ClientMessage } from "../generated/lineal/v1/sync_encode_pb.js";
 import { StructureDecoder } from "./decoder.js";
 import { StructureEncoder } from "./encoder.js";
 

@@ -2,7 +2,8 @@ import { advanceOverRecords } from "../../src/eventlog/batch.js";
 import { concatenateBytes } from "../../src/eventlog/bytes.js";
 import { type Cursor, getHash, getStartCursor } from "../../src/eventlog/cursor.js";
 import type { LogRecord } from "../../src/eventlog/record.js";
-import { type Change, ChangeKind, ServerMessage, Update } from "../../src/generated/lineal/v1/sync_pb.js";
+import * as encoders from "../../src/generated/lineal/v1/sync_encode_pb.js";
+import { type Change, ChangeKind, ServerMessage } from "../../src/generated/lineal/v1/sync_pb.js";
 import { parseEvents } from "./app.js";
 
 export const STORE_ID = "store";
@@ -76,7 +77,7 @@ export class ScriptedServer {
         };
         return {
           $case: "frame",
-          value: { encoding: 0, structuredSize: 0, plainSize: 0, data: Update.encode(update).finish() },
+          value: { encoding: 0, structuredSize: 0, plainSize: 0, data: encoders.Update.encode(update).finish() },
         };
       }
       case "block": {

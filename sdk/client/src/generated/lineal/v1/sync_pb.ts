@@ -2,7 +2,7 @@
 // source: lineal/v1/sync.proto
 
 /* eslint-disable */
-import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
 
 /**
  * The device protocol, version 1. docs/protocol.md describes the behavior.
@@ -407,13 +407,6 @@ function createBaseClientEnvelope(): ClientEnvelope {
 }
 
 export const ClientEnvelope: MessageFns<ClientEnvelope> = {
-  encode(message: ClientEnvelope, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    for (const v of message.messages) {
-      ClientMessage.encode(v!, writer.uint32(10).fork()).join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): ClientEnvelope {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -453,13 +446,6 @@ function createBaseServerEnvelope(): ServerEnvelope {
 }
 
 export const ServerEnvelope: MessageFns<ServerEnvelope> = {
-  encode(message: ServerEnvelope, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    for (const v of message.messages) {
-      ServerMessage.encode(v!, writer.uint32(10).fork()).join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): ServerEnvelope {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -499,39 +485,6 @@ function createBaseClientMessage(): ClientMessage {
 }
 
 export const ClientMessage: MessageFns<ClientMessage> = {
-  encode(message: ClientMessage, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    switch (message.body?.$case) {
-      case "hello":
-        Hello.encode(message.body.value, writer.uint32(10).fork()).join();
-        break;
-      case "push":
-        Push.encode(message.body.value, writer.uint32(18).fork()).join();
-        break;
-      case "replay":
-        Replay.encode(message.body.value, writer.uint32(26).fork()).join();
-        break;
-      case "pong":
-        Pong.encode(message.body.value, writer.uint32(34).fork()).join();
-        break;
-      case "refreshToken":
-        RefreshToken.encode(message.body.value, writer.uint32(42).fork()).join();
-        break;
-      case "progress":
-        Progress.encode(message.body.value, writer.uint32(50).fork()).join();
-        break;
-      case "structured":
-        Structured.encode(message.body.value, writer.uint32(82).fork()).join();
-        break;
-      case "report":
-        Report.encode(message.body.value, writer.uint32(98).fork()).join();
-        break;
-      case "ping":
-        Ping.encode(message.body.value, writer.uint32(106).fork()).join();
-        break;
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): ClientMessage {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -635,48 +588,6 @@ function createBaseServerMessage(): ServerMessage {
 }
 
 export const ServerMessage: MessageFns<ServerMessage> = {
-  encode(message: ServerMessage, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    switch (message.body?.$case) {
-      case "welcome":
-        Welcome.encode(message.body.value, writer.uint32(10).fork()).join();
-        break;
-      case "frame":
-        Frame.encode(message.body.value, writer.uint32(18).fork()).join();
-        break;
-      case "block":
-        Block.encode(message.body.value, writer.uint32(26).fork()).join();
-        break;
-      case "offer":
-        Offer.encode(message.body.value, writer.uint32(34).fork()).join();
-        break;
-      case "restart":
-        Restart.encode(message.body.value, writer.uint32(42).fork()).join();
-        break;
-      case "dropped":
-        Dropped.encode(message.body.value, writer.uint32(50).fork()).join();
-        break;
-      case "heartbeat":
-        Heartbeat.encode(message.body.value, writer.uint32(58).fork()).join();
-        break;
-      case "error":
-        Error.encode(message.body.value, writer.uint32(66).fork()).join();
-        break;
-      case "tokenAccepted":
-        TokenAccepted.encode(message.body.value, writer.uint32(74).fork()).join();
-        break;
-      case "acknowledgement":
-        Acknowledgement.encode(message.body.value, writer.uint32(90).fork()).join();
-        break;
-      case "marks":
-        Marks.encode(message.body.value, writer.uint32(114).fork()).join();
-        break;
-      case "move":
-        Move.encode(message.body.value, writer.uint32(162).fork()).join();
-        break;
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): ServerMessage {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -804,16 +715,6 @@ function createBaseStructured(): Structured {
 }
 
 export const Structured: MessageFns<Structured> = {
-  encode(message: Structured, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.plainSize !== 0) {
-      writer.uint32(8).uint32(message.plainSize);
-    }
-    if (message.data.length !== 0) {
-      writer.uint32(18).bytes(message.data);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Structured {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -872,46 +773,6 @@ function createBaseHello(): Hello {
 }
 
 export const Hello: MessageFns<Hello> = {
-  encode(message: Hello, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.storeId !== "") {
-      writer.uint32(10).string(message.storeId);
-    }
-    if (message.clientId !== "") {
-      writer.uint32(18).string(message.clientId);
-    }
-    if (message.cursorSeq !== 0n) {
-      if (BigInt.asUintN(64, message.cursorSeq) !== message.cursorSeq) {
-        throw new globalThis.Error("value provided for field message.cursorSeq of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.cursorSeq);
-    }
-    if (message.cursorHash !== 0n) {
-      if (BigInt.asUintN(64, message.cursorHash) !== message.cursorHash) {
-        throw new globalThis.Error("value provided for field message.cursorHash of type fixed64 too large");
-      }
-      writer.uint32(33).fixed64(message.cursorHash);
-    }
-    if (message.token !== "") {
-      writer.uint32(42).string(message.token);
-    }
-    if (message.acceptsRedirect !== false) {
-      writer.uint32(48).bool(message.acceptsRedirect);
-    }
-    if (message.acceptsMove !== false) {
-      writer.uint32(160).bool(message.acceptsMove);
-    }
-    if (message.report !== undefined) {
-      Report.encode(message.report, writer.uint32(98).fork()).join();
-    }
-    if (message.structureVersion !== 0) {
-      writer.uint32(80).uint32(message.structureVersion);
-    }
-    if (message.order !== undefined) {
-      ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Hello {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1023,16 +884,6 @@ function createBaseConnectionOrder(): ConnectionOrder {
 }
 
 export const ConnectionOrder: MessageFns<ConnectionOrder> = {
-  encode(message: ConnectionOrder, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.instanceId !== 0) {
-      writer.uint32(13).fixed32(message.instanceId);
-    }
-    if (message.number !== 0) {
-      writer.uint32(16).uint32(message.number);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): ConnectionOrder {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1087,34 +938,6 @@ function createBaseWelcome(): Welcome {
 }
 
 export const Welcome: MessageFns<Welcome> = {
-  encode(message: Welcome, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.headSeq !== 0n) {
-      if (BigInt.asUintN(64, message.headSeq) !== message.headSeq) {
-        throw new globalThis.Error("value provided for field message.headSeq of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.headSeq);
-    }
-    if (message.heartbeatIntervalMs !== 0) {
-      writer.uint32(16).uint32(message.heartbeatIntervalMs);
-    }
-    if (message.tokenLifetimeMs !== 0n) {
-      if (BigInt.asUintN(64, message.tokenLifetimeMs) !== message.tokenLifetimeMs) {
-        throw new globalThis.Error("value provided for field message.tokenLifetimeMs of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.tokenLifetimeMs);
-    }
-    if (message.acceptsReports !== false) {
-      writer.uint32(96).bool(message.acceptsReports);
-    }
-    if (message.acceptsPing !== false) {
-      writer.uint32(104).bool(message.acceptsPing);
-    }
-    if (message.structureVersion !== 0) {
-      writer.uint32(80).uint32(message.structureVersion);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Welcome {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1194,25 +1017,6 @@ function createBaseReport(): Report {
 }
 
 export const Report: MessageFns<Report> = {
-  encode(message: Report, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.reducerVersion !== 0n) {
-      if (BigInt.asUintN(64, message.reducerVersion) !== message.reducerVersion) {
-        throw new globalThis.Error("value provided for field message.reducerVersion of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.reducerVersion);
-    }
-    if (message.lastError !== "") {
-      writer.uint32(18).string(message.lastError);
-    }
-    if (message.failedSeq !== 0n) {
-      if (BigInt.asUintN(64, message.failedSeq) !== message.failedSeq) {
-        throw new globalThis.Error("value provided for field message.failedSeq of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.failedSeq);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Report {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1268,20 +1072,6 @@ function createBaseMarks(): Marks {
 }
 
 export const Marks: MessageFns<Marks> = {
-  encode(message: Marks, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.seqs.length !== 0) {
-      writer.uint32(10).fork();
-      for (const v of message.seqs) {
-        if (BigInt.asUintN(64, v) !== v) {
-          throw new globalThis.Error("a value provided in array field seqs of type uint64 is too large");
-        }
-        writer.uint64(v);
-      }
-      writer.join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Marks {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1331,13 +1121,6 @@ function createBaseRefreshToken(): RefreshToken {
 }
 
 export const RefreshToken: MessageFns<RefreshToken> = {
-  encode(message: RefreshToken, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.token !== "") {
-      writer.uint32(10).string(message.token);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): RefreshToken {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1377,16 +1160,6 @@ function createBaseTokenAccepted(): TokenAccepted {
 }
 
 export const TokenAccepted: MessageFns<TokenAccepted> = {
-  encode(message: TokenAccepted, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.tokenLifetimeMs !== 0n) {
-      if (BigInt.asUintN(64, message.tokenLifetimeMs) !== message.tokenLifetimeMs) {
-        throw new globalThis.Error("value provided for field message.tokenLifetimeMs of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.tokenLifetimeMs);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): TokenAccepted {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1426,31 +1199,6 @@ function createBaseHeartbeat(): Heartbeat {
 }
 
 export const Heartbeat: MessageFns<Heartbeat> = {
-  encode(message: Heartbeat, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.headSeq !== 0n) {
-      if (BigInt.asUintN(64, message.headSeq) !== message.headSeq) {
-        throw new globalThis.Error("value provided for field message.headSeq of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.headSeq);
-    }
-    if (message.isCurrent !== false) {
-      writer.uint32(16).bool(message.isCurrent);
-    }
-    if (message.pingId !== 0n) {
-      if (BigInt.asUintN(64, message.pingId) !== message.pingId) {
-        throw new globalThis.Error("value provided for field message.pingId of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.pingId);
-    }
-    if (message.heartbeatIntervalMs !== 0) {
-      writer.uint32(32).uint32(message.heartbeatIntervalMs);
-    }
-    if (message.minMarginMs !== 0) {
-      writer.uint32(40).uint32(message.minMarginMs);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Heartbeat {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1522,10 +1270,6 @@ function createBasePing(): Ping {
 }
 
 export const Ping: MessageFns<Ping> = {
-  encode(_: Ping, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Ping {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1557,16 +1301,6 @@ function createBasePong(): Pong {
 }
 
 export const Pong: MessageFns<Pong> = {
-  encode(message: Pong, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.pingId !== 0n) {
-      if (BigInt.asUintN(64, message.pingId) !== message.pingId) {
-        throw new globalThis.Error("value provided for field message.pingId of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.pingId);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Pong {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1606,16 +1340,6 @@ function createBaseProgress(): Progress {
 }
 
 export const Progress: MessageFns<Progress> = {
-  encode(message: Progress, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.seq !== 0n) {
-      if (BigInt.asUintN(64, message.seq) !== message.seq) {
-        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.seq);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Progress {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1655,13 +1379,6 @@ function createBaseMove(): Move {
 }
 
 export const Move: MessageFns<Move> = {
-  encode(message: Move, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.redirectUrl !== "") {
-      writer.uint32(10).string(message.redirectUrl);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Move {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1701,22 +1418,6 @@ function createBaseError(): Error {
 }
 
 export const Error: MessageFns<Error> = {
-  encode(message: Error, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.code !== "") {
-      writer.uint32(10).string(message.code);
-    }
-    if (message.message !== "") {
-      writer.uint32(18).string(message.message);
-    }
-    if (message.retryAfterMs !== 0) {
-      writer.uint32(24).uint32(message.retryAfterMs);
-    }
-    if (message.redirectUrl !== "") {
-      writer.uint32(34).string(message.redirectUrl);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Error {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1789,46 +1490,6 @@ function createBaseBlock(): Block {
 }
 
 export const Block: MessageFns<Block> = {
-  encode(message: Block, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.startSeq !== 0n) {
-      if (BigInt.asUintN(64, message.startSeq) !== message.startSeq) {
-        throw new globalThis.Error("value provided for field message.startSeq of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.startSeq);
-    }
-    if (message.startHash !== 0n) {
-      if (BigInt.asUintN(64, message.startHash) !== message.startHash) {
-        throw new globalThis.Error("value provided for field message.startHash of type fixed64 too large");
-      }
-      writer.uint32(17).fixed64(message.startHash);
-    }
-    if (message.endSeq !== 0n) {
-      if (BigInt.asUintN(64, message.endSeq) !== message.endSeq) {
-        throw new globalThis.Error("value provided for field message.endSeq of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.endSeq);
-    }
-    if (message.endHash !== 0n) {
-      if (BigInt.asUintN(64, message.endHash) !== message.endHash) {
-        throw new globalThis.Error("value provided for field message.endHash of type fixed64 too large");
-      }
-      writer.uint32(33).fixed64(message.endHash);
-    }
-    if (message.encoding !== 0) {
-      writer.uint32(40).int32(message.encoding);
-    }
-    if (message.plainSize !== 0) {
-      writer.uint32(48).uint32(message.plainSize);
-    }
-    if (message.data.length !== 0) {
-      writer.uint32(58).bytes(message.data);
-    }
-    if (message.structuredSize !== 0) {
-      writer.uint32(80).uint32(message.structuredSize);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Block {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -1924,22 +1585,6 @@ function createBaseFrame(): Frame {
 }
 
 export const Frame: MessageFns<Frame> = {
-  encode(message: Frame, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.encoding !== 0) {
-      writer.uint32(8).int32(message.encoding);
-    }
-    if (message.plainSize !== 0) {
-      writer.uint32(16).uint32(message.plainSize);
-    }
-    if (message.data.length !== 0) {
-      writer.uint32(26).bytes(message.data);
-    }
-    if (message.structuredSize !== 0) {
-      writer.uint32(80).uint32(message.structuredSize);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Frame {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2003,37 +1648,6 @@ function createBaseUpdate(): Update {
 }
 
 export const Update: MessageFns<Update> = {
-  encode(message: Update, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.resetTerm !== 0n) {
-      if (BigInt.asUintN(64, message.resetTerm) !== message.resetTerm) {
-        throw new globalThis.Error("value provided for field message.resetTerm of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.resetTerm);
-    }
-    for (const v of message.changes) {
-      Change.encode(v!, writer.uint32(18).fork()).join();
-    }
-    if (message.headSeq !== 0n) {
-      if (BigInt.asUintN(64, message.headSeq) !== message.headSeq) {
-        throw new globalThis.Error("value provided for field message.headSeq of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.headSeq);
-    }
-    if (message.headHash !== 0n) {
-      if (BigInt.asUintN(64, message.headHash) !== message.headHash) {
-        throw new globalThis.Error("value provided for field message.headHash of type fixed64 too large");
-      }
-      writer.uint32(33).fixed64(message.headHash);
-    }
-    if (message.revision !== 0n) {
-      if (BigInt.asUintN(64, message.revision) !== message.revision) {
-        throw new globalThis.Error("value provided for field message.revision of type uint64 too large");
-      }
-      writer.uint32(40).uint64(message.revision);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Update {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2105,31 +1719,6 @@ function createBaseChange(): Change {
 }
 
 export const Change: MessageFns<Change> = {
-  encode(message: Change, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.kind !== 0) {
-      writer.uint32(8).int32(message.kind);
-    }
-    if (message.ref !== 0n) {
-      if (BigInt.asUintN(64, message.ref) !== message.ref) {
-        throw new globalThis.Error("value provided for field message.ref of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.ref);
-    }
-    if (message.count !== 0) {
-      writer.uint32(24).uint32(message.count);
-    }
-    if (message.replacedRef !== 0n) {
-      if (BigInt.asUintN(64, message.replacedRef) !== message.replacedRef) {
-        throw new globalThis.Error("value provided for field message.replacedRef of type uint64 too large");
-      }
-      writer.uint32(32).uint64(message.replacedRef);
-    }
-    if (message.records.length !== 0) {
-      writer.uint32(42).bytes(message.records);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Change {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2201,16 +1790,6 @@ function createBaseScope(): Scope {
 }
 
 export const Scope: MessageFns<Scope> = {
-  encode(message: Scope, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.isKeyed !== false) {
-      writer.uint32(8).bool(message.isKeyed);
-    }
-    for (const v of message.keys) {
-      writer.uint32(18).string(v!);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Scope {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2265,31 +1844,6 @@ function createBaseVersion(): Version {
 }
 
 export const Version: MessageFns<Version> = {
-  encode(message: Version, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.index !== 0n) {
-      if (BigInt.asUintN(64, message.index) !== message.index) {
-        throw new globalThis.Error("value provided for field message.index of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.index);
-    }
-    if (message.record.length !== 0) {
-      writer.uint32(18).bytes(message.record);
-    }
-    if (message.originalScope !== undefined) {
-      Scope.encode(message.originalScope, writer.uint32(26).fork()).join();
-    }
-    if (message.isIndependent !== false) {
-      writer.uint32(32).bool(message.isIndependent);
-    }
-    if (message.isFailure !== false) {
-      writer.uint32(40).bool(message.isFailure);
-    }
-    if (message.refusal !== "") {
-      writer.uint32(98).string(message.refusal);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Version {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2369,34 +1923,6 @@ function createBasePush(): Push {
 }
 
 export const Push: MessageFns<Push> = {
-  encode(message: Push, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.chain !== 0n) {
-      if (BigInt.asUintN(64, message.chain) !== message.chain) {
-        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.chain);
-    }
-    if (message.baseSeq !== 0n) {
-      if (BigInt.asUintN(64, message.baseSeq) !== message.baseSeq) {
-        throw new globalThis.Error("value provided for field message.baseSeq of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.baseSeq);
-    }
-    for (const v of message.versions) {
-      Version.encode(v!, writer.uint32(26).fork()).join();
-    }
-    if (message.isSpeculative !== false) {
-      writer.uint32(32).bool(message.isSpeculative);
-    }
-    if (message.isLagging !== false) {
-      writer.uint32(40).bool(message.isLagging);
-    }
-    if (message.order !== undefined) {
-      ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Push {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2476,22 +2002,6 @@ function createBaseAcknowledgement(): Acknowledgement {
 }
 
 export const Acknowledgement: MessageFns<Acknowledgement> = {
-  encode(message: Acknowledgement, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.chain !== 0n) {
-      if (BigInt.asUintN(64, message.chain) !== message.chain) {
-        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.chain);
-    }
-    if (message.endIndex !== 0n) {
-      if (BigInt.asUintN(64, message.endIndex) !== message.endIndex) {
-        throw new globalThis.Error("value provided for field message.endIndex of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.endIndex);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Acknowledgement {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2539,46 +2049,6 @@ function createBaseOffer(): Offer {
 }
 
 export const Offer: MessageFns<Offer> = {
-  encode(message: Offer, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.chain !== 0n) {
-      if (BigInt.asUintN(64, message.chain) !== message.chain) {
-        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.chain);
-    }
-    if (message.term !== 0n) {
-      if (BigInt.asUintN(64, message.term) !== message.term) {
-        throw new globalThis.Error("value provided for field message.term of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.term);
-    }
-    if (message.number !== 0n) {
-      if (BigInt.asUintN(64, message.number) !== message.number) {
-        throw new globalThis.Error("value provided for field message.number of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.number);
-    }
-    if (message.firstIndex !== 0n) {
-      if (BigInt.asUintN(64, message.firstIndex) !== message.firstIndex) {
-        throw new globalThis.Error("value provided for field message.firstIndex of type uint64 too large");
-      }
-      writer.uint32(32).uint64(message.firstIndex);
-    }
-    if (message.minSeq !== 0n) {
-      if (BigInt.asUintN(64, message.minSeq) !== message.minSeq) {
-        throw new globalThis.Error("value provided for field message.minSeq of type uint64 too large");
-      }
-      writer.uint32(40).uint64(message.minSeq);
-    }
-    if (message.minRevision !== 0n) {
-      if (BigInt.asUintN(64, message.minRevision) !== message.minRevision) {
-        throw new globalThis.Error("value provided for field message.minRevision of type uint64 too large");
-      }
-      writer.uint32(48).uint64(message.minRevision);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Offer {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2658,46 +2128,6 @@ function createBaseReplay(): Replay {
 }
 
 export const Replay: MessageFns<Replay> = {
-  encode(message: Replay, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.chain !== 0n) {
-      if (BigInt.asUintN(64, message.chain) !== message.chain) {
-        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.chain);
-    }
-    if (message.term !== 0n) {
-      if (BigInt.asUintN(64, message.term) !== message.term) {
-        throw new globalThis.Error("value provided for field message.term of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.term);
-    }
-    if (message.offerNumber !== 0n) {
-      if (BigInt.asUintN(64, message.offerNumber) !== message.offerNumber) {
-        throw new globalThis.Error("value provided for field message.offerNumber of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.offerNumber);
-    }
-    if (message.baseSeq !== 0n) {
-      if (BigInt.asUintN(64, message.baseSeq) !== message.baseSeq) {
-        throw new globalThis.Error("value provided for field message.baseSeq of type uint64 too large");
-      }
-      writer.uint32(32).uint64(message.baseSeq);
-    }
-    if (message.revision !== 0n) {
-      if (BigInt.asUintN(64, message.revision) !== message.revision) {
-        throw new globalThis.Error("value provided for field message.revision of type uint64 too large");
-      }
-      writer.uint32(40).uint64(message.revision);
-    }
-    for (const v of message.versions) {
-      Version.encode(v!, writer.uint32(50).fork()).join();
-    }
-    if (message.isLagging !== false) {
-      writer.uint32(56).bool(message.isLagging);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Replay {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2785,34 +2215,6 @@ function createBaseRestart(): Restart {
 }
 
 export const Restart: MessageFns<Restart> = {
-  encode(message: Restart, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.chain !== 0n) {
-      if (BigInt.asUintN(64, message.chain) !== message.chain) {
-        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.chain);
-    }
-    if (message.minSeq !== 0n) {
-      if (BigInt.asUintN(64, message.minSeq) !== message.minSeq) {
-        throw new globalThis.Error("value provided for field message.minSeq of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.minSeq);
-    }
-    if (message.retryAfterMs !== 0) {
-      writer.uint32(24).uint32(message.retryAfterMs);
-    }
-    if (message.code !== "") {
-      writer.uint32(34).string(message.code);
-    }
-    if (message.message !== "") {
-      writer.uint32(42).string(message.message);
-    }
-    for (const v of message.duplicates) {
-      Duplicate.encode(v!, writer.uint32(50).fork()).join();
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Restart {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2892,19 +2294,6 @@ function createBaseDuplicate(): Duplicate {
 }
 
 export const Duplicate: MessageFns<Duplicate> = {
-  encode(message: Duplicate, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.eventId !== "") {
-      writer.uint32(10).string(message.eventId);
-    }
-    if (message.seq !== 0n) {
-      if (BigInt.asUintN(64, message.seq) !== message.seq) {
-        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.seq);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Duplicate {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -2952,25 +2341,6 @@ function createBaseDropped(): Dropped {
 }
 
 export const Dropped: MessageFns<Dropped> = {
-  encode(message: Dropped, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    for (const v of message.eventIds) {
-      writer.uint32(10).string(v!);
-    }
-    if (message.seq !== 0n) {
-      if (BigInt.asUintN(64, message.seq) !== message.seq) {
-        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.seq);
-    }
-    if (message.isFailure !== undefined) {
-      writer.uint32(24).bool(message.isFailure);
-    }
-    if (message.refusal !== "") {
-      writer.uint32(98).string(message.refusal);
-    }
-    return writer;
-  },
-
   decode(input: BinaryReader | Uint8Array, length?: number): Dropped {
     const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
     const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
@@ -3030,6 +2400,5 @@ export const Dropped: MessageFns<Dropped> = {
 };
 
 interface MessageFns<T> {
-  encode(message: T, writer?: BinaryWriter): BinaryWriter;
   decode(input: BinaryReader | Uint8Array, length?: number): T;
 }
