@@ -42,6 +42,7 @@ func loseMajority(t *testing.T, seed uint64, replicaCount int) *replicationtest.
 func interruptReset(t *testing.T, replicaCount int, interrupt func(t *testing.T, c *replicationtest.Cluster, source *replicationtest.Node)) {
 	for step := range uint64(30) {
 		t.Run(fmt.Sprint("step=", step), func(t *testing.T) {
+			t.Parallel()
 			c := loseMajority(t, step, replicaCount)
 			source := acceptLoss(t, c)
 			stepUntil(t, c, func() bool {

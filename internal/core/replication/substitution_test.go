@@ -102,6 +102,7 @@ func failVoterDuringExclusion(t *testing.T, seed uint64) *replicationtest.Cluste
 func interruptAssertion(t *testing.T, interrupt func(t *testing.T, c *replicationtest.Cluster)) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			failVoter := []func(*testing.T, uint64) *replicationtest.Cluster{failVoterBeforeReadmission, failVoterDuringExclusion}[seed%2]
 			c := failVoter(t, seed)
 			term := getGroupStatus(c.GetNode(1), 0).Term
