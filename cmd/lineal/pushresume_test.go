@@ -97,3 +97,26 @@ func TestPushThatIsKilledAfterItsLastResultResumes(t *testing.T) {
 	}
 	require.LessOrEqual(t, missCount, 1)
 }
+
+func TestRerunResumesAfterAnUnrelatedPush(t *testing.T) {
+	f := startClientFixture(t, nil)
+	const stored, tick = `{"client_id":"office","id":"a","type":"t","data":1}` + "\n", `{"client_id":"office","type":"tick","data":0}` + "\n"
+	reported, conflicting := formatAnonymousLines(1, 2), strings.Replace(stored, ":1", ":2", 1)
+	corrected := strings.Replace(conflicting, `"a"`, `"b"`, 1)
+	for storeID, ticks := range map[string]string{"edited": "", "equal-event": tick + tick} {
+		f.mustRun(stored, "push", storeID)
+		f.requireFailure("event_id_conflict", reported+ticks+conflicting, "push", storeID)
+		f.mustRun(tick, "push", storeID)
+		f.mustRun(reported+ticks+corrected, "push", storeID)
+		f.requireStored(storeID, stored+reported+tick+ticks+corrected)
+	}
+
+	// The success from the same file was the rerun.
+	f.mustRun(stored, "push", "file")
+	f.writeFile("events.jsonl", reported+conflicting)
+	f.requireFailure("event_id_conflict", "", "push", "file", "events.jsonl")
+	f.writeFile("events.jsonl", corrected)
+	f.mustRun("", "push", "file", "events.jsonl")
+	f.mustRun(reported+tick, "push", "file")
+	f.requireStored("file", stored+reported+corrected+reported+tick)
+}

@@ -54,6 +54,8 @@ type header struct {
 	URLs []Digest `json:"urls"`
 	// Path is that of the input file, until another push of that file succeeds.
 	Path string `json:"path"`
+	// IsPathReused is true from then on.
+	IsPathReused bool `json:"is_path_reused"`
 	// IsSuperseded is true once a later push to a store of this name has succeeded.
 	IsSuperseded bool `json:"is_superseded"`
 }

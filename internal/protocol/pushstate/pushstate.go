@@ -194,8 +194,8 @@ func (s *State) supersedeFiles(interrupted []*stateFile) (err error) {
 		if !isEarlier {
 			continue
 		}
-		if file.header.IsSuperseded = true; file.header.Path == s.push.Path {
-			file.header.Path = ""
+		if file.header.IsSuperseded = true; s.push.Path != "" && file.header.Path == s.push.Path {
+			file.header.Path, file.header.IsPathReused = "", true
 		}
 		if isReplaced {
 			file.entries = nil

@@ -20,28 +20,26 @@ func (s *State) takeIDs(files []*stateFile) (changed []*stateFile, err error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
-	// Every line has a key here, but only those that still need an ID have an index.
-	indexesByDigest := map[Digest][]int{}
+	// indexesByDigest has only the lines that still need an ID.
+	indexesByDigest, lineCounts := map[Digest][]int{}, map[Digest]int{}
 	for index, line := range s.push.Lines {
-		indexes := indexesByDigest[line.digest]
-		if line.NeedsID {
-			indexes = append(indexes, index)
+		if lineCounts[line.digest]++; line.NeedsID {
+			indexesByDigest[line.digest] = append(indexesByDigest[line.digest], index)
 		}
-		indexesByDigest[line.digest] = indexes
 	}
 	s.isReplacedByPath = map[string]bool{}
 	isTaken := map[ID]bool{}
 	for _, file := range files {
 		s.isReplacedByPath[file.path] = false
-		unfinished, sharedCount := file.entries[min(file.progress.FinishedCount, uint64(len(file.entries))):], 0
-		for _, current := range unfinished {
-			if _, isShared := indexesByDigest[current.digest]; isShared {
-				sharedCount++
-			}
-		}
+		reported := file.entries[:min(file.progress.FinishedCount, uint64(len(file.entries)))]
+		unfinished := file.entries[len(reported):]
+		sharedCount := countSharedLines(unfinished, lineCounts)
 		// After another success, or as flags, the reported events alone are new events and no rerun.
 		isSameFile := s.push.Path != "" && s.push.Path == file.header.Path
-		if sharedCount == 0 && !isSameFile && (file.header.IsSuperseded || s.push.IsFromFlags) {
+		// A correction of the unfinished lines keeps all others. One equal event is no evidence of that.
+		isCorrection := !file.header.IsPathReused && len(reported) > 1 && len(s.push.Lines) > len(reported) &&
+			countSharedLines(reported, lineCounts) == len(reported)
+		if sharedCount == 0 && !isSameFile && !isCorrection && (file.header.IsSuperseded || s.push.IsFromFlags) {
 			continue
 		}
 		matches, hasCopies := findMatches(file, indexesByDigest, isTaken)
@@ -64,6 +62,18 @@ func (s *State) takeIDs(files []*stateFile) (changed []*stateFile, err error) {
 		}
 	}
 	return changed, nil
+}
+
+// countSharedLines counts each line for at most one of entries.
+func countSharedLines(entries []entry, lineCounts map[Digest]int) (sharedCount int) {
+	usedCounts := map[Digest]int{}
+	for _, current := range entries {
+		if usedCounts[current.digest] < lineCounts[current.digest] {
+			usedCounts[current.digest]++
+			sharedCount++
+		}
+	}
+	return sharedCount
 }
 
 // findMatches pairs equal events in their order, because a push commits a prefix of its events.
