@@ -26,6 +26,9 @@ const (
 // distantSeq exceeds every real Seq, and is a multiple of 1 to 22, of 65,536 and of a million.
 const distantSeq = 1 << 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19
 
+// spareAccessCount is added to the limit of view accesses for distantSeq.
+const spareAccessCount = 256
+
 // IsPredictedView reports whether view belongs to a replay for the server, where Event.Seq is a prediction.
 func IsPredictedView(view View) bool {
 	top, isLayer := view.(*layer)
@@ -49,9 +52,15 @@ func (m *Machine) probeSeq(target *layer, event *eventlog.Event) (seqUse, error)
 		writes [3][]keyvalue.Entry
 		errs   [3]error
 	)
-	for index, seq := range [...]uint64{distantSeq, event.Seq + 1, event.Seq} {
+	for index, seq := range [...]uint64{event.Seq + 1, distantSeq, event.Seq} {
 		target.rollBack(start)
+		if seq == distantSeq {
+			// A loop up to Seq would never end. It counts as a failure, which widens the version.
+			target.maxAccessCount = 2*target.accessCount + spareAccessCount
+		}
+		target.accessCount = 0
 		errs[index] = target.reduce(m.config.Reduce, withSeq(event, seq))
+		target.maxAccessCount = 0
 		writes[index] = target.listWrites(start)
 	}
 	use, err := seqIgnored, errs[2]

@@ -117,3 +117,25 @@ func TestKnownBugReducerThatReactsToParticularSeqs(t *testing.T) {
 	version := m.Flush(now).Messages[0].GetPush().GetVersions()[0]
 	require.NotNil(t, version.GetOriginalScope(), "two events with other keys can give the earlier event seq 3")
 }
+
+func TestReducerMayLoopUpToSeq(t *testing.T) {
+	for name, accessView := range map[string]func(Transaction){
+		"get":    func(transaction Transaction) { transaction.Get("entry") },
+		"delete": func(transaction Transaction) { transaction.Delete("entry") },
+	} {
+		var accessCount int
+		m := New(Config{StoreID: "store", ClientID: "device", Reduce: func(transaction Transaction, event *eventlog.Event) error {
+			for range min(event.Seq, 100_000) {
+				accessView(transaction)
+				accessCount++
+			}
+			return nil
+		}}, State{})
+		new(testQueue).publish(t, m)
+		m.Commit(eventlog.Event{ID: "own", Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{"job"}})
+		version := m.Flush(now).Messages[0].GetPush().GetVersions()[0]
+		require.Less(t, accessCount, 10_000, name)
+		require.False(t, version.GetIsFailure(), name)
+		require.NotNil(t, version.GetOriginalScope(), "%s: the result for a later seq is unknown", name)
+	}
+}

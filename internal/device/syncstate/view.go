@@ -35,6 +35,8 @@ type layer struct {
 	firstWrite int
 	// hasRead reports a Get or Scan since the last call of reduce began.
 	hasRead bool
+	// accessCount counts the reads and writes. One beyond maxAccessCount panics, unless that is 0.
+	accessCount, maxAccessCount int
 }
 
 type slot struct {
@@ -48,8 +50,15 @@ type undoRecord struct {
 	isFound  bool
 }
 
+func (l *layer) countAccess() {
+	if l.accessCount++; l.maxAccessCount > 0 && l.accessCount > l.maxAccessCount {
+		panic("too many accesses to the view for a probed Seq")
+	}
+}
+
 func (l *layer) Get(key string) ([]byte, bool) {
 	l.hasRead = true
+	l.countAccess()
 	if found, isFound := l.values[key]; isFound {
 		return found.value, found.value != nil
 	}
@@ -94,7 +103,7 @@ func (l *layer) Set(key string, value []byte) {
 func (l *layer) Delete(key string) { l.write(key, nil) }
 
 func (l *layer) write(key string, value []byte) {
-	if l.values == nil {
+	if l.countAccess(); l.values == nil {
 		l.values = make(map[string]slot, l.mergedCount)
 		l.undo.items = slices.Grow(l.undo.items, l.mergedCount)
 	}

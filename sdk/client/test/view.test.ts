@@ -150,3 +150,16 @@ test("in-place changes have no effect", async () => {
   const expected = { list: [{ list: [1] }, ["key"]] };
   expect(store.query((view) => Object.fromEntries(view.scan("")))).toEqual({ first: expected, second: expected });
 });
+
+test.each(["get", "delete"] as const)("a reducer may call %s in a loop up to seq", async (method) => {
+  let accessCount = 0;
+  const store = await openUntyped({
+    server: { urls: [getNode().url] },
+    reduce(transaction, { seq }) {
+      for (let index = 0; index < Math.min(seq, 100_000); index++, accessCount++) transaction[method]("entry");
+    },
+  });
+  const receipt = await store.commit({ type: "note", data: 1, conflictKeys: ["job"] });
+  expect((await receipt.wait()).kind).toBe("confirmed");
+  expect(accessCount).toBeLessThan(10_000);
+});

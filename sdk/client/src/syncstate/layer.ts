@@ -30,6 +30,9 @@ export class Layer implements Transaction {
   firstWrite = 0;
   /** Whether there was a get or scan since the last call of reduce began. */
   hasRead = false;
+  /** Counts the reads and writes. One beyond maxAccessCount throws. */
+  accessCount = 0;
+  maxAccessCount = Infinity;
   #isReducing = false;
 
   constructor(base: Source) {
@@ -40,8 +43,14 @@ export class Layer implements Transaction {
     return this.firstWrite + this.#writes.length;
   }
 
+  #countAccess(): void {
+    if (++this.accessCount > this.maxAccessCount)
+      throw new RangeError("too many accesses to the view for a probed seq");
+  }
+
   get(key: string): Json | undefined {
     this.hasRead = true;
+    this.#countAccess();
     const write = this.#latest.get(key);
     return write ? write.value : this.#base.get(key);
   }
@@ -70,6 +79,7 @@ export class Layer implements Transaction {
   #addWrite(key: string, value: Json | undefined): void {
     // Queries and rebase functions receive a Layer too, and no rollback or replay would cover their writes.
     if (!this.#isReducing) throw new TypeError("the view is read-only outside a call of reduce");
+    this.#countAccess();
     const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.get(key) };
     this.#latest.set(key, write);
     this.#writes.push(write);

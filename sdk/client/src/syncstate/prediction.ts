@@ -9,6 +9,8 @@ import type { Layer } from "./layer.js";
 
 /** Exceeds every real seq, and is a multiple of 1 to 22, of 65,536 and of a million. */
 const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
+/** Is added to the limit of view accesses for DISTANT_SEQ. */
+const SPARE_ACCESS_COUNT = 256;
 
 /** The seq that one unconfirmed event is to get. */
 export class Prediction {
@@ -46,12 +48,17 @@ export function doesSeqAffectFailure(
 ): boolean {
   const startWrite = target.nextWrite;
   return [seq + 1, DISTANT_SEQ].some((laterSeq) => {
+    // A loop up to seq would never end. It counts as a failure, which widens the version.
+    if (laterSeq === DISTANT_SEQ) target.maxAccessCount = 2 * target.accessCount + SPARE_ACCESS_COUNT;
+    target.accessCount = 0;
     try {
       target.reduce(reducer, record, new Prediction(laterSeq));
       target.rollBack(startWrite);
       return isFailure;
     } catch {
       return !isFailure;
+    } finally {
+      target.maxAccessCount = Infinity;
     }
   });
 }
