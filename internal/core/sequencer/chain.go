@@ -27,8 +27,7 @@ type item struct {
 	hasSuccessor bool
 	// refusal is the reason for a tombstone that stands for a forbidden event.
 	refusal string
-	// isFailure is wire.Version.IsFailure.
-	isFailure bool
+	failure failureFlag
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -191,7 +190,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 		}
 		items[offset] = &item{
 			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(),
-			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, isFailure: pushed.isFailure,
+			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, failure: pushed.failure,
 		}
 		size += len(pushed.record.Bytes)
 	}

@@ -50,6 +50,8 @@ type testStore struct {
 	turns         map[string]string
 	lastTurn      string
 	output        strings.Builder
+	// showsFailure adds Dropped.IsFailure to the output, from the first push with the option "failure" on.
+	showsFailure bool
 }
 
 func newTestStore() *testStore {
@@ -124,6 +126,10 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		versions = append(versions, &wire.Version{Index: index + uint64(offset), Record: parseEvent(clientID, text), IsIndependent: isIndependent})
 		if strings.HasSuffix(text, "=refuse") {
 			versions[offset].Refusal = "forbidden"
+		}
+		if command.HasArg("failure") {
+			versions[offset].IsFailure, s.showsFailure = new(false), true
+			command.ScanArgs(t, "failure", versions[offset].IsFailure)
 		}
 		if hasSuccessor {
 			versions[offset].Index |= wire.SuccessorFlag
@@ -309,6 +315,8 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 			s.output.WriteString("\n")
 		} else if dropped := message.Message.GetDropped(); dropped.GetRefusal() != "" {
 			fmt.Fprintf(&s.output, "%s: refused %v: %s\n", name, dropped.GetEventIds(), dropped.GetRefusal())
+		} else if s.showsFailure && dropped.IsFailure != nil {
+			fmt.Fprintf(&s.output, "%s: dropped %v failure=%t\n", name, dropped.GetEventIds(), dropped.GetIsFailure())
 		} else {
 			fmt.Fprintf(&s.output, "%s: dropped %v\n", name, message.Message.GetDropped().GetEventIds())
 		}

@@ -1927,7 +1927,8 @@ type Version struct {
 	// another chain in either scope, and the reducer failed on no event.
 	IsIndependent bool `protobuf:"varint,4,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
 	// For a tombstone: the device's own reducer or rebase function has failed on the event.
-	IsFailure bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3" json:"is_failure,omitempty"`
+	// Set it on every tombstone. A gateway that predates it removes it.
+	IsFailure *bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
 	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
 	// of index is then set too.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1994,8 +1995,8 @@ func (x *Version) GetIsIndependent() bool {
 }
 
 func (x *Version) GetIsFailure() bool {
-	if x != nil {
-		return x.IsFailure
+	if x != nil && x.IsFailure != nil {
+		return *x.IsFailure
 	}
 	return false
 }
@@ -2482,7 +2483,7 @@ type Dropped struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EventIds []string               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	// Version.is_failure of the committed tombstones. A leader that predates it sends none.
+	// Version.is_failure of the committed tombstones. It is absent if the leader does not know it.
 	IsFailure *bool `protobuf:"varint,3,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
 	// If not empty, a node has refused the events, for this reason.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2681,15 +2682,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xd0\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xe4\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12%\n" +
-	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\x1d\n" +
+	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\"\n" +
 	"\n" +
-	"is_failure\x18\x05 \x01(\bR\tisFailure\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\xdf\x01\n" +
+	"is_failure\x18\x05 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusalB\r\n" +
+	"\v_is_failure\"\xdf\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
@@ -2876,6 +2878,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Marks)(nil),
 		(*ServerMessage_Move)(nil),
 	}
+	file_lineal_v1_sync_proto_msgTypes[23].OneofWrappers = []any{}
 	file_lineal_v1_sync_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

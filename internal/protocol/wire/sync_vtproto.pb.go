@@ -1725,9 +1725,9 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
-	if m.IsFailure {
+	if m.IsFailure != nil {
 		i--
-		if m.IsFailure {
+		if *m.IsFailure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2983,7 +2983,7 @@ func (m *Version) SizeVT() (n int) {
 	if m.IsIndependent {
 		n += 2
 	}
-	if m.IsFailure {
+	if m.IsFailure != nil {
 		n += 2
 	}
 	l = len(m.Refusal)
@@ -7057,7 +7057,8 @@ func (m *Version) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsFailure = bool(v != 0)
+			b := bool(v != 0)
+			m.IsFailure = &b
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)

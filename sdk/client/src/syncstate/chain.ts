@@ -491,7 +491,7 @@ function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
       record: record.bytes,
       originalScope,
       isIndependent: false,
-      isFailure: drop?.kind === "refused",
+      isFailure: drop && drop.kind === "refused",
       refusal: "",
     };
   });

@@ -300,8 +300,13 @@ export interface Version {
    * another chain in either scope, and the reducer failed on no event.
    */
   isIndependent: boolean;
-  /** For a tombstone: the device's own reducer or rebase function has failed on the event. */
-  isFailure: boolean;
+  /**
+   * For a tombstone: the device's own reducer or rebase function has failed on the event.
+   * Set it on every tombstone. A gateway that predates it removes it.
+   */
+  isFailure?:
+    | boolean
+    | undefined;
   /**
    * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
    * of index is then set too.
@@ -394,7 +399,7 @@ export interface Duplicate {
 export interface Dropped {
   eventIds: string[];
   seq: bigint;
-  /** Version.is_failure of the committed tombstones. A leader that predates it sends none. */
+  /** Version.is_failure of the committed tombstones. It is absent if the leader does not know it. */
   isFailure?:
     | boolean
     | undefined;
@@ -1838,7 +1843,7 @@ function createBaseVersion(): Version {
     record: new Uint8Array(0),
     originalScope: undefined,
     isIndependent: false,
-    isFailure: false,
+    isFailure: undefined,
     refusal: "",
   };
 }
