@@ -89,9 +89,10 @@ func (r *run) startBulkStore(ctx context.Context) error {
 	}
 	r.readers.Go(func() {
 		defer publisher.Close()
+		// Faults and old nodes fail publications, but must not end the worker.
 		options := client.SnapshotWorkerOptions{Prefix: h.StoreID, Reduce: reduceEvent, MinEventCount: snapshotEventCount, OnError: func(string, error) {}}
-		for ; r.followContext.Err() == nil; sleep(r.followContext, time.Second) {
-			_ = publisher.RunSnapshotWorker(r.followContext, options) // An old node ends it, and a missing snapshot costs only time.
+		if err := publisher.RunSnapshotWorker(r.followContext, options); r.followContext.Err() == nil {
+			r.snapshotWorkerError = fmt.Errorf("the snapshot worker has ended: %w", err)
 		}
 	})
 	return nil

@@ -44,6 +44,9 @@ type options struct {
 // run has three phases: load with faults, until loadContext ends; writers
 // drain, until followContext ends; readers reach the final head.
 type run struct {
+	// snapshotWorkerError is valid once the readers have ended.
+	snapshotWorkerError error
+
 	options
 	cluster                    *cluster
 	random                     *rand.Rand
@@ -138,7 +141,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 	if err := r.drainDevices(ctx); err != nil {
 		return err
 	}
-	return errors.Join(r.readReplicas(parentContext), r.readBackup(parentContext, backupStart))
+	return errors.Join(r.snapshotWorkerError, r.readReplicas(parentContext), r.readBackup(parentContext, backupStart))
 }
 
 func (r *run) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(r.random.Uint64(), 0)) }

@@ -177,7 +177,9 @@ func (a *attempt) send(ctx context.Context, request call) (*http.Response, error
 	response.Body = downloadReader{response.Body, watchdog}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		return nil, decodeError(response, a.hasSeenNodeHeader.Load())
+		// A node of 0.1.0 has no such path. Another node may, and that one will after its upgrade.
+		mayBeOldNode := response.StatusCode == http.StatusNotFound && (request.path == apiwire.StoreListPath || request.path == apiwire.StoreChangesPath)
+		return nil, decodeError(response, mayBeOldNode || a.hasSeenNodeHeader.Load())
 	}
 	return response, nil
 }

@@ -35,6 +35,21 @@ function startWorker(url: string, options: Partial<SnapshotWorkerOptions>) {
   return observed;
 }
 
+test("a worker outlasts a node without the feed", async () => {
+  const storeId = createStoreId();
+  await getNode().seed(storeId, 10);
+  let requestCount = 0;
+  const notFound = () => Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404 });
+  const { seqs } = startWorker(getNode().url, {
+    prefix: storeId,
+    server: {
+      urls: [getNode().url],
+      fetch: async (url, init) => (++requestCount <= 2 ? notFound() : fetch(url, init)),
+    },
+  });
+  await expect.poll(() => seqs[storeId], { timeout: 30_000 }).toBe(10);
+});
+
 test("the list and the feed name the stores of a prefix, and the feed resumes across a restart", async () => {
   const node = await startOwnNode();
   for (const storeId of ["crew/1", "crew/2", "other"]) await node.seed(storeId, 2);

@@ -188,7 +188,9 @@ export class HttpClient {
       }
     }
     if (response.headers.has(NODE_HEADER)) this.endpoint.recordNodeHeader();
-    if (!response.ok) throw parseError(response, await readText(readBody()), this.endpoint.hasSeenNodeHeader);
+    // A node of 0.1.0 has no path outside a store. Another node may, and that one will after its upgrade.
+    const needsHeader = this.endpoint.hasSeenNodeHeader || (response.status === 404 && resource.startsWith("/"));
+    if (!response.ok) throw parseError(response, await readText(readBody()), needsHeader);
     if (requiredHeader && !response.headers.has(requiredHeader)) {
       controller.abort();
       throw new LinealError("network", `the response of ${baseUrl} lacks a node's header ${requiredHeader}`);
