@@ -93,7 +93,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           const verifyLocalLog = leader && (() => verifier.verifyUntil(leader, afterSeq, signal));
           const pages = readPages(
             log,
-            { afterSeq, metadata, verifyLocalLog, clientId: store.clientId, isLive },
+            { afterSeq, metadata, verifyLocalLog, minHeadSeq: pusher.minBaseSeq, clientId: store.clientId, isLive },
             signal,
           );
           let connectTime = Infinity;

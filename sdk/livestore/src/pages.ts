@@ -1,4 +1,5 @@
 // The pull side of the provider: the log as the pages that LiveStore merges.
+import { LinealError } from "@lineal/client";
 import {
   advanceCursor,
   type Cursor,
@@ -35,6 +36,8 @@ export interface PullOptions {
   readonly metadata: unknown;
   /** Compares the local log with the server's and returns the cursor at afterSeq. Undefined without a local log. */
   readonly verifyLocalLog: (() => Promise<Cursor>) | undefined;
+  /** The highest seq that a response to a push has named. */
+  readonly minHeadSeq: number;
   readonly clientId: string;
   readonly isLive: boolean;
 }
@@ -47,6 +50,11 @@ export async function* readPages(
 ): AsyncGenerator<Page, void> {
   let cursor = await resolveStart(log, options, signal);
   const head = await log.readHead(signal);
+  if (head.seq < options.minHeadSeq) {
+    // LiveStore would wait for that event, and push nothing.
+    const message = `store "${log.endpoint.storeId}" ends at seq ${head.seq}, but has had seq ${options.minHeadSeq}`;
+    throw new LinealError("history_mismatch", message);
+  }
   if (head.seq <= cursor.seq) {
     checkCursor(`the head of store "${log.endpoint.storeId}"`, head, cursor, "history_mismatch");
     yield { events: [], cursor, remainingCount: 0 };

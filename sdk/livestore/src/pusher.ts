@@ -72,6 +72,10 @@ export class Pusher {
     this.#reportError = reportError;
   }
 
+  get minBaseSeq(): number {
+    return this.#minBaseSeq;
+  }
+
   /** Resolves once batch is committed at its numbers. Aborting signal does not cancel a request. */
   async push(batch: readonly StoreEvent[], signal: AbortSignal): Promise<void> {
     for (let startIndex = 0; startIndex < batch.length;) {

@@ -212,6 +212,19 @@ test("only a replaced history is a backend ID mismatch, and only on request", as
   expect(await getPullFailure(true, () => Promise.reject(new Error("the node is down")))).toBe("IsOfflineError");
 });
 
+test("a pull fails if the log has lost an acknowledged event that was never pulled", async () => {
+  const [storeId, emptyStoreId] = [createStoreId(), createStoreId()];
+  const errors: unknown[] = [];
+  const provider = await openProvider(storeId, "a", {
+    urls,
+    onError: (error) => errors.push(error),
+    fetch: (url, init) => fetch(init.method === "POST" ? url.replace(storeId, emptyStoreId) : url, init),
+  });
+  await Effect.runPromise(provider.push([createEvent(1, "a")]));
+  await getFailure(Stream.runDrain(provider.pull(Option.none())));
+  expect(errors).toMatchObject([{ code: "history_mismatch" }]);
+});
+
 test("a success response that is not a node's does not acknowledge a push", async () => {
   const provider = await openProvider(createStoreId(), "a", { urls, fetch: async () => new Response("<html>") });
   expect(await getFailure(provider.push([createEvent(1, "a")]))).toMatchObject({ _tag: "IsOfflineError" });
