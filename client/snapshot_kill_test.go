@@ -65,8 +65,8 @@ func TestSnapshotsSurviveKills(t *testing.T) {
 	}
 	var committedIDs []string
 	downloadCount := 0
-	for round := range 7 {
-		confirm(t, f.writer, newSlotEvents(1000+round, slotCount)...)
+	for round := range 10 {
+		confirm(t, f.writer, newSlotEvents(2000+round, slotCount)...)
 		killChild("worker")
 		confirm(t, f.writer, newNotes(minTestBacklog)...)
 		f.publishSnapshot(1)
