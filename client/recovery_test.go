@@ -103,7 +103,7 @@ func TestClientIDReplacesARandomOne(t *testing.T) {
 		return auth.Mint(config, auth.Grant{Permissions: permissions, ExpiresAt: time.Now().Add(time.Hour)})
 	}}
 	// The panic keeps the confirmed event pending in the storage, as a crash would.
-	options := client.Options{StoreID: storeID, Storage: client.SQLite(newPath(t)), Server: server, OnOutcome: func(client.Outcome) { panic("crash") }}
+	options := client.Options{StoreID: storeID, Storage: client.SQLite(newPath(t)), Server: server, OnConfirmed: func([]client.Record) { panic("crash") }}
 	random := openStore(t, server.URLs, options)
 	commit(t, random, newEvent("note", "accepted"))
 	require.ErrorContains(t, waitForState(t, random, client.StateForbidden).LastError, random.ClientID())
@@ -113,7 +113,7 @@ func TestClientIDReplacesARandomOne(t *testing.T) {
 	require.NoError(t, random.Close())
 
 	boundID.Store(new("phone"))
-	options.ClientID, options.OnOutcome = "phone", nil
+	options.ClientID, options.OnConfirmed = "phone", nil
 	corrected := openStore(t, nil, options)
 	require.Equal(t, 2, corrected.Status().PendingCount)
 	require.NoError(t, corrected.Close())
