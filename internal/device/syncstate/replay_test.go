@@ -139,3 +139,18 @@ func TestReducerMayLoopUpToSeq(t *testing.T) {
 		require.NotNil(t, version.GetOriginalScope(), "%s: the result for a later seq is unknown", name)
 	}
 }
+
+func TestKnownBugLoopUpToSeqWithoutTheView(t *testing.T) {
+	knownbug.ExpectFailure(t, "K139")
+	var iterationCount uint64
+	m := New(Config{StoreID: "store", ClientID: "device", Reduce: func(_ Transaction, event *eventlog.Event) error {
+		for range min(event.Seq, 100_000) {
+			iterationCount++
+		}
+		return nil
+	}}, State{})
+	new(testQueue).publish(t, m)
+	m.Commit(eventlog.Event{ID: "own", Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{"job"}})
+	m.Flush(now)
+	require.Less(t, iterationCount, uint64(10_000))
+}
