@@ -11,7 +11,7 @@ import (
 // errAbandoned stops a storage that a recovery has replaced. The recovered events can
 // reproduce the lost history, so no node would refuse its cursor any longer.
 var errAbandoned = &ServerError{
-	Code: wire.CodeHistoryMismatch, Message: "a recovery snapshot was taken from this storage after a history mismatch; open the recovered storage",
+	Code: wire.CodeHistoryMismatch, Message: "a recovery has replaced this storage",
 }
 
 // abandonStorage durably marks a storage whose sync has stopped with ErrHistoryMismatch.

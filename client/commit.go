@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/wistera/lineal/internal/device/syncstate"
@@ -90,16 +91,19 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 		return nil, nil, &ServerError{Code: wire.CodeStoreDeleted, Message: "the store is deleted, so no event can be confirmed"}
 	}
 	baseSeq := s.machineStatus.Cursor.Seq
-	receipts, size := make([]*Receipt, len(events)), s.pendingSize
-	for index, event := range events {
-		event.Seq, event.ClientID = 0, s.options.ClientID
-		event.ID = s.idPrefix + strconv.FormatUint(s.commitCount+uint64(index)+1, 10)
-		receipts[index] = s.newReceipt(&event)
-		receipts[index].metadata.BaseSeq = &baseSeq
-		if isAtomic {
-			receipts[index].metadata.GroupID = receipts[0].ID
+	receipts, size, ids, commitLength := make([]*Receipt, 0, len(events)), s.pendingSize, s.ids, 1
+	if isAtomic {
+		commitLength = max(1, len(events))
+	}
+	for members := range slices.Chunk(events, commitLength) {
+		records := ids.encodeCommit(members, s.options.ClientID, len(s.pending)+s.unsavedCount+len(receipts))
+		for _, record := range records {
+			receipt := &Receipt{ID: record.ID, store: s, record: record, metadata: syncstate.Metadata{BaseSeq: &baseSeq}}
+			if isAtomic {
+				receipt.metadata.GroupID = records[0].ID
+			}
+			receipts, size = append(receipts, receipt), size+len(record.Bytes)
 		}
-		size += len(receipts[index].record.Bytes)
 	}
 	if isAtomic {
 		if err := eventlog.ValidateGroup(len(events), size-s.pendingSize); err != nil {
@@ -110,7 +114,7 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 		return nil, nil, fmt.Errorf("pending events would have %d bytes, MaxPendingSize is %d: %w",
 			size, s.options.MaxPendingSize, ErrTooManyPending)
 	}
-	s.commitCount, s.pendingSize = s.commitCount+uint64(len(events)), size
+	s.ids, s.pendingSize, s.unsavedCount = ids, size, s.unsavedCount+len(receipts)
 	if s.database == nil {
 		s.applyCommits(receipts)
 		return receipts, nil, nil
@@ -124,6 +128,7 @@ func (s *Store) newReceipt(event *Event) *Receipt {
 
 // applyCommits hands durable events to the machine.
 func (s *Store) applyCommits(receipts []*Receipt) {
+	s.unsavedCount -= len(receipts)
 	for _, receipt := range receipts {
 		s.addPending(receipt)
 		s.machine.CommitToGroup(receipt.record.Event, receipt.metadata.GroupID)

@@ -31,6 +31,9 @@ func (l *ownLog) getLastSeq() uint64 {
 func (l *ownLog) add(events []syncstate.OwnEvent, maxSize int) {
 	for _, event := range events {
 		if event.Seq > l.getLastSeq() {
+			if event.IsFromOtherStorage {
+				event.GroupID = inferGroupID(event, l.events)
+			}
 			l.events, l.size = append(l.events, event), l.size+len(event.Record)
 		}
 	}

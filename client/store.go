@@ -34,7 +34,6 @@ type Store struct {
 	endpoint *endpoint
 	// database is nil for InMemory.
 	database *sqliteDatabase
-	idPrefix string
 	// hasFormerEvents belongs to the sync goroutine; see delayFormerEvents.
 	hasFormerEvents bool
 	formerClientID  string
@@ -61,7 +60,9 @@ type Store struct {
 	// changed is closed by the next change. It is nil while nobody waits.
 	changed chan struct{}
 
-	commitCount uint64
+	ids idGenerator
+	// unsavedCount counts the commits that have an ID and are not yet in pending.
+	unsavedCount int
 	// pending holds the stored commits that OnOutcome has not seen, in order.
 	pending     []*Receipt
 	pendingSize int
@@ -121,7 +122,7 @@ func openStore(options Options) (*Store, error) {
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{
-		options: options, endpoint: endpoint, database: database, idPrefix: newRandomID() + ".",
+		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID() + "."},
 		drops: state.drops, retained: state.retained, formerClientID: state.origin.FormerClientID,
 	}
 	s.recoverySource = newRecoverySource(state, initial, start)

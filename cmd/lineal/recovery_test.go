@@ -119,7 +119,7 @@ func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
 func TestRecoveryReportsWhatItCannotRecover(t *testing.T) {
 	t.Parallel()
 	old := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
-	options := client.Options{RecoverySize: 320}
+	options := client.Options{RecoverySize: 336}
 	device := old.openStepDevice("phone", ".db", options)
 	old.commitEvents(device, 20)
 	old.waitForSeq(device, 20)

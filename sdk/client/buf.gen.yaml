@@ -15,6 +15,7 @@ plugins:
       - oneof=unions-value
       - removeEnumPrefix=true
       - unrecognizedEnum=false
+      - enumsAsLiterals=true
       - outputJsonMethods=false
       - outputPartialMethods=false
       - exportCommonSymbols=false
@@ -29,6 +30,7 @@ plugins:
       - oneof=unions-value
       - removeEnumPrefix=true
       - unrecognizedEnum=false
+      - enumsAsLiterals=true
       - outputJsonMethods=false
       - outputPartialMethods=false
       - exportCommonSymbols=false

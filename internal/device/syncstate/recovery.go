@@ -69,6 +69,8 @@ type OwnEvent struct {
 	Seq     uint64
 	Record  []byte
 	GroupID string
+	// IsFromOtherStorage is not stored. It reports that the event was never pending here, so GroupID is unknown.
+	IsFromOtherStorage bool
 }
 
 type eventIdentity struct{ clientID, id string }
@@ -114,7 +116,7 @@ func (m *Machine) observeConfirmed(record *eventlog.Record) {
 		}
 		return
 	}
-	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
+	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes), IsFromOtherStorage: true})
 	if r != nil && r.Discarded.EventCount > 0 && r.Discarded.FirstSeq <= record.Seq && record.Seq <= r.Discarded.LastSeq {
 		r.Discarded.FirstSeq, r.hasChanged = record.Seq+1, true
 		r.Discarded.EventCount--

@@ -390,3 +390,46 @@ test("events of a former ID do not wait for a head that a restore has removed", 
   store.goOnline();
   await expect.poll(() => store.getStatus()).toMatchObject({ seq: 1, pendingCount: 0 });
 });
+
+describe("a new storage of the same client", () => {
+  const getNode = shareNode();
+
+  /** Returns the event IDs of writer, in the groups in which a new storage would recover them. */
+  async function readGroups(writer: Store<Events, Values>) {
+    await writer.waitUntilSynced();
+    const reinstalled = await openDevice(writer.storeId, getNode().url, { clientId: writer.clientId });
+    await expect.poll(() => reinstalled.getStatus().seq).toBe(writer.getStatus().seq);
+    const { pending = [], recovery } = reinstalled.getRecoverySnapshot();
+    const [groupIds, groups] = [new Map(recovery?.groupIds), new Map<string, string[]>()];
+    for (const { id } of pending)
+      groups.set(groupIds.get(id) ?? id, [...(groups.get(groupIds.get(id) ?? id) ?? []), id]);
+    return [...groups.values()];
+  }
+
+  test("recovers each commit separately", async () => {
+    const writer = await openDevice(createStoreId(), getNode().url);
+    const expected: string[][] = [];
+    for (const eventCount of [1, 1, 2, 3, 1, 256, 1, 2]) {
+      expected.push((await writer.commitAtomic(createNotes(eventCount))).map(({ id }) => id));
+      await writer.waitUntilSynced();
+    }
+    for (const { id } of await writer.commitAll(createNotes(3))) expected.push([id]);
+    expect(await readGroups(writer)).toEqual(expected);
+  });
+
+  test("splits no atomic commit of a backlog", async () => {
+    const writer = await openDevice(createStoreId(), getNode().url, { startOffline: true });
+    const commits: string[][] = [];
+    for (let index = 0; index < 200; index++) {
+      const first = {
+        type: "claim",
+        data: { job: `${index}`, by: "x".repeat(index % 50 >= 45 ? 300_000 : 1) },
+      } as const;
+      commits.push((await writer.commitAtomic([first, ...createNotes(index % 7)])).map(({ id }) => id));
+    }
+    writer.goOnline();
+    const groups = await readGroups(writer);
+    for (const ids of commits) expect(groups.find((group) => group.includes(ids[0] ?? ""))).toContain(ids.at(-1));
+    expect(Math.max(...groups.map(({ length }) => length))).toBeLessThanOrEqual(256);
+  });
+});

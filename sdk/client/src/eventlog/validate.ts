@@ -11,8 +11,8 @@ export const MAX_NAME_SIZE = 256;
 export const MAX_KEY_COUNT = 64;
 export const MAX_PUSH_SIZE = 4 << 20;
 export const MAX_PUSH_EVENT_COUNT = 1024;
-const MAX_GROUP_EVENT_COUNT = 256;
-const MAX_GROUP_SIZE = MAX_DATA_SIZE;
+export const MAX_GROUP_EVENT_COUNT = 256;
+export const MAX_GROUP_SIZE = MAX_DATA_SIZE;
 
 /** Checks an atomic commit of eventCount events whose records have size bytes. A single event has only its own limits. */
 export function validateGroup(eventCount: number, size: number): void {

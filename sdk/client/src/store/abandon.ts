@@ -6,13 +6,11 @@ import type { Database } from "../storage/database.js";
 import { createIdentityBatch, encodeInitialRows, SavedState } from "../storage/saved-state.js";
 import type { DeviceRuntime } from "./runtime.js";
 
-/** The marks that are being stored, by store ID. */
+/** The writes of marks, by store ID. */
 const writes = new Map<string, Promise<unknown>>();
 
 export function createAbandonedError(): LinealError {
-  const message =
-    "a recovery snapshot was taken from this storage after a history mismatch; open the recovered storage";
-  return new LinealError("history_mismatch", message);
+  return new LinealError("history_mismatch", "a recovery has replaced this storage");
 }
 
 /** Starts to mark the storage if sync has stopped with a history mismatch. */
@@ -31,19 +29,15 @@ export function abandonStorage(runtime: DeviceRuntime): void {
     const database = await runtime.options.storage.open(initialRows);
     try {
       // The app may have deleted the storage, or replaced it with another.
-      const { view, identity } = await new SavedState(database, 0).runTransaction([], undefined, false);
-      const isSameStorage = view.at(-1)?.header?.cursor === formatCursor(runtime.replica.machine.cursor);
-      if (isSameStorage && !identity?.isAbandoned) await markDatabase(database);
+      const { view } = await new SavedState(database, 0).runTransaction([], undefined, false);
+      if (view.at(-1)?.header?.cursor === formatCursor(runtime.replica.machine.cursor)) await markDatabase(database);
     } finally {
       await database.close();
     }
   };
   const marked = runtime.isClosed ? markClosedStorage() : runtime.saver.runExclusively(markDatabase);
   // The snapshot is needed even if the storage is in use or not writable.
-  const write = Promise.allSettled([writes.get(storeId), marked]).then(() => {
-    if (writes.get(storeId) === write) writes.delete(storeId);
-  });
-  writes.set(storeId, write);
+  writes.set(storeId, Promise.allSettled([writes.get(storeId), marked]));
   if (!runtime.isClosed) runtime.saver.refresh();
 }
 

@@ -7,7 +7,7 @@ import type { Commit } from "../syncstate/pending.js";
 
 const RANDOM_ID_PATTERN = /^[\w-]{12}$/;
 /** Matches the event IDs that commit assigns, which no other device draws. */
-const GENERATED_EVENT_ID_PATTERN = /^[\w-]{12}\.\d+$/;
+export const GENERATED_EVENT_ID_PATTERN = /^[\w-]{12}\.\d+$/;
 
 /** Returns 72 random bits as 12 characters. */
 export function createRandomId(): string {

@@ -1,5 +1,6 @@
 import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
 import { EMPTY_RANGE, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
+import { inferGroupId } from "./event-ids.js";
 
 export const DEFAULT_RECOVERY_SIZE = 16 << 20;
 
@@ -44,7 +45,7 @@ export class OwnLog implements OwnEvents {
   #append(events: readonly OwnEvent[]): void {
     for (const event of events) {
       if (event.seq <= getLastSeq(this)) continue;
-      this.events.push(event);
+      this.events.push(event.isFromOtherStorage ? { ...event, groupId: inferGroupId(event, this.events) } : event);
       this.size += event.bytes.length;
     }
   }

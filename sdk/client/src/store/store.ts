@@ -3,7 +3,7 @@ import { deriveController, raceSignal, throwIfAborted } from "../async.js";
 import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
-import { createValidRecord, validateGroup } from "../eventlog/validate.js";
+import { validateGroup } from "../eventlog/validate.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type {
   LogEvent,
@@ -19,6 +19,7 @@ import type {
 } from "../types.js";
 import { abandonStorage } from "./abandon.js";
 import { DeviceReader } from "./device-reader.js";
+import { encodeCommit, type IdGenerator } from "./event-ids.js";
 import { createRecoverySnapshot } from "./recovery-snapshot.js";
 import { measureRecords } from "./retained.js";
 import type { DeviceRuntime } from "./runtime.js";
@@ -31,16 +32,16 @@ export class LocalStore implements Store {
   readonly clientId: string;
   readonly #runtime: DeviceRuntime;
   readonly #reader: DeviceReader;
-  /** Is new for each open store, so that tabs and restored copies never share an event ID. */
-  readonly #idPrefix: string;
-  #commitCount = 0;
+  #ids: IdGenerator;
+  /** The commits that have an ID and are not yet in the replica. */
+  #unsavedCount = 0;
 
   constructor(runtime: DeviceRuntime, idPrefix: string) {
     const { replica, notifier, stopSignal, endpoint } = runtime;
     this.storeId = replica.config.storeId;
     this.clientId = replica.config.clientId;
     this.#runtime = runtime;
-    this.#idPrefix = idPrefix;
+    this.#ids = { prefix: idPrefix, counter: 0, runEventCount: 0, runSize: 0 };
     this.#reader = new DeviceReader({
       replica,
       notifier,
@@ -68,8 +69,9 @@ export class LocalStore implements Store {
     if (saver.error) throw saver.error;
     if (replica.isStoreDeleted)
       throw new ServerError({ code: "store_deleted", message: `store "${this.storeId}" is deleted` });
-    const records = events.map((event, index) =>
-      createValidRecord(this.clientId, this.#idPrefix + (this.#commitCount + index + 1), event),
+    const [ids, pendingCount] = [{ ...this.#ids }, replica.pending.length + this.#unsavedCount];
+    const records = (isAtomic ? [events] : events.map((event) => [event])).flatMap((members, index) =>
+      encodeCommit(ids, members, this.clientId, pendingCount + index),
     );
     if (isAtomic) validateGroup(records.length, measureRecords(records));
     const { maxPendingSize = DEFAULT_MAX_PENDING_SIZE } = options;
@@ -80,11 +82,16 @@ export class LocalStore implements Store {
         `pending events would have ${size} bytes, maxPendingSize is ${maxPendingSize}`,
       );
     }
-    this.#commitCount += records.length;
+    this.#ids = ids;
+    this.#unsavedCount += records.length;
     const receipts = records.map((record) => this.#createReceipt(record.id));
     const baseSeq = replica.machine.cursor.seq;
     const metadata = isAtomic && records[0] ? { baseSeq, groupId: records[0].id } : { baseSeq };
-    await saver.saveCommits(records.map((record) => ({ record, metadata })));
+    try {
+      await saver.saveCommits(records.map((record) => ({ record, metadata })));
+    } finally {
+      this.#unsavedCount -= records.length;
+    }
     return receipts;
   }
 

@@ -348,7 +348,8 @@ export class Machine {
   }
 
   #observeConfirmed(record: LogRecord): void {
-    if (this.#pending.isOwnClient(record.clientId)) this.#effects.ownEvents.push(createOwnEvent(record));
+    if (this.#pending.isOwnClient(record.clientId))
+      this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
     this.recovery?.observeConfirmed(record);
   }
 

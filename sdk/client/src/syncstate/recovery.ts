@@ -51,6 +51,8 @@ export interface OwnEvent {
   readonly seq: number;
   readonly bytes: Uint8Array;
   readonly groupId?: string | undefined;
+  /** Is not stored. The event was never pending here, so groupId is unknown. */
+  readonly isFromOtherStorage?: boolean;
 }
 
 export function createOwnEvent({ seq, bytes }: LogRecord, groupId?: string): OwnEvent {

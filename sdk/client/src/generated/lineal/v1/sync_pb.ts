@@ -11,49 +11,73 @@ import { BinaryReader } from "@bufbuild/protobuf/wire";
  * is the input of the prefix hash and is therefore not protobuf.
  */
 
-export enum Encoding {
+export const Encoding = {
   /** UNSPECIFIED - not compressed */
-  UNSPECIFIED = 0,
+  UNSPECIFIED: 0,
   /** ZSTD - one complete zstd frame */
-  ZSTD = 1,
+  ZSTD: 1,
   /** ZSTD_STREAM_START - the header and first blocks of a zstd frame */
-  ZSTD_STREAM_START = 2,
+  ZSTD_STREAM_START: 2,
   /** ZSTD_STREAM_NEXT - further blocks of that zstd frame */
-  ZSTD_STREAM_NEXT = 3,
+  ZSTD_STREAM_NEXT: 3,
+} as const;
+
+export type Encoding = typeof Encoding[keyof typeof Encoding];
+
+export namespace Encoding {
+  export type UNSPECIFIED = typeof Encoding.UNSPECIFIED;
+  export type ZSTD = typeof Encoding.ZSTD;
+  export type ZSTD_STREAM_START = typeof Encoding.ZSTD_STREAM_START;
+  export type ZSTD_STREAM_NEXT = typeof Encoding.ZSTD_STREAM_NEXT;
 }
 
-export enum ChangeKind {
-  UNSPECIFIED = 0,
+export const ChangeKind = {
+  UNSPECIFIED: 0,
   /** CONFIRM_RECORDS - Append records to the log. */
-  CONFIRM_RECORDS = 1,
+  CONFIRM_RECORDS: 1,
   /**
    * CONFIRM_QUEUED - Move the queued versions ref to ref + count - 1 to the log. A tombstone only
    * leaves the queue.
    */
-  CONFIRM_QUEUED = 2,
+  CONFIRM_QUEUED: 2,
   /** ENQUEUE - Append records to the queue, as the versions ref, ref + 1, and so on. */
-  ENQUEUE = 3,
+  ENQUEUE: 3,
   /** REPLACE - Put one record, as version ref, at the position of version replaced_ref. */
-  REPLACE = 4,
+  REPLACE: 4,
   /** REMOVE - Remove the versions ref to ref + count - 1 from the queue. */
-  REMOVE = 5,
+  REMOVE: 5,
   /**
    * STAGE - Keep records for a later ENQUEUE_STAGED, under the staged refs ref, ref + 1,
    * and so on. Staged records are not in the queue and have refs of their own.
    */
-  STAGE = 6,
+  STAGE: 6,
   /**
    * ENQUEUE_STAGED - Move count staged records, from replaced_ref on, to the end of the queue, as
    * the versions ref, ref + 1, and so on.
    */
-  ENQUEUE_STAGED = 7,
+  ENQUEUE_STAGED: 7,
   /**
    * STAGE_QUEUED - Move count versions, from replaced_ref on, out of the queue, and keep them
    * under the staged refs ref, ref + 1, and so on.
    */
-  STAGE_QUEUED = 8,
+  STAGE_QUEUED: 8,
   /** REMOVE_STAGED - Forget the staged records ref to ref + count - 1. */
-  REMOVE_STAGED = 9,
+  REMOVE_STAGED: 9,
+} as const;
+
+export type ChangeKind = typeof ChangeKind[keyof typeof ChangeKind];
+
+export namespace ChangeKind {
+  export type UNSPECIFIED = typeof ChangeKind.UNSPECIFIED;
+  export type CONFIRM_RECORDS = typeof ChangeKind.CONFIRM_RECORDS;
+  export type CONFIRM_QUEUED = typeof ChangeKind.CONFIRM_QUEUED;
+  export type ENQUEUE = typeof ChangeKind.ENQUEUE;
+  export type REPLACE = typeof ChangeKind.REPLACE;
+  export type REMOVE = typeof ChangeKind.REMOVE;
+  export type STAGE = typeof ChangeKind.STAGE;
+  export type ENQUEUE_STAGED = typeof ChangeKind.ENQUEUE_STAGED;
+  export type STAGE_QUEUED = typeof ChangeKind.STAGE_QUEUED;
+  export type REMOVE_STAGED = typeof ChangeKind.REMOVE_STAGED;
 }
 
 /** One binary WebSocket message from a device. */
