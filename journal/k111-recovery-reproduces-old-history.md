@@ -12,6 +12,6 @@ Storing the mismatch itself would be simpler, but one start with a wrong URL, or
 
 **What remains.** The snapshot is returned even if the mark cannot be written: at a full disk or quota, or if the store is closed and another has the file open. A storage that 0.2.0 has recovered from is marked only by its next snapshot.
 
-**Test.** `TestOldStorageStaysStoppedAfterItsHistoryIsReproduced` and "the open (closed) old storage stays stopped after its history is reproduced" failed without the fix. The script and its control hold.
+**Test.** `TestOldStorageStaysStoppedAfterItsHistoryIsReproduced` and "the open (closed) old storage stays stopped after its history is reproduced" failed without the fix. The script and its control hold. `recovery-tabs.test.ts` runs it, with late commits of two tabs, in three browsers.
 
 **Cost.** One write for the first snapshot. Each transaction of a TypeScript owner reads one more log, which is usually empty. An app that takes the snapshot and does not use it can no longer continue on the old storage.

@@ -33,6 +33,13 @@ class Tab {
     });
   }
 
+  /** Replaces store with the one of its recovered storage. */
+  async recover(url: string): Promise<void> {
+    const { storeId, clientId } = this.store;
+    const [start, storage] = [this.store.getRecoverySnapshot(), indexedDbStorage(`${storeId}.recovered`)];
+    this.store = await openStore({ storeId, clientId, start, storage, server: { urls: [url] }, ...jobsApp });
+  }
+
   /** Returns the IDs. Each event has its own transaction. */
   async commitEach(events: readonly NewEvent<Events>[]): Promise<string[]> {
     for (const event of events) this.receipts.push(await this.store.commit(event));

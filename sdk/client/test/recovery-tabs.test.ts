@@ -1,0 +1,40 @@
+import { expect, test } from "vitest";
+import { describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import { readServerLog, shareNode } from "./support/fixture.js";
+import { createNotes } from "./support/jobs.js";
+import { createStoreId } from "./support/server.js";
+
+const [getOldNode, getNewNode] = [shareNode("--allowed-origins=*"), shareNode("--allowed-origins=*")];
+const MISMATCH = { state: "stopped", code: "history_mismatch" };
+
+describeBrowsers(({ loadPage }) => {
+  const openStore = (page: TestPage, storeId: string, url: string) =>
+    page.evaluate((parameters) => tab.open(...parameters), [storeId, url] as const);
+  const commitNote = (page: TestPage) => page.evaluate((events) => tab.commitEach(events), createNotes(1));
+  const getState = (page: TestPage) =>
+    page.evaluate(() => ({ state: tab.store.getStatus().state, code: tab.store.getStatus().lastError?.code }));
+  const recoverStore = (page: TestPage) =>
+    page.evaluate(async (url) => {
+      await tab.recover(url);
+      await tab.store.waitUntilSynced();
+    }, getNewNode().url);
+
+  test("each tab adds its late commits once, and the old storage stays stopped on the reproduced history", async () => {
+    const [storeId, first, second] = [createStoreId(), await loadPage(), await loadPage()];
+    await openStore(first, storeId, getOldNode().url);
+    const ids = await commitNote(first);
+    await first.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
+    await openStore(first, storeId, getNewNode().url);
+    await expect.poll(() => getState(first)).toEqual(MISMATCH);
+    await recoverStore(first);
+
+    for (const page of [second, first]) {
+      await page.reload();
+      await openStore(page, storeId, getNewNode().url);
+      expect(await getState(page)).toEqual(MISMATCH);
+      ids.push(...(await commitNote(page)));
+      await recoverStore(page);
+    }
+    expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
+  });
+});
