@@ -2,11 +2,10 @@ module github.com/wistera/lineal
 
 go 1.26.8
 
-ignore (
-	./repro
-	// Some npm packages contain Go files.
-	node_modules
-)
+ignore ./repro
+
+// Some npm packages contain Go files.
+ignore node_modules
 
 require (
 	github.com/MicahParks/jwkset v0.11.4
