@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,11 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
-// extractReleasedData unpacks the files that testdata/4a471a4/README.md describes.
-func (f *clientFixture) extractReleasedData() {
-	output, err := exec.CommandContext(f.t.Context(), "tar", "-xzf", "testdata/4a471a4/data.tar.gz", "-C", f.directory).CombinedOutput()
+const firstRelease = "4a471a4"
+
+var releases = []string{firstRelease, "0ceb210"}
+
+// extractReleasedData unpacks the files that testdata/README.md describes.
+func (f *clientFixture) extractReleasedData(release string) {
+	output, err := exec.CommandContext(f.t.Context(), "tar", "-xzf", "testdata/"+release+"/data.tar.gz", "-C", f.directory).CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
 }
 
@@ -42,28 +51,99 @@ func (f *clientFixture) checkReleasedData(url string) {
 	assert.Equal(f.t, http.StatusOK, response.StatusCode, "the store has a sealed block")
 }
 
-func TestReleasedNodeDataOpens(t *testing.T) {
-	f, port := startClientFixture(t, nil), reserveDevPort(t)
-	f.extractReleasedData()
-	// The second start opens what the first one has migrated and written.
-	for nodeIndex := range 2 {
-		nodes, stop := startDev(f, port)
-		f.checkReleasedData(nodes[nodeIndex].URL)
-		stop()
-		// A repair from the peers would hide data that a node cannot read.
-		for _, started := range nodes {
-			log := f.readFile(filepath.Join("dev", filepath.Base(started.DataDirectory)+".log"))
-			assert.Contains(t, log, "node started")
-			assert.NotContains(t, log, "damaged")
+func (f *clientFixture) getJSON(url string, result any) {
+	response, err := http.Get(url)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	require.Equal(f.t, http.StatusOK, response.StatusCode, url)
+	require.NoError(f.t, json.NewDecoder(response.Body).Decode(result))
+}
+
+func (f *clientFixture) checkReleasedMarks(url string) {
+	var marks struct{ Seqs []int }
+	f.getJSON(url+"/v1/stores/pushed/marks", &marks)
+	assert.Equal(f.t, []int{7}, marks.Seqs)
+}
+
+func (f *clientFixture) checkReleasedListCursor(url string) {
+	var page apiwire.StorePage
+	require.NoError(f.t, json.Unmarshal([]byte(f.readFile("first-stores.jsonl")), &page))
+	var storeIDs []string
+	for {
+		for _, store := range page.Stores {
+			storeIDs = append(storeIDs, store.StoreID)
 		}
+		if !page.HasMore {
+			break
+		}
+		next := url + "/v1/stores?cursor=" + page.Cursor
+		page = apiwire.StorePage{}
+		f.getJSON(next, &page)
+	}
+	assert.Subset(f.t, storeIDs, []string{"pushed", "imported", "tombstones"})
+	assert.Len(f.t, slices.Compact(slices.Sorted(slices.Values(storeIDs))), len(storeIDs), "a store is listed twice: %v", storeIDs)
+}
+
+func (f *clientFixture) checkReleasedViewSnapshot(url string) {
+	api, err := apiclient.New(apiclient.Config{URLs: []string{url}})
+	require.NoError(f.t, err)
+	latest, err := api.FindSnapshot(f.t.Context(), "pushed", 1)
+	require.NoError(f.t, err)
+	require.NotNil(f.t, latest.Snapshot)
+	assert.EqualValues(f.t, 2000, latest.Snapshot.Cursor.Seq)
+	view := map[string]string{}
+	for _, info := range latest.Snapshot.Parts {
+		require.NoError(f.t, api.ReadSnapshotPart(f.t.Context(), "pushed", info.ID, func(data []byte) error {
+			part, err := viewsnapshot.DecompressPart(info.ID, data)
+			if err != nil {
+				return err
+			}
+			return part.VisitEntries(func(key, value []byte) { view[string(key)] = string(value) })
+		}))
+	}
+	expected := map[string]string{"0": "opaque-499-id", "1": "opaque-999-id", "2": "opaque-1499-id", "3": "opaque-1999-id", "4": "e.2000"}
+	assert.Equal(f.t, expected, view)
+}
+
+func TestReleasedNodeDataOpens(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			f, port := startClientFixture(t, nil), reserveDevPort(t)
+			f.extractReleasedData(release)
+			// The second start opens what the first one has migrated and written.
+			for nodeIndex := range 2 {
+				nodes, stop := startDev(f, port)
+				url := nodes[nodeIndex].URL
+				f.checkReleasedData(url)
+				if release != firstRelease {
+					f.checkReleasedMarks(url)
+					f.checkReleasedListCursor(url)
+					f.checkReleasedViewSnapshot(url)
+				}
+				stop()
+				// A repair from the peers would hide data that a node cannot read.
+				for _, started := range nodes {
+					log := f.readFile(filepath.Join("dev", filepath.Base(started.DataDirectory)+".log"))
+					assert.Contains(t, log, "node started")
+					assert.NotContains(t, log, "damaged")
+				}
+			}
+		})
 	}
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
-	f := newClusterFixture(t, t.TempDir(), testcluster.Options{})
-	f.extractReleasedData()
-	f.mustRun("", "restore", "backup")
-	f.checkReleasedData(f.URL(0))
-	require.NoError(t, f.Node(0).Maintenance.VerifyReplicas(t.Context()))
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			f := newClusterFixture(t, t.TempDir(), testcluster.Options{})
+			f.extractReleasedData(release)
+			f.mustRun("", "restore", "backup")
+			f.checkReleasedData(f.URL(0))
+			if release != firstRelease {
+				f.checkReleasedMarks(f.URL(0))
+			}
+			require.NoError(t, f.Node(0).Maintenance.VerifyReplicas(t.Context()))
+		})
+	}
 }

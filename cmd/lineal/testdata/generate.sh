@@ -1,11 +1,12 @@
 #!/bin/bash
 # Usage: generate.sh CHECKOUT PORT, where CHECKOUT is a release after `make build`. See README.md.
 set -euo pipefail
-checkout=$(realpath "$1") port=$2 output_directory=$(dirname "$(realpath "$0")")
+checkout=$(realpath "$1") port=$2 source_directory=$(dirname "$(realpath "$0")")
+release=$(git -C "$checkout" rev-parse --short=7 HEAD)
 export PATH=$checkout/bin:$PATH LINEAL_URL=http://127.0.0.1:$port
 work_directory=$(mktemp -d)
 cd "$work_directory"
-cp "$output_directory/device.go" "$checkout/go.sum" .
+cp "$source_directory/device.go" "$checkout/go.sum" .
 go mod init fixture
 go mod edit -require github.com/wistera/lineal@v0.0.0 -replace "github.com/wistera/lineal=$checkout"
 go build -mod=mod -o device .
@@ -29,6 +30,11 @@ print_events 1 1000 | lineal push deleted >/dev/null
 print_events 1 5 | lineal push deleted-in-wal >/dev/null
 lineal admin delete-store deleted --yes
 ./device tombstones >tombstones.dropped
+if [ "$release" != 4a471a4 ]; then
+	lineal admin mark-event pushed 7 --yes
+	go run -mod=mod "$source_directory/0ceb210/worker.go"
+	curl --fail --silent "$LINEAL_URL/v1/stores?limit=2" >first-stores.jsonl
+fi
 # Maintenance writes the indexes, and the write-ahead log is flushed into tables.
 sleep 75
 
@@ -42,4 +48,4 @@ done
 lineal backup backup
 grep -oP '"pid": \K\d+' dev/cluster.json | xargs kill -KILL
 sleep 1
-tar --owner=0 --group=0 --numeric-owner -c dev/identity.json dev/node? backup ./*.jsonl ./*.dropped | gzip -9 >"$output_directory/data.tar.gz"
+tar --owner=0 --group=0 --numeric-owner -c dev/identity.json dev/node? backup ./*.jsonl ./*.dropped | gzip -9 >"$source_directory/$release/data.tar.gz"
