@@ -1,0 +1,104 @@
+# Journal
+
+Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, the fix with its failed attempts, its test and its cost. Names such as G4 are [promises](../repro/promises.md). K1 to K110 were known in version 0.2.0. The other files each record a design decision, with its options and measurements.
+
+| Bug | Status | Subject |
+|---|---|---|
+| [K1](k001-late-push-under-former-client-id.md) | **partly fixed** | An event could apply twice after `clientId` replaced a random ID |
+| [K2](k002-push-ids-shared-between-clusters.md) | fixed | A resumed `push` stored duplicates after a push to another cluster |
+| [K10](k010-second-history-after-empty-start.md) | **partly fixed** | Initial nodes that started empty acknowledged a second history |
+| [K11](k011-old-disks-on-a-majority.md) | **partly fixed** | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
+| [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
+| [K13](k013-recovered-event-dropped-after-timeout.md) | **open** | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
+| [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |
+| [K15](k015-infinite-numbers-and-gateway-errors.md) | **partly fixed** | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
+| [K16](k016-livestore-erases-pending-events.md) | fixed | `reportsBackendIdMismatch` erased pending events |
+| [K17](k017-late-commit-omitted.md) | fixed | A later recovery snapshot silently omits a commit of the old storage |
+| [K26](k026-replacement-waits-for-reads.md) | fixed | One slow read stalled a node's Raft writes while a replica was replaced |
+| [K27](k027-wiped-node-with-departed-seeds.md) | fixed | A wiped node whose `--join` named only removed nodes could not start |
+| [K29](k029-reducer-needs-lazy-events.md) | fixed | A reducer that needs its author's earlier lazy events delays a replay |
+| [K30](k030-conflict-blocks-later-commits.md) | **open** | One real conflict in a recovery blocks later commits for 1 to 24 hours |
+| [K31](k031-livestore-writers-wait-for-turns.md) | **open** | With 300 LiveStore writers, 115 to 147 had no commit in 20 s |
+| [K36](k036-jwks-accepts-token-without-audience.md) | fixed | A node with a JWKS URL accepted the provider's tokens without `aud` |
+| [K38](k038-documents-disagree.md) | fixed | Pages of the manual disagreed |
+| [K39](k039-snapshot-worker-exits-in-upgrade.md) | fixed | The snapshot worker exited when it met a 0.1.0 node |
+| [K40](k040-stream-skips-events.md) | fixed | A live stream and `lineal tail` silently skipped batches |
+| [K41](k041-next-block-skips-events.md) | fixed | `next-block` skipped events, and a permanent URL had different contents |
+| [K42](k042-checkpoint-past-callback.md) | fixed | A Go device permanently lacks events after a kill during a snapshot download |
+| [K43](k043-backup-splits-refusal.md) | fixed | After a restore, every backup failed, the scan stopped the partition, and `accept-data-loss` erased it |
+| [K44](k044-assert-leaves-one-copy.md) | fixed | A true `assert-disk-current` and one lost disk emptied most stores |
+| [K45](k045-assert-revives-old-history.md) | **partly fixed** | After `assert-disk-current`, the missing node revived the earlier history |
+| [K46](k046-grown-node-old-disk.md) | fixed | A disk copy from before a single node grew overwrote the cluster's history |
+| [K47](k047-join-with-foreign-directory.md) | fixed | `--join` served the data directory of another cluster |
+| [K48](k048-second-data-loss-stale-relay.md) | fixed | After a second `accept-data-loss`, a node served the lost history |
+| [K49](k049-livestore-misses-history-mismatch.md) | fixed | A LiveStore client ahead of a restored server got no `history_mismatch` |
+| [K50](k050-atomic-commit-split.md) | fixed | A TypeScript device that catches up shows part of an atomic commit |
+| [K51](k051-copy-with-new-client-id.md) | **partly fixed** | A copied file that got a new client ID applied its pending events twice |
+| [K53](k053-recovery-loses-start-view.md) | fixed | A recovery loses the app's start view |
+| [K54](k054-recovery-drops-before-dependency.md) | fixed | A recovered event is dropped while the log still lacks its dependency |
+| [K55](k055-recovery-splits-atomic-commit.md) | **partly fixed** | A recovery commits part of an atomic commit |
+| [K56](k056-refusal-reported-as-drop.md) | fixed | Under contention, a refusal is reported as a drop |
+| [K59](k059-filtered-stream-never-ends-event.md) | fixed | A filtered pending stream never ends an event whose replacement leaves the filter |
+| [K60](k060-bounded-reader-passes-head.md) | fixed | A reader's bounded stream passes its initial head after a failure |
+| [K61](k061-turn-holders-oversize-commit.md) | fixed | Valid pushes of turn holders made the leader discard its intact replica as damaged |
+| [K62](k062-truncated-table-not-damage.md) | fixed | A table file that was truncated under a running node failed reads indefinitely, and nothing reported it |
+| [K63](k063-single-node-damage-stops-partition.md) | fixed | On a single node, one damaged block stopped all stores of its partition, and the status counted none as unavailable |
+| [K64](k064-assert-interrupted-by-restart.md) | fixed | A restart during `assert-disk-current` left partitions that it could not resume |
+| [K65](k065-reset-partition-unreachable.md) | fixed | A partition that `accept-data-loss --gone` had recreated was reachable only through its leader |
+| [K66](k066-stale-peer-address.md) | fixed | A wiped node dialed its peers' former addresses and never recovered |
+| [K73](k073-push-paused-node.md) | fixed | `lineal push` neither failed over nor failed while a node was paused |
+| [K74](k074-drop-blocks-outcomes-after-restore.md) | fixed | A drop from before a restore blocks all later outcomes |
+| [K75](k075-stopped-on-removed-event.md) | fixed | A device stays stopped on a malformed event that a restore has removed |
+| [K76](k076-recovery-fixes-random-client-id.md) | fixed | After a recovery, a random client ID cannot be replaced |
+| [K78](k078-replay-without-seq.md) | **partly fixed** | Stale edits commit if the reducer stores `seq` |
+| [K79](k079-removed-initial-nodes-second-history.md) | fixed | Removed initial nodes that started empty acknowledged a second history beside the running cluster |
+| [K80](k080-store-cursor-reveals-foreign-stores.md) | fixed | List cursors named the stores outside the token's prefix |
+| [K81](k081-push-commits-after-token-expiry.md) | fixed | Events that were sent after the token's expiry committed |
+| [K82](k082-null-prefix-widens-token.md) | fixed | A `null` in a token's prefix list permitted every client ID or type |
+| [K83](k083-store-cursor-exhausts-memory.md) | fixed | List requests with a malformed cursor exhausted a node's memory |
+| [K84](k084-outcomes-body-exhausts-memory.md) | fixed | Malformed `outcomes` requests took nearly twice the memory budget |
+| [K85](k085-feed-followers-block-all-devices.md) | fixed | One token's feed readers kept the devices of all stores from connecting |
+| [K86](k086-many-keys-stall-node.md) | fixed | Two pushes with many conflict keys stalled every store of a node for 7 s |
+| [K87](k087-store-cursor-exceeds-nginx-limit.md) | fixed | Behind nginx, the list stopped at 54,780 of 200,000 stores, and the snapshot worker silently missed stores |
+| [K88](k088-store-list-cursor-too-long.md) | fixed | A node refused the list cursor that it had issued |
+| [K89](k089-store-list-repeats-stores.md) | fixed | The store list repeated stores after a leader change |
+| [K90](k090-silent-node-stalls-change-feed.md) | fixed | One silent node delayed the change feed of all partitions by 9 s |
+| [K91](k091-next-block-drops-query-parameters.md) | fixed | The redirect of `next-block` ended in 401, 403 or a false `history_mismatch` |
+| [K92](k092-restored-mark-beyond-head.md) | fixed | After a restore, devices passed an event that no operator had marked |
+| [K93](k093-push-killed-before-exit.md) | fixed | A `push` that was killed just before its exit stored every event twice on the rerun |
+| [K94](k094-push-discards-new-event.md) | fixed | After a successful rerun, `push` took a new event for a duplicate |
+| [K95](k095-export-overwrites-foreign-file.md) | fixed | `export -o` erased a foreign file beside a checkpoint of size 0 |
+| [K96](k096-export-resumes-edited-file.md) | fixed | `export -o` resumed a file that was changed before its last 4 KiB |
+| [K97](k097-utf16-surrogate-replaced.md) | fixed | `push` and `import` replaced an unpaired surrogate in UTF-16 input |
+| [K98](k098-piped-import-repeated-id.md) | fixed | A piped import with a repeated ID omitted valid lines and named no line |
+| [K99](k099-deleted-store-serves-marks.md) | fixed | `GET marks` answered 200 for a deleted store |
+| [K100](k100-close-repeats-callbacks.md) | fixed | After a clean `close`, TypeScript repeats completed callbacks and never makes later ones |
+| [K101](k101-slow-callback-freezes-tabs.md) | fixed | A slow `onConfirmed` freezes the other tabs |
+| [K104](k104-livestore-example-duplicates-row.md) | fixed | The example of `docs/livestore.md` duplicated a row after a rebase |
+| [K105](k105-second-data-loss-unreachable.md) | fixed | After a second `accept-data-loss`, a ready node could not reach the partition |
+| [K110](k110-deletion-discards-only-replica.md) | fixed | Deleting a damaged store on a single node stopped its partition, and `accept-data-loss` emptied the intact stores |
+| [K111](k111-recovery-reproduces-old-history.md) | fixed | A recovery that reproduces the lost history strands the recovered storage's commits |
+| [K112](k112-expired-certificate-prevents-failover.md) | fixed | One node's expired certificate stopped the command line and the Go SDK's HTTP reads |
+| [K113](k113-node-without-keys-refuses-valid-tokens.md) | fixed | A node that started during a JWKS outage was ready and answered 401 to valid tokens |
+| [K114](k114-migrated-storage-adopts-client-id.md) | **partly fixed** | A migrated storage with a chosen ID of 12 characters is taken over by another client |
+| [K116](k116-large-block-unreadable-over-slow-link.md) | fixed | A node without a replica could never read a large block over a slow link to its peers |
+| [K117](k117-missing-format-marker.md) | fixed | A node that lost Pebble's format marker failed every start, and was not rebuilt |
+| [K118](k118-turn-waiters-lock-out-turn-holder.md) | fixed | HTTP pushes that waited for a turn kept its holder from pushing |
+| [K119](k119-filtered-stream-blocks-sync.md) | fixed | A filtered pending stream blocks the page for 10 s |
+| [K121](k121-stream-hangs-after-reducer-error.md) | fixed | A Go stream of a store that a reducer error has stopped never ends |
+| [K122](k122-backup-behind-nginx-fails-with-paused-node.md) | fixed | A backup through nginx failed while one node was paused |
+| [K123](k123-address-change-beside-failed-node.md) | fixed | A node that changed its address while another was down stopped the cluster for good |
+| [K124](k124-https-redirect-to-http.md) | fixed | The SDKs followed an HTTP redirect from https to http |
+| [K125](k125-old-disk-revives-single-replica.md) | fixed | With one replica, the old disk of a drained node revived its moved partitions |
+| [K126](k126-livestore-void-event-applies-twice.md) | fixed | A LiveStore event without args applied twice after a restart |
+| [K128](k128-sole-replica-waits-for-unrelated-node.md) | **open** | With one replica, a restarted node's partitions wait for the node of the metadata group |
+| [K129](k129-feed-ends-on-deposed-leaders-heads.md) | fixed | The change feed ended on a deposed leader's heads, and showed a deleted store as live |
+| [K130](k130-nginx-hides-cut-response-from-http-1-0.md) | fixed | Through nginx, a cut response looked complete to an HTTP/1.0 client |
+| [K131](k131-independent-event-waits-after-reopen.md) | fixed | After a restart, an event without conflicts waited for the whole catch-up |
+| [K132](k132-livestore-stalls-after-restore.md) | fixed | A LiveStore event stayed pending after a restore, without an error |
+| [K133](k133-restart-waits-for-unrelated-node.md) | **open** | Two voters that restart together, one on an empty disk, wait for failed nodes |
+| [K134](k134-drain-returns-early.md) | fixed | `drain` reported a node as drained, and the advised `remove` was refused |
+| [K135](k135-push-rerun-after-other-success.md) | fixed | A rerun of `push` stored its lines twice if another push had succeeded in between |
+| [K136](k136-refusal-through-old-gateway.md) | fixed | During an upgrade, a refusal was reported as a drop |
+| [K137](k137-copy-commits-dropped-event.md) | **open** | A copy of a file with another client ID commits an event that was dropped |
+| [K139](k139-seq-probe-hangs-reducer.md) | **partly fixed** | A reducer with a loop up to `seq` hung the device |
