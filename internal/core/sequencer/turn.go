@@ -76,8 +76,9 @@ type turnUsage struct {
 	// eventID and requestTime are those of its latest turn.
 	eventID     string
 	requestTime time.Time
-	// isFast reports that its latest turn took no longer than the slow threshold.
-	isFast bool
+	// See turnshare.go.
+	rank         turnRank
+	pauseEndTime time.Time
 }
 
 func (u *turnUsage) getTimeout() time.Duration { return cmp.Or(u.timeout, defaultTurnTimeout) }
@@ -206,21 +207,18 @@ func (t *turnTable) enqueueTurns(now time.Time) {
 		if next.isQueued || ahead.hasWholeStore || len(t.queued) >= maxQueuedTurnCount {
 			return
 		}
-		if now.Before(next.link.admissionTime) {
-			t.admissionTime = deadline.Earliest(t.admissionTime, next.link.admissionTime)
+		if admissionTime := next.link.getTurnAdmissionTime(); now.Before(admissionTime) {
+			t.admissionTime = deadline.Earliest(t.admissionTime, admissionTime)
 			return
 		}
 		scope := next.position.scope
-		isInPause := paused.all.blocks(scope)
-		if isInPause && (!next.link.turnUsage.isFast || paused.strict.blocks(scope)) {
-			if now.Sub(next.requestTime) >= maxPausedWait {
-				paused.all.add(scope)
-			}
+		if paused.getScopes(next.link.turnUsage.rank).blocks(scope) {
+			paused.addOverdueTurn(now, next)
 			return
 		}
 		isBlocked := ahead.blocks(scope)
 		if ahead.add(scope); !isBlocked {
-			next.isQueued, next.wasExempt = true, isInPause
+			next.isQueued, next.wasExempt = true, paused.getScopes(rankSlow).blocks(scope)
 			t.queued = append(t.queued, next)
 			t.queue.appendItem(next.position)
 		}

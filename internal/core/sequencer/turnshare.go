@@ -8,27 +8,37 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// A slow or unused turn that has delayed other writers is followed by a pause, in which their scopes
-// get turns only for clients whose last one was fast. The pause belongs to the store and not to
-// the holder, who could change its client ID, and slow turns together keep to their share.
+// A slow or unused turn that has delayed other writers is followed by pauses, in which their scopes get no
+// turns: one for its holder, and one for all clients of its rank and below, as the holder could change its ID.
 const (
-	// pauseFactor times its duration follows a slow turn, which so holds a quarter of the time.
+	// pauseFactor times its duration follows a slow turn, so a client, and all new ones together, hold a quarter of the time.
 	pauseFactor = 3
+	// slowRankPauseFactor leaves all slow clients together less than half of the time.
+	slowRankPauseFactor = 1.25
 	// minSlowAmongTurns is the least duration of a slow turn for others that wait for turns. They
 	// are served in order of arrival, and a pause after each moderate round trip would end that.
 	minSlowAmongTurns = 500 * time.Millisecond
-	// After maxPausedWait, no later turn passes a paused one. The pauses of several scopes may overlap for ever.
-	maxPausedWait = 32 * time.Second
+	// See addOverdueTurn.
+	maxPausedWait, maxOutrankedWait = 32 * time.Second, 2 * time.Minute
 	// maxPauseKeyCount is the number of delayed keys beyond which a pause covers the whole store.
 	maxPauseKeyCount = 1024
 )
 
-// turnPause keeps back the turns that would block scopes.
+// turnRank is what a client's turns have shown. A higher rank is exempt from the pauses of lower ones.
+type turnRank int
+
+const (
+	rankSlow turnRank = iota - 1
+	// rankNew lasts until a client has used a turn or missed two.
+	rankNew
+	rankFast
+)
+
+// turnPause keeps back the turns that would block scopes, for clients up to maxRank.
 type turnPause struct {
 	scopes  scopeSet
 	endTime time.Time
-	// isStrict includes fast clients, after one has used its exemption for a slow turn.
-	isStrict bool
+	maxRank turnRank
 }
 
 // recordDelay notes that the turn has delayed or rejected an event with scope.
@@ -54,10 +64,34 @@ func (t *turnTable) recordRejection(scope eventlog.Scope) {
 // chargeTurn follows the use or the expiry of a turn, and starts a pause if it was slow.
 func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	duration := now.Sub(ended.startTime)
-	isSlow := duration > t.links.getSlowThreshold(now) || !now.Before(ended.deadline)
-	if ended.link.turnUsage.isFast = !isSlow; !isSlow {
+	usage, isMissed := &ended.link.turnUsage, !now.Before(ended.deadline)
+	rank := usage.rank
+	switch {
+	case !isMissed && duration <= t.links.getSlowThreshold(now):
+		usage.rank = rankFast
+		return
+	case !isMissed || rank != rankNew || ended.link.missCount > 1:
+		usage.rank = rankSlow
+	}
+	if t.findDelayedScopes(ended, duration); !ended.delayed.hasAny {
 		return
 	}
+	usage.pauseEndTime = now.Add(pauseFactor * duration)
+	// A turn within a pause does not count towards it.
+	startTime := now
+	for _, pause := range t.pauses {
+		if ended.wasExempt && pause.maxRank == rankSlow && pause.endTime.After(startTime) {
+			startTime = pause.endTime
+		}
+	}
+	t.pauses = append(t.pauses, turnPause{ended.delayed, startTime.Add(scaleDuration(duration, slowRankPauseFactor)), rankSlow})
+	if rank == rankNew || ended.wasExempt {
+		t.pauses = append(t.pauses, turnPause{ended.delayed, usage.pauseEndTime, rank})
+	}
+}
+
+// findDelayedScopes adds the scopes of the writers that still wait for the turn to ended.delayed.
+func (t *turnTable) findDelayedScopes(ended *turn, duration time.Duration) {
 	recordIfBlocked := func(scope eventlog.Scope) {
 		if ended.scopes.blocks(scope) {
 			ended.recordDelay(scope)
@@ -74,28 +108,42 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 		}
 	}
 	for _, next := range t.waiting {
-		if next.link.turnUsage.isFast && duration >= minSlowAmongTurns {
+		if next.link.turnUsage.rank == rankFast && duration >= minSlowAmongTurns {
 			recordIfBlocked(next.position.scope)
 		}
 	}
-	if ended.delayed.hasAny {
-		t.pauses = append(t.pauses, turnPause{scopes: ended.delayed, endTime: now.Add(pauseFactor * duration), isStrict: ended.wasExempt})
-	}
 }
 
-// pausedScopes is the union of the running pauses.
-type pausedScopes struct{ all, strict scopeSet }
+// pausedScopes holds the union of the running pauses for each rank.
+type pausedScopes [rankFast - rankSlow + 1]scopeSet
+
+func (p *pausedScopes) getScopes(rank turnRank) *scopeSet { return &p[rank-rankSlow] }
+
+// addOverdueTurn keeps later turns behind a paused one that has waited for long, first those of its
+// own rank and then new ones too. The pauses of several scopes could otherwise overlap for ever.
+func (p *pausedScopes) addOverdueTurn(now time.Time, waiting *turn) {
+	wait := now.Sub(waiting.requestTime)
+	for rank := rankSlow; rank <= rankNew; rank++ {
+		if wait >= maxOutrankedWait || (wait >= maxPausedWait && rank <= waiting.link.turnUsage.rank) {
+			p.getScopes(rank).add(waiting.position.scope)
+		}
+	}
+}
 
 // collectPauses discards the pauses that have ended, and sets t.admissionTime to the next end.
 func (t *turnTable) collectPauses(now time.Time) (paused pausedScopes) {
 	t.pauses = slices.DeleteFunc(t.pauses, func(pause turnPause) bool { return !now.Before(pause.endTime) })
 	for _, pause := range t.pauses {
 		t.admissionTime = deadline.Earliest(t.admissionTime, pause.endTime)
-		if paused.all.addSet(pause.scopes); pause.isStrict {
-			paused.strict.addSet(pause.scopes)
+		for rank := rankSlow; rank <= pause.maxRank; rank++ {
+			paused.getScopes(rank).addSet(pause.scopes)
 		}
 	}
 	return paused
+}
+
+func (l *link) getTurnAdmissionTime() time.Time {
+	return slices.MaxFunc([]time.Time{l.admissionTime, l.turnUsage.pauseEndTime}, time.Time.Compare)
 }
 
 // recordMiss lets the newest request go next after each unused turn but the first in a row. Requests that
@@ -110,7 +158,7 @@ func (t *turnTable) recordMiss(missed *turn) {
 // findPromotedTurn returns the waiting turn that goes before the older ones, or nil.
 func (t *turnTable) findPromotedTurn(now time.Time) *turn {
 	for index := len(t.waiting) - 1; t.promotesNewest && index >= 0; index-- {
-		if link := t.waiting[index].link; !link.turnUsage.isFast && !now.Before(link.admissionTime) {
+		if link := t.waiting[index].link; link.turnUsage.rank == rankNew && !now.Before(link.getTurnAdmissionTime()) {
 			return t.waiting[index]
 		}
 	}

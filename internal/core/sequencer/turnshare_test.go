@@ -54,14 +54,15 @@ func (w *turnWriter) advance(t *testing.T, s *testStore) {
 	}
 }
 
-func TestSlowTurnsKeepToAQuarterOfTheTime(t *testing.T) {
+func TestSlowTurnsKeepToTheirShareOfTheTime(t *testing.T) {
 	for name, holders := range map[string][]turnWriter{
-		"slow":                {{replayDuration: 3 * time.Second}},
-		"within the timeout":  {{replayDuration: 900 * time.Millisecond}},
-		"several":             {{replayDuration: time.Second / 2}, {replayDuration: 2 * time.Second}, {replayDuration: 7 * time.Second}},
-		"changing its ID":     {{replayDuration: 900 * time.Millisecond, changesID: true}},
-		"unused with new IDs": {{abandons: true}, {abandons: true}},
-		"with keys":           {{replayDuration: 3 * time.Second, scope: ":k"}},
+		"slow":                                {{replayDuration: 3 * time.Second}},
+		"within the timeout":                  {{replayDuration: 900 * time.Millisecond}},
+		"several":                             {{replayDuration: time.Second / 2}, {replayDuration: 2 * time.Second}, {replayDuration: 7 * time.Second}},
+		"changing its ID":                     {{replayDuration: 900 * time.Millisecond, changesID: true}},
+		"unused with new IDs":                 {{abandons: true}, {abandons: true}},
+		"changing its ID after a missed turn": {{replayDuration: 3 * time.Second, changesID: true}},
+		"with keys":                           {{replayDuration: 3 * time.Second, scope: ":k"}},
 	} {
 		for _, victim := range []string{"device", "plain push", "fast turns"} {
 			t.Run(name+"/"+victim, func(t *testing.T) {
@@ -86,7 +87,11 @@ func TestSlowTurnsKeepToAQuarterOfTheTime(t *testing.T) {
 					}
 					s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 				}
-				require.InDelta(t, 0.2, float64(blockedCount)/stepCount, 0.1)
+				maxShare := 0.3
+				if name == "several" {
+					maxShare = 0.5
+				}
+				require.Less(t, float64(blockedCount)/stepCount, maxShare)
 				for _, holder := range holders {
 					require.True(t, holder.abandons || holder.commitCount > 0, "%s starves", holder.name)
 				}
@@ -124,6 +129,26 @@ func TestSlowTurnsThatDelayNobodyHaveNoPause(t *testing.T) {
 		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 	}
 	require.Equal(t, []int{6, 6}, []int{writers[0].commitCount, writers[1].commitCount})
+}
+
+func TestNewWriterPassesSlowOnes(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	writers := make([]turnWriter, 6)
+	newcomer := turnWriter{name: "new", replayDuration: 2 * time.Second}
+	const arrivalStep, maxWaitStepCount = 10_000, 1200
+	for step := 0; newcomer.commitCount == 0; step++ {
+		require.Less(t, step, arrivalStep+maxWaitStepCount)
+		for index := range writers {
+			writers[index].name, writers[index].replayDuration = fmt.Sprint("slow", index), 3*time.Second
+			writers[index].advance(t, s)
+		}
+		if step >= arrivalStep {
+			newcomer.advance(t, s)
+		}
+		s.advanceVictim(t, "device", nil, step)
+		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+	}
 }
 
 func TestNewWriterPassesABurstOfUnusedTurns(t *testing.T) {
