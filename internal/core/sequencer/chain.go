@@ -105,6 +105,8 @@ type chain struct {
 	activeTime          time.Time
 	// ticket orders rebaseQueue.waiting.
 	ticket uint64
+	// reportedWait is how long its first event has waited at earlier leaders.
+	reportedWait time.Duration
 }
 
 func (c *chain) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.items)) }
@@ -124,6 +126,7 @@ type chainTable struct {
 	unproposedSize int
 	unacknowledged []*chain
 	closed         []*chain // see closeChain
+	firstPushTime  time.Time
 }
 
 func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
@@ -171,7 +174,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 	c := t.byOrigin[from]
 	if c == nil || push.GetChain() > c.number {
 		c = t.startChain(now, from, link, push.GetChain())
-		c.order = push.GetOrder()
+		c.order, c.reportedWait = push.GetOrder(), t.acceptReportedWait(now, link, push)
 	}
 	if c.isEnded || c.number != push.GetChain() {
 		return

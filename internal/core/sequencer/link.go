@@ -37,6 +37,7 @@ type link struct {
 	activeTime    time.Time
 	turnUsage     turnUsage
 	wasRejected   bool // since the client's last commit
+	hasPushed     bool
 	// interruptedWait is that of the client's last chain that ended with events.
 	interruptedWait waitProgress
 }

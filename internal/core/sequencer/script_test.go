@@ -153,6 +153,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	switch command.Cmd {
 	case "push":
 		push := &wire.Push{Chain: chainNumber, BaseSeq: base, Versions: versions, IsSpeculative: command.HasArg("speculative"), IsLagging: command.HasArg("lagging")}
+		command.MaybeScanArgs(t, "wait-ms", &push.WaitMs)
 		if command.HasArg("instance") {
 			push.Order = new(wire.ConnectionOrder)
 			command.ScanArgs(t, "instance", &push.Order.InstanceId)

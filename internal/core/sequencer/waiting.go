@@ -12,6 +12,9 @@ import (
 // keepAliveInterval is far below the 15 s without an offer or an outcome after which a device starts a new chain.
 const keepAliveInterval = 4 * time.Second
 
+// reportedWaitPeriod is the time in which the devices of the previous leader return.
+const reportedWaitPeriod = 10 * time.Second
+
 // waitProgress is how far an event has come towards its admission. It outlasts the chain, or
 // an event whose wait is longer than its connections or chains would never be admitted.
 type waitProgress struct {
@@ -29,14 +32,28 @@ func (c *chain) getWaitProgress() waitProgress {
 	return progress
 }
 
+// acceptReportedWait returns the part of push.WaitMs that counts. A device could claim any wait, so only
+// its first push to a new leader does. Otherwise each change of the leader would restart a slow link's wait.
+func (t *chainTable) acceptReportedWait(now time.Time, l *link, push *wire.Push) time.Duration {
+	if t.firstPushTime.IsZero() {
+		t.firstPushTime = now
+	}
+	hasPushed := l.hasPushed
+	if l.hasPushed = true; hasPushed || now.Sub(t.firstPushTime) > reportedWaitPeriod {
+		return 0
+	}
+	return min(time.Duration(push.GetWaitMs())*time.Millisecond, maxWaitFactor*t.config.MaxTimeout)
+}
+
 // resumeWait returns the time from which first, the first item of c, has waited, and gives c its earlier ticket.
 func (t *chainTable) resumeWait(c *chain, first *item) time.Time {
-	progress := c.link.interruptedWait
+	progress, reportedWait := c.link.interruptedWait, c.reportedWait
+	c.reportedWait = 0
 	if earlier := t.unproposed[first.record.Key()]; earlier != nil && !earlier.chain.isAppend {
 		progress = earlier.chain.getWaitProgress()
 	}
 	if c.link.interruptedWait = (waitProgress{}); progress.eventID != first.record.ID {
-		return c.activeTime
+		return c.activeTime.Add(-reportedWait)
 	}
 	if !c.isWaiting {
 		c.ticket = progress.ticket

@@ -73,3 +73,15 @@ func TestWaitingEventKeepsItsProgressInANewChain(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowLinkKeepsItsWaitAcrossLeaders(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	s.runLine(t, "fail-over")
+	s.runLine(t, "add-fast-links")
+	s.runLine(t, "push client=fast events=(f)")
+	require.Contains(t, s.runLine(t, "push client=fresh rtt=1500 events=(n)"), "queue [f/replaying]")
+	require.Contains(t, s.runLine(t, "push client=slow rtt=1500 events=(s) wait-ms=20000"), "queue [f/replaying s/replaying]")
+	// The leader knows of the wait since the first push.
+	require.Contains(t, s.runLine(t, "push client=fresh rtt=1500 chain=2 events=(m) wait-ms=20000"), "queue [f/replaying s/replaying]")
+}

@@ -90,6 +90,7 @@ func (c *chain) recordResolution(resolved *pendingEvent) {
 		resolved.sent = nil
 	}
 	c.progressTime, c.failureCount = time.Time{}, 0
+	c.window.recordOutcome()
 }
 
 func (m *Machine) endChain() {
@@ -290,6 +291,9 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	intervalMs := m.scratch.nextIndex/stepsPerMillisecond + m.scratch.repeatCount/repeatsPerMillisecond
 	c.nextPushTime = now.Add(min(time.Duration(intervalMs)*time.Millisecond, maxPushInterval))
 	push := &wire.Push{IsSpeculative: isSpeculative || m.scratch.hasFailure}
+	if c.eventCount == 0 {
+		push.WaitMs = c.window.getWaitMs(now)
+	}
 	pushed := selected
 	// Replacements may be larger than their originals.
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {

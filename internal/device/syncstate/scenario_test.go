@@ -248,7 +248,11 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 		s.printLine("send pong ping=%d", body.Pong.GetPingId())
 	case *wire.ClientMessage_Push:
 		push := body.Push
-		s.printList(fmt.Sprintf("send push chain=%d base=%d speculative=%t", push.GetChain(), push.GetBaseSeq(), push.GetIsSpeculative())+formatLag(push),
+		wait := ""
+		if push.GetWaitMs() > 0 {
+			wait = fmt.Sprint(" wait=", push.GetWaitMs())
+		}
+		s.printList(fmt.Sprintf("send push chain=%d base=%d speculative=%t", push.GetChain(), push.GetBaseSeq(), push.GetIsSpeculative())+formatLag(push)+wait,
 			formatVersions(push.GetVersions()))
 	case *wire.ClientMessage_Replay:
 		replay := body.Replay

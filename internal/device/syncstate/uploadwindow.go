@@ -13,6 +13,7 @@ const (
 	// The cluster may lack bandwidth, and would lose its leader to the next upload of all backlogs.
 	stallDuration     = 3 * time.Second
 	stalledWindowSize = 4 << 10
+	maxReportedWait   = time.Minute
 )
 
 // uploadWindow is the number of unresolved bytes at which a connection stops pushing.
@@ -22,20 +23,36 @@ type uploadWindow struct {
 	growth, periodSize, previousPeriodSize int
 	periodStartTime                        time.Time
 	// waitStartTime is since when events are in flight without a resolution, or zero.
-	waitStartTime time.Time
-	isStalled     bool
+	// firstWaitTime is the same over all chains and connections.
+	waitStartTime, firstWaitTime time.Time
+	isStalled                    bool
 }
 
 func (w *uploadWindow) recordResolution(size int) {
 	w.growth += size
 	w.periodSize += size
-	w.waitStartTime, w.isStalled = time.Time{}, false
+	w.recordOutcome()
+}
+
+func (w *uploadWindow) recordOutcome() {
+	w.waitStartTime, w.firstWaitTime, w.isStalled = time.Time{}, time.Time{}, false
+}
+
+// getWaitMs returns Push.WaitMs for a new chain.
+func (w *uploadWindow) getWaitMs(now time.Time) uint32 {
+	if w.firstWaitTime.IsZero() || now.Sub(w.firstWaitTime) < stallDuration {
+		return 0
+	}
+	return uint32(min(now.Sub(w.firstWaitTime), maxReportedWait).Milliseconds())
 }
 
 // recordWait notes that events are in flight at now.
 func (w *uploadWindow) recordWait(now time.Time) {
 	if w.waitStartTime.IsZero() {
 		w.waitStartTime = now
+	}
+	if w.firstWaitTime.IsZero() {
+		w.firstWaitTime = now
 	}
 	w.isStalled = now.Sub(w.waitStartTime) >= stallDuration
 }
@@ -47,8 +64,10 @@ func (w *uploadWindow) recordChainEnd() {
 	w.waitStartTime, w.isStalled = time.Time{}, false
 }
 
-// newSuccessor returns the window of the next connection, which keeps a reduction.
-func (w *uploadWindow) newSuccessor() uploadWindow { return uploadWindow{growth: min(w.growth, 0)} }
+// newSuccessor returns the window of the next connection, which keeps a reduction and the wait.
+func (w *uploadWindow) newSuccessor() uploadWindow {
+	return uploadWindow{growth: min(w.growth, 0), firstWaitTime: w.firstWaitTime}
+}
 
 func (w *uploadWindow) advancePeriod(now time.Time) {
 	elapsed := now.Sub(w.periodStartTime)

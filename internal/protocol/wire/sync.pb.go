@@ -2022,6 +2022,9 @@ type Push struct {
 	// Whether the connection is not in step. The chain then gets an Acknowledgement for
 	// its outcomes, and offers with term 0. A Push without versions only sets this.
 	IsLagging bool `protobuf:"varint,5,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// In the first Push of a chain: how long its first event has waited in earlier chains, or 0.
+	// A new leader counts it towards the wait of a slow link.
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Between nodes only: Hello.order.
 	Order         *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2091,6 +2094,13 @@ func (x *Push) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *Push) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 func (x *Push) GetOrder() *ConnectionOrder {
@@ -2691,14 +2701,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\n" +
 	"is_failure\x18\x05 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusalB\r\n" +
-	"\v_is_failure\"\xdf\x01\n" +
+	"\v_is_failure\"\xf8\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
 	"\bversions\x18\x03 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12%\n" +
 	"\x0eis_speculative\x18\x04 \x01(\bR\risSpeculative\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x05 \x01(\bR\tisLagging\x120\n" +
+	"is_lagging\x18\x05 \x01(\bR\tisLagging\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x120\n" +
 	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"D\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +

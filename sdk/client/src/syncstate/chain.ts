@@ -124,6 +124,7 @@ export class Chain {
     }
     this.#progressTime = undefined;
     this.#failureCount = 0;
+    this.#window.recordOutcome();
   }
 
   end(): void {
@@ -285,6 +286,7 @@ export class Chain {
     const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
     this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
+    const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
     for (const group of selected) {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
@@ -309,7 +311,7 @@ export class Chain {
       versions.push(...encodeGroup(group));
     }
     if (isSpeculative && !hasFailure) this.#markIndependentVersions(selected.flat(), versions);
-    if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative);
+    if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative, waitMs);
   }
 
   /** The leader need not publish the marked versions, which keeps everyone's replays short. */
@@ -320,7 +322,7 @@ export class Chain {
     }
   }
 
-  #sendPush(cursorSeq: number, versions: VersionMessage[], isSpeculative: boolean): void {
+  #sendPush(cursorSeq: number, versions: VersionMessage[], isSpeculative: boolean, waitMs = 0): void {
     this.#isLagging = !this.#context.queue.isInStep;
     this.#context.send({
       $case: "push",
@@ -330,6 +332,7 @@ export class Chain {
         versions,
         isSpeculative,
         isLagging: this.#isLagging,
+        waitMs,
         order: undefined,
       },
     });

@@ -8,6 +8,7 @@ const PERIOD_MS = 500;
 // The cluster may lack bandwidth, and would lose its leader to the next upload of all backlogs.
 const STALL_MS = 3000;
 const STALLED_SIZE = 4 << 10;
+const MAX_REPORTED_WAIT_MS = 60_000;
 
 /** The number of unresolved bytes at which a connection stops pushing. It grows with the resolved bytes. */
 export class UploadWindow {
@@ -18,17 +19,31 @@ export class UploadWindow {
   #periodStartTime = -Infinity;
   /** Since when events are in flight without a resolution. */
   #waitStartTime: number | undefined;
+  /** The same over all chains and connections. */
+  #firstWaitTime: number | undefined;
   #isStalled = false;
 
   recordResolution(size: number): void {
     this.#growth += size;
     this.#periodSize += size;
+    this.recordOutcome();
+  }
+
+  recordOutcome(): void {
+    this.#firstWaitTime = undefined;
     this.#endWait();
+  }
+
+  /** Returns Push.waitMs for a new chain. */
+  getWaitMs(now: number): number {
+    const waitMs = Math.floor(now - (this.#firstWaitTime ?? now));
+    return waitMs < STALL_MS ? 0 : Math.min(waitMs, MAX_REPORTED_WAIT_MS);
   }
 
   /** Notes that events are in flight at now. */
   recordWait(now: number): void {
     this.#waitStartTime ??= now;
+    this.#firstWaitTime ??= now;
     this.#isStalled = now - this.#waitStartTime >= STALL_MS;
   }
 
@@ -42,10 +57,11 @@ export class UploadWindow {
     this.#isStalled = false;
   }
 
-  /** Returns the window of the next connection, which keeps a reduction. */
+  /** Returns the window of the next connection, which keeps a reduction and the wait. */
   createSuccessor(): UploadWindow {
     const successor = new UploadWindow();
     successor.#growth = Math.min(this.#growth, 0);
+    successor.#firstWaitTime = this.#firstWaitTime;
     return successor;
   }
 

@@ -266,7 +266,7 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
       return [`send pong ping=${value.pingId}`];
     case "push":
       return [
-        `send push chain=${value.chain} base=${value.baseSeq} speculative=${value.isSpeculative}${formatLag(value)}`,
+        `send push chain=${value.chain} base=${value.baseSeq} speculative=${value.isSpeculative}${formatLag(value)}${value.waitMs ? ` wait=${value.waitMs}` : ""}`,
         value.versions.map(formatVersion),
       ];
     case "replay": {

@@ -355,6 +355,11 @@ export interface Push {
    * its outcomes, and offers with term 0. A Push without versions only sets this.
    */
   isLagging: boolean;
+  /**
+   * In the first Push of a chain: how long its first event has waited in earlier chains, or 0.
+   * A new leader counts it towards the wait of a slow link.
+   */
+  waitMs: number;
   /** Between nodes only: Hello.order. */
   order: ConnectionOrder | undefined;
 }
@@ -947,6 +952,9 @@ export const Push: MessageFns<Push> = {
     }
     if (message.isLagging !== false) {
       writer.uint32(40).bool(message.isLagging);
+    }
+    if (message.waitMs !== 0) {
+      writer.uint32(48).uint32(message.waitMs);
     }
     if (message.order !== undefined) {
       ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();

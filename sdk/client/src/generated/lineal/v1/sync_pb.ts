@@ -355,6 +355,11 @@ export interface Push {
    * its outcomes, and offers with term 0. A Push without versions only sets this.
    */
   isLagging: boolean;
+  /**
+   * In the first Push of a chain: how long its first event has waited in earlier chains, or 0.
+   * A new leader counts it towards the wait of a slow link.
+   */
+  waitMs: number;
   /** Between nodes only: Hello.order. */
   order: ConnectionOrder | undefined;
 }
@@ -1948,7 +1953,7 @@ export const Version: MessageFns<Version> = {
 };
 
 function createBasePush(): Push {
-  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false, order: undefined };
+  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false, waitMs: 0, order: undefined };
 }
 
 export const Push: MessageFns<Push> = {
@@ -2003,6 +2008,14 @@ export const Push: MessageFns<Push> = {
             }
 
             message.isLagging = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.waitMs = reader.uint32();
             continue;
           }
           case 13: {
