@@ -75,6 +75,7 @@ type connection struct {
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
 	refusedChain uint64
+	truncation   truncation
 	credit       rateCredit
 	// lastChain is the highest chain that it has forwarded.
 	lastChain       uint64
@@ -229,10 +230,13 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 	if err := wire.ValidateMessage(c.clientID, message); err != nil {
 		return err
 	}
+	if !c.truncation.trimMessage(chain, message) {
+		return nil
+	}
 	if push := message.GetPush(); push != nil {
 		push.Order = c.order
 		if retryAfter := c.admitRate(push, size); retryAfter > 0 {
-			c.refuseChain(chain, wire.CodeRateLimited, "the client or the store exceeds its limit of events per second", retryAfter)
+			c.refuseExcessPush(push, retryAfter)
 			return nil
 		}
 		if !c.admitUpload(len(push.GetVersions())) {
@@ -263,6 +267,10 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 func (c *connection) refuseChain(chain uint64, code, reason string, retryAfter time.Duration) {
 	c.refusedChain, c.credit.isRefunded = chain, true
 	c.releaseLeaderState()
+	c.sendRestart(chain, code, reason, retryAfter)
+}
+
+func (c *connection) sendRestart(chain uint64, code, reason string, retryAfter time.Duration) {
 	restart := &wire.Restart{Chain: chain, Code: code, Message: reason, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
 }

@@ -31,6 +31,7 @@ const (
 type testBackend struct {
 	backend.Backend
 	lastID, disconnectCount atomic.Uint64
+	lastReplay              atomic.Pointer[wire.Replay]
 
 	mutex    sync.Mutex
 	listener backend.Listener
@@ -109,6 +110,7 @@ func (b *testBackend) NewConnectionID() uint64   { return b.lastID.Add(1) }
 func (b *testBackend) Disconnect(string, uint64) { b.disconnectCount.Add(1) }
 
 func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage) {
+	b.lastReplay.Store(message.GetReplay())
 	for _, version := range message.GetPush().GetVersions() {
 		b.commit(false, version.GetRecord())
 	}

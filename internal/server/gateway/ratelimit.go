@@ -57,3 +57,36 @@ func (c *connection) admitRate(push *wire.Push, size int) (retryAfter time.Durat
 	}
 	return retryAfter
 }
+
+// maxTruncationDuration is how long the admitted part of a chain may take to commit.
+const maxTruncationDuration = 3 * time.Second
+
+// truncation is a chain of which the leader gets only the events before endIndex.
+type truncation struct{ chain, endIndex uint64 }
+
+// trimMessage removes what follows the end from a Push or Replay of chain, and reports whether to forward the rest.
+func (t truncation) trimMessage(chain uint64, message *wire.ClientMessage) bool {
+	if t.chain == 0 || chain != t.chain {
+		return true
+	}
+	replay := message.GetReplay()
+	if replay != nil {
+		replay.Versions = slices.DeleteFunc(replay.Versions, func(version *wire.Version) bool { return version.GetChainIndex() >= t.endIndex })
+	}
+	return replay != nil
+}
+
+// refuseExcessPush ends the chain of a push that exceeds a rate. If the leader has earlier events of
+// that chain, the device hears of it later, so that it still answers their offers and they can commit.
+func (c *connection) refuseExcessPush(push *wire.Push, retryAfter time.Duration) {
+	const reason = "the client or the store exceeds its limit of events per second"
+	chain := push.GetChain()
+	if !c.hasForwarded || chain != c.lastChain || len(push.GetVersions()) == 0 {
+		c.refuseChain(chain, wire.CodeRateLimited, reason, retryAfter)
+		return
+	}
+	c.truncation, c.credit.isRefunded = truncation{chain, push.GetVersions()[0].GetChainIndex()}, true
+	delay := min(retryAfter, maxTruncationDuration)
+	// Without a retry delay, the device would not report the error.
+	time.AfterFunc(delay, func() { c.sendRestart(chain, wire.CodeRateLimited, reason, retryAfter-delay+time.Millisecond) })
+}

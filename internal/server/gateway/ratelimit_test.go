@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+func TestRefusedChainIsNotChargedAgain(t *testing.T) {
+	f := startFixture(t, Config{ClientEventRate: 100})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(401, 10)
+	device.send(newPush(records[:400]...), newPush(records[400:]...))
+	time.Sleep(time.Duration(device.waitForRestart().GetRetryAfterMs()) * time.Millisecond)
+
+	repeated := newPush(records...)
+	repeated.GetPush().Chain = 2
+	device.send(repeated)
+	// The test's backend commits every record that it gets.
+	f.waitUntil(func() bool { return f.backend.getHead().Seq == 801 })
+	require.Zero(t, f.gateway.AdmitPush(testStoreID, "device", 1, 1))
+}
+
+func TestAdmittedPartOfARefusedChainCanStillCommit(t *testing.T) {
+	f := startFixture(t, Config{ClientEventRate: 0.1})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(3, 10)
+	var messages []*wire.ClientMessage
+	replay := &wire.Replay{Chain: 1}
+	for index, record := range records {
+		push := newPush(record)
+		push.GetPush().Versions[0].Index = uint64(index)
+		messages, replay.Versions = append(messages, push), append(replay.Versions, push.GetPush().GetVersions()[0])
+	}
+	device.send(append(messages, &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})...)
+	require.Equal(t, wire.CodeRateLimited, device.waitForRestart().GetCode())
+	require.Zero(t, f.backend.disconnectCount.Load())
+	f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
+	require.Len(t, f.backend.lastReplay.Load().GetVersions(), 1)
+	require.EqualValues(t, 1, f.backend.getHead().Seq)
+}
