@@ -9,12 +9,14 @@ import (
 )
 
 // A slow or unused turn that has delayed other writers is followed by pauses, in which their scopes get no
-// turns: one for its holder, and one for all clients of its rank and below, as the holder could change its ID.
+// turns: one for its holder, and one for all clients of its rank, as the holder could change its ID.
 const (
 	// pauseFactor times its duration follows a slow turn, so a client, and all new ones together, hold a quarter of the time.
 	pauseFactor = 3
 	// slowRankPauseFactor leaves all slow clients together less than half of the time.
 	slowRankPauseFactor = 1.25
+	// A turn has a read and a push, so it is slow beyond turnRoundTripCount times the threshold.
+	turnRoundTripCount = 2
 	// minSlowAmongTurns is the least duration of a slow turn for others that wait for turns. They
 	// are served in order of arrival, and a pause after each moderate round trip would end that.
 	minSlowAmongTurns = 500 * time.Millisecond
@@ -24,7 +26,7 @@ const (
 	maxPauseKeyCount = 1024
 )
 
-// turnRank is what a client's turns have shown. A higher rank is exempt from the pauses of lower ones.
+// turnRank is what a client's turns have shown. Each rank has its own pauses.
 type turnRank int
 
 const (
@@ -34,11 +36,11 @@ const (
 	rankFast
 )
 
-// turnPause keeps back the turns that would block scopes, for clients up to maxRank.
+// turnPause keeps back the turns that would block scopes, for the clients of one rank.
 type turnPause struct {
 	scopes  scopeSet
 	endTime time.Time
-	maxRank turnRank
+	rank    turnRank
 }
 
 // recordDelay notes that the turn has delayed or rejected an event with scope.
@@ -67,7 +69,7 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	usage, isMissed := &ended.link.turnUsage, !now.Before(ended.deadline)
 	rank := usage.rank
 	switch {
-	case !isMissed && duration <= t.links.getSlowThreshold(now):
+	case !isMissed && duration <= turnRoundTripCount*t.links.getSlowThreshold(now):
 		usage.rank = rankFast
 		return
 	case !isMissed || rank != rankNew || ended.link.missCount > 1:
@@ -80,13 +82,17 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	// A turn within a pause does not count towards it.
 	startTime := now
 	for _, pause := range t.pauses {
-		if ended.wasExempt && pause.maxRank == rankSlow && pause.endTime.After(startTime) {
+		if ended.wasExempt && pause.rank == rankSlow && pause.endTime.After(startTime) {
 			startTime = pause.endTime
 		}
 	}
-	t.pauses = append(t.pauses, turnPause{ended.delayed, startTime.Add(scaleDuration(duration, slowRankPauseFactor)), rankSlow})
-	if rank == rankNew || ended.wasExempt {
-		t.pauses = append(t.pauses, turnPause{ended.delayed, usage.pauseEndTime, rank})
+	sharedPause := scaleDuration(duration, slowRankPauseFactor)
+	t.pauses = append(t.pauses, turnPause{ended.delayed, startTime.Add(sharedPause), rankSlow})
+	if rank == rankNew {
+		t.pauses = append(t.pauses, turnPause{ended.delayed, usage.pauseEndTime, rankNew})
+	} else if ended.wasExempt {
+		// A client could have earned the rank under many IDs.
+		t.pauses = append(t.pauses, turnPause{ended.delayed, now.Add(sharedPause), rankFast})
 	}
 }
 
@@ -135,9 +141,7 @@ func (t *turnTable) collectPauses(now time.Time) (paused pausedScopes) {
 	t.pauses = slices.DeleteFunc(t.pauses, func(pause turnPause) bool { return !now.Before(pause.endTime) })
 	for _, pause := range t.pauses {
 		t.admissionTime = deadline.Earliest(t.admissionTime, pause.endTime)
-		for rank := rankSlow; rank <= pause.maxRank; rank++ {
-			paused.getScopes(rank).addSet(pause.scopes)
-		}
+		paused.getScopes(pause.rank).addSet(pause.scopes)
 	}
 	return paused
 }
