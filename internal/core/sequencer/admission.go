@@ -23,8 +23,8 @@ type scheduler struct {
 	// keepAliveTime is that of the next round of sendKeepAlives.
 	keepAliveTime time.Time
 	// See recordBacklog.
-	backlogTime    time.Time
-	maxBacklogWait time.Duration
+	backlogStartTime, backlogTime time.Time
+	maxBacklogWait                time.Duration
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and

@@ -32,6 +32,8 @@ const (
 	backlogQueuedShare = 0.7
 	// A backlog may be permanent, so a slow link waits for only backlogWait plus backlogWaitFactor times the others' wait.
 	backlogWait, backlogWaitFactor = 4 * time.Second, 1.5
+	// However long the others wait, slow links stay out for only backlogWait of each backlogPeriod.
+	backlogPeriod = 5 * time.Second
 )
 
 // estimateDelay returns the present time for c to answer an offer. An unanswered offer
@@ -89,6 +91,9 @@ func (s *scheduler) recordBacklog(now time.Time) {
 		return
 	}
 	if typical := s.queue.items[len(s.queue.items)/2]; typical.turn == nil {
+		if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
+			s.backlogStartTime = now
+		}
 		s.backlogTime, s.maxBacklogWait = now, backlogWait+scaleDuration(now.Sub(typical.pushTime), backlogWaitFactor)
 	}
 }
@@ -99,7 +104,8 @@ func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
 	limit := c.getDelayLimit(now, threshold, s.config)
-	if now.Sub(s.backlogTime) < threshold && now.Sub(c.items[c.queuedCount].pushTime) < s.maxBacklogWait {
+	isDraining := now.Sub(s.backlogTime) < threshold && now.Sub(s.backlogStartTime)%backlogPeriod < backlogWait
+	if isDraining && now.Sub(c.items[c.queuedCount].pushTime) < s.maxBacklogWait {
 		limit = min(limit, scaleDuration(threshold, minUnitFactor))
 	}
 	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit

@@ -42,7 +42,7 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 	for _, test := range []struct{ backlogDuration, eventAge, expectedWait time.Duration }{
 		{2 * time.Second, 0, 2 * time.Second},
 		{time.Hour, 0, backlogWait},
-		{time.Hour, 10 * time.Second, backlogWait + 5*time.Second},
+		{time.Hour, 10 * time.Second, backlogWait},
 	} {
 		s := newTestStore()
 		s.runLine(t, "configure window-size=1")
