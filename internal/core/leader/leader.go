@@ -55,10 +55,10 @@ type Config struct {
 }
 
 const (
-	// minCongestedExtension is the TimeoutExtension from which the network counts as congested, for congestionMemory.
+	// minSlowLinksExtension is the TimeoutExtension from which the links count as slow, for slowLinksMemory.
 	// That spans the elections that follow, during which the links are idle.
-	minCongestedExtension = time.Second
-	congestionMemory      = 30 * time.Second
+	minSlowLinksExtension = time.Second
+	slowLinksMemory       = 30 * time.Second
 )
 
 // Leader is the state of one node.
@@ -68,8 +68,8 @@ type Leader struct {
 
 	config Config
 	// clock converts the time that each exported method receives.
-	clock             deadline.Clock
-	congestionEndTime time.Time
+	clock            deadline.Clock
+	slowLinksEndTime time.Time
 
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
@@ -116,8 +116,8 @@ func (l *Leader) newID() uint64 {
 // time between two calls that exceeds deadline.MaxClockStep.
 func (l *Leader) Flush(now time.Time) {
 	now = l.clock.AdvanceTime(now)
-	if l.TimeoutExtension >= minCongestedExtension {
-		l.congestionEndTime = now.Add(congestionMemory)
+	if l.TimeoutExtension >= minSlowLinksExtension {
+		l.slowLinksEndTime = now.Add(slowLinksMemory)
 	}
 	if deadline.IsDue(l.sessionCheckTime, now) {
 		l.expireSessions(now)

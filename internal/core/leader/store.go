@@ -174,7 +174,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		return
 	}
 	if target.sequencer != nil {
-		target.sequencer.SetCongested(now.Before(l.congestionEndTime))
+		target.sequencer.SetSlowLinks(now.Before(l.slowLinksEndTime))
 		l.dispatchEffects(now, target, target.sequencer.Flush(now))
 	}
 	target.flushTime = time.Time{}

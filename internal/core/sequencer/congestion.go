@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/ordered"
@@ -14,9 +15,12 @@ const (
 	// term on a congested network, which has probably ended the previous one.
 	minWindowShare, initialWindowShare = 1.0 / 64, 1.0 / 32
 	// stallTimeout is the time without a proposal from a filled window after which the window is too large.
-	stallTimeout = 4 * time.Second
+	stallTimeout = 6 * time.Second
 	// maxCommitDelay is the excess over the fastest recent commit that leaves Raft's timeouts a margin.
 	maxCommitDelay = 200 * time.Millisecond
+	// Slow links alone may have a constant delay, for which a smaller window is the wrong answer. So they
+	// count as congested only after a leader change, or after a commit with an excess of minCongestedDelay.
+	minCongestedDelay = 2 * time.Second
 	// baselinePeriod is the least time for which the fastest commit counts. Then a constant delay is no queue.
 	baselinePeriod = 5 * time.Second
 	// The window doubles in each round. On a congested network, it grows only by slowGrowth
@@ -27,26 +31,31 @@ const (
 
 // congestionControl scales WindowSize, ChainWindowSize and StagingSize.
 type congestionControl struct {
-	share       float64
-	isCongested bool
+	share                     float64
+	hasSlowLinks, isCongested bool
 	// progressTime is when the window last had room, a proposal or a reduction.
 	progressTime, reductionTime time.Time
 	hasProposed                 bool
 	// minLatencies holds the fastest commits of the current and the previous period, or 0.
 	minLatencies [2]time.Duration
 	periodTime   time.Time
-	// commitDelay is the excess of the latest commit.
-	commitDelay time.Duration
+	// commitDelay is the excess of the latest commit over baseline.
+	commitDelay, baseline time.Duration
 	// confirmedTime is the proposal time of the oldest commit that was confirmed since the last Flush.
 	confirmedTime time.Time
 }
 
-// SetCongested reports whether the links between the nodes have recently had long queues.
-func (s *Sequencer) SetCongested(isCongested bool) {
+// SetSlowLinks reports whether the links between the nodes have recently been far slower than usual.
+func (s *Sequencer) SetSlowLinks(hasSlowLinks bool) {
 	c := &s.queue.congestion
-	if c.isCongested = isCongested; isCongested && c.progressTime.IsZero() {
-		c.share, c.commitDelay = initialWindowShare, minQueueDelay
+	if c.hasSlowLinks = hasSlowLinks; hasSlowLinks && c.progressTime.IsZero() {
+		c.share, c.commitDelay, c.isCongested = initialWindowShare, minQueueDelay, true
 	}
+}
+
+// hasLongQueue reports whether the latest commit has waited on a congested network.
+func (c *congestionControl) hasLongQueue() bool {
+	return c.isCongested && c.commitDelay > max(maxCommitDelay, c.baseline/2)
 }
 
 func (c *congestionControl) scaleSize(size int) int { return max(int(c.share*float64(size)), 1) }
@@ -55,23 +64,21 @@ func (c *congestionControl) scaleSize(size int) int { return max(int(c.share*flo
 func (c *congestionControl) recordProposal(size, windowSize int) {
 	growth := float64(size) / float64(windowSize)
 	switch {
-	case c.isCongested && c.commitDelay > maxCommitDelay:
+	case c.hasLongQueue():
 		growth = 0
-	case c.isCongested && c.commitDelay >= minQueueDelay:
+	case c.isCongested && c.commitDelay >= max(minQueueDelay, c.baseline/4):
 		growth *= slowGrowth
 	}
 	c.share, c.hasProposed = min(c.share+growth, 1), true
 }
 
-// recordLatency returns the excess of a commit's latency over the baseline.
-func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) time.Duration {
+func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) {
 	if now.Sub(c.periodTime) >= baselinePeriod {
 		c.minLatencies, c.periodTime = [2]time.Duration{latency, c.minLatencies[0]}, now
 	}
-	if c.minLatencies[0] = min(c.minLatencies[0], latency); c.minLatencies[1] == 0 {
-		return latency - c.minLatencies[0]
-	}
-	return latency - min(c.minLatencies[0], c.minLatencies[1])
+	c.minLatencies[0] = min(c.minLatencies[0], latency)
+	c.baseline = min(c.minLatencies[0], cmp.Or(c.minLatencies[1], latency))
+	c.commitDelay = latency - c.baseline
 }
 
 // controlCongestion reduces the window after a stall, and at most once per commit for a queue on the network.
@@ -83,12 +90,19 @@ func (q *rebaseQueue) controlCongestion(now time.Time) {
 	proposalTime := c.confirmedTime
 	c.confirmedTime = time.Time{}
 	if !proposalTime.IsZero() {
-		c.commitDelay = c.recordLatency(now, now.Sub(proposalTime))
+		c.recordLatency(now, max(now.Sub(proposalTime), 1))
 	}
+	// Replays go on while commits wait, and the window must not grow with them.
+	if batches := q.log.batches; len(batches) > 0 && !batches[0].proposalTime.IsZero() {
+		if delay := now.Sub(batches[0].proposalTime) - c.baseline; delay > c.commitDelay {
+			c.commitDelay, proposalTime = delay, batches[0].proposalTime
+		}
+	}
+	c.isCongested = c.hasSlowLinks && (c.isCongested || c.commitDelay >= minCongestedDelay)
 	switch {
 	case now.Sub(c.progressTime) >= stallTimeout:
 		q.reduceWindow(now, 4)
-	case c.isCongested && c.commitDelay > maxCommitDelay && proposalTime.After(c.reductionTime):
+	case c.hasLongQueue() && proposalTime.After(c.reductionTime):
 		q.reduceWindow(now, 2)
 	}
 }

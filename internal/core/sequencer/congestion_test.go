@@ -9,12 +9,12 @@ import (
 )
 
 // newBackloggedStore has a window of about 100 events, and 8 devices with 200 events each.
-func newBackloggedStore(t *testing.T, isCongested bool) *testStore {
+func newBackloggedStore(t *testing.T, hasSlowLinks bool) *testStore {
 	s := newTestStore()
 	s.config.SlowRoundTrip = 2 * time.Second
 	s.config.WindowSize, s.config.ChainWindowSize = 100*len(parseEvent("d0", "e.100")), 1000
 	s.startTerm(1)
-	s.sequencer.SetCongested(isCongested)
+	s.sequencer.SetSlowLinks(hasSlowLinks)
 	s.runLine(t, "append client=first events=(e)")
 	events := "e.100"
 	for counter := 101; counter < 300; counter++ {
@@ -46,12 +46,16 @@ func TestNewTermOnCongestedNetworkStartsWithSmallWindow(t *testing.T) {
 func TestWindowFollowsQueuesButNotAConstantDelay(t *testing.T) {
 	s := newBackloggedStore(t, false)
 	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
-	s.sequencer.SetCongested(true)
+	s.sequencer.SetSlowLinks(true)
 	s.runRound(t, time.Millisecond)
-	for range 7 {
+	for range 2 {
+		require.Equal(t, 100, s.runRound(t, 600*time.Millisecond))
+	}
+	s.runRound(t, 2500*time.Millisecond)
+	for range 6 {
 		s.runRound(t, 500*time.Millisecond)
 	}
-	require.Less(t, len(s.sequencer.queue.items), 25)
+	require.Less(t, len(s.sequencer.queue.items), 30)
 	for s.runRound(t, 500*time.Millisecond) < 100 {
 		require.Less(t, s.head.Seq, uint64(1400), "the window does not recover")
 	}
@@ -63,5 +67,5 @@ func TestStalledWindowShrinks(t *testing.T) {
 	// No device can replay the window within the longest timeout.
 	s.runLine(t, "sleep ms=8000")
 	require.NotZero(t, s.config.Counters.EvictionCount)
-	require.LessOrEqual(t, s.runRound(t, time.Millisecond), 25)
+	require.Len(t, s.sequencer.queue.items, 25)
 }

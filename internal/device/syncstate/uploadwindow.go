@@ -22,10 +22,9 @@ type uploadWindow struct {
 	// growth is the size above minWindowSize, and is negative after a stall.
 	growth, periodSize, previousPeriodSize int
 	periodStartTime                        time.Time
-	// waitStartTime is since when events are in flight without a resolution, or zero.
-	// firstWaitTime is the same over all chains and connections.
-	waitStartTime, firstWaitTime time.Time
-	isStalled                    bool
+	// waitStartTime is since when events are in flight without a resolution, over all chains and connections, or zero.
+	waitStartTime time.Time
+	isStalled     bool
 }
 
 func (w *uploadWindow) recordResolution(size int) {
@@ -35,24 +34,21 @@ func (w *uploadWindow) recordResolution(size int) {
 }
 
 func (w *uploadWindow) recordOutcome() {
-	w.waitStartTime, w.firstWaitTime, w.isStalled = time.Time{}, time.Time{}, false
+	w.waitStartTime, w.isStalled = time.Time{}, false
 }
 
 // getWaitMs returns Push.WaitMs for a new chain.
 func (w *uploadWindow) getWaitMs(now time.Time) uint32 {
-	if w.firstWaitTime.IsZero() || now.Sub(w.firstWaitTime) < stallDuration {
+	if w.waitStartTime.IsZero() || now.Sub(w.waitStartTime) < stallDuration {
 		return 0
 	}
-	return uint32(min(now.Sub(w.firstWaitTime), maxReportedWait).Milliseconds())
+	return uint32(min(now.Sub(w.waitStartTime), maxReportedWait).Milliseconds())
 }
 
 // recordWait notes that events are in flight at now.
 func (w *uploadWindow) recordWait(now time.Time) {
 	if w.waitStartTime.IsZero() {
 		w.waitStartTime = now
-	}
-	if w.firstWaitTime.IsZero() {
-		w.firstWaitTime = now
 	}
 	w.isStalled = now.Sub(w.waitStartTime) >= stallDuration
 }
@@ -61,12 +57,11 @@ func (w *uploadWindow) recordChainEnd() {
 	if w.isStalled {
 		w.growth = stalledWindowSize - minWindowSize
 	}
-	w.waitStartTime, w.isStalled = time.Time{}, false
 }
 
 // newSuccessor returns the window of the next connection, which keeps a reduction and the wait.
 func (w *uploadWindow) newSuccessor() uploadWindow {
-	return uploadWindow{growth: min(w.growth, 0), firstWaitTime: w.firstWaitTime}
+	return uploadWindow{growth: min(w.growth, 0), waitStartTime: w.waitStartTime}
 }
 
 func (w *uploadWindow) advancePeriod(now time.Time) {

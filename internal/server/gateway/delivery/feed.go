@@ -213,6 +213,10 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 	switch {
 	case resumed == nil || !f.IsReady():
 		return ActionWait, eventlog.Block{}
+	case f.isStale && f.queue.EstimateSize() > maxResumeSize:
+		// The next leader replaces the queue. Devices leave a stale node within seconds, and
+		// a copy for each of their connections would take the bandwidth that the election needs.
+		return action, block
 	case action == ActionSendBlock && block.End == f.queue.Head && block.PlainSize <= maxResumeSize:
 		prefix, data := EncodeBlock(block)
 		envelope = append(prefix, data...)

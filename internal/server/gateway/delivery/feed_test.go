@@ -285,3 +285,22 @@ func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	_, isValid = MeasureRoundTrip(now.Add(-time.Second), pingID)
 	require.False(t, isValid)
 }
+
+func TestStaleFeedSendsNoCopyOfALargeQueue(t *testing.T) {
+	leader := newTestLeader(1)
+	feed := startFeed(t, leader, nil)
+	var changes tentative.ChangeList
+	for range 100 {
+		record := leader.newRecord()
+		changes.AddEnqueue(leader.nextRef, record)
+	}
+	update := leader.publish(t, &wire.Update{Changes: changes.Take(), Revision: leader.nextRef})
+	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{update}, IsStale: true}))
+	addDevice(t, feed, 1, feed.Head())
+	action, _ := feed.Resume(1, feed.Head())
+	require.Equal(t, ActionWait, action)
+
+	require.NoError(t, feed.Flush(startTime, Input{}))
+	action, _ = feed.Resume(1, feed.Head())
+	require.Equal(t, ActionLive, action)
+}

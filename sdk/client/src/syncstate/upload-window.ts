@@ -17,10 +17,8 @@ export class UploadWindow {
   #periodSize = 0;
   #previousPeriodSize = 0;
   #periodStartTime = -Infinity;
-  /** Since when events are in flight without a resolution. */
+  /** Since when events are in flight without a resolution, over all chains and connections. */
   #waitStartTime: number | undefined;
-  /** The same over all chains and connections. */
-  #firstWaitTime: number | undefined;
   #isStalled = false;
 
   recordResolution(size: number): void {
@@ -30,38 +28,31 @@ export class UploadWindow {
   }
 
   recordOutcome(): void {
-    this.#firstWaitTime = undefined;
-    this.#endWait();
+    this.#waitStartTime = undefined;
+    this.#isStalled = false;
   }
 
   /** Returns Push.waitMs for a new chain. */
   getWaitMs(now: number): number {
-    const waitMs = Math.floor(now - (this.#firstWaitTime ?? now));
+    const waitMs = Math.floor(now - (this.#waitStartTime ?? now));
     return waitMs < STALL_MS ? 0 : Math.min(waitMs, MAX_REPORTED_WAIT_MS);
   }
 
   /** Notes that events are in flight at now. */
   recordWait(now: number): void {
     this.#waitStartTime ??= now;
-    this.#firstWaitTime ??= now;
     this.#isStalled = now - this.#waitStartTime >= STALL_MS;
   }
 
   recordChainEnd(): void {
     if (this.#isStalled) this.#growth = STALLED_SIZE - MIN_SIZE;
-    this.#endWait();
-  }
-
-  #endWait(): void {
-    this.#waitStartTime = undefined;
-    this.#isStalled = false;
   }
 
   /** Returns the window of the next connection, which keeps a reduction and the wait. */
   createSuccessor(): UploadWindow {
     const successor = new UploadWindow();
     successor.#growth = Math.min(this.#growth, 0);
-    successor.#firstWaitTime = this.#firstWaitTime;
+    successor.#waitStartTime = this.#waitStartTime;
     return successor;
   }
 
