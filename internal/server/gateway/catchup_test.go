@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/tentative"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 func TestDeviceThatKeepsDisconnectingPassesALargeBlock(t *testing.T) {
@@ -18,4 +22,20 @@ func TestDeviceThatKeepsDisconnectingPassesALargeBlock(t *testing.T) {
 		cursor = device.cursor
 		require.NoError(t, device.conn.CloseNow())
 	}
+}
+
+func TestDeviceThatJoinsAStaleFeedBecomesLiveWithIt(t *testing.T) {
+	f := startFixture(t, Config{})
+	first := f.connect(startCursor, "")
+	first.waitUntilLive()
+	var changes tentative.ChangeList
+	changes.AddEnqueue(1, f.backend.newRecords(1, 100_000)[0])
+	f.backend.getListener().OnUpdate(&wire.Update{HeadHash: startCursor.Hash, Changes: changes.Take(), Revision: 1})
+	f.backend.getListener().OnStatus(backend.ErrUnavailable)
+	first.receiveUntil(func(message *wire.ServerMessage) bool {
+		return message.GetHeartbeat() != nil && !message.GetHeartbeat().GetIsCurrent()
+	})
+	second := f.connect(startCursor, "")
+	f.backend.getListener().OnStatus(nil)
+	second.receiveUntil(func(*wire.ServerMessage) bool { return len(second.queue.Entries) == 1 })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
@@ -158,7 +159,9 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	case isStopped:
 		c.device.appliedSeq.Store(cursor.Seq)
 	case cursor == f.state.Head():
-		f.state.Resume(c.id, cursor)
+		if action, _ := f.state.Resume(c.id, cursor); action != delivery.ActionLive {
+			c.startCatchUp(cursor)
+		}
 	default:
 		c.startCatchUp(cursor)
 	}
