@@ -13,8 +13,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 const (
