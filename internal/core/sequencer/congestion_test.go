@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
 // newBackloggedStore has a window of about 100 events, and 8 devices with 200 events each.
@@ -68,4 +70,16 @@ func TestStalledWindowShrinks(t *testing.T) {
 	s.runLine(t, "sleep ms=8000")
 	require.NotZero(t, s.config.Counters.EvictionCount)
 	require.Len(t, s.sequencer.queue.items, 25)
+}
+
+// The window stands for one second of load, and a delay or slow devices make each round take two.
+func TestKnownBugBacklogGrowsWhileRoundsAreSlow(t *testing.T) {
+	knownbug.ExpectFailure(t, "K18")
+	const roundCount, eventsPerRound = 6, 200
+	s := newBackloggedStore(t, false)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	for range roundCount {
+		s.runRound(t, 2*time.Second)
+	}
+	require.Greater(t, s.head.Seq, uint64((roundCount-1)*eventsPerRound))
 }

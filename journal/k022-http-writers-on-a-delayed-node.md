@@ -1,0 +1,13 @@
+# K22: HTTP writers that keep using a delayed node wait over 30 s on a contended store
+
+Status: open
+
+**Found** by the black-box audit; [its journal](promise-audit.md#http-writers-on-a-delayed-node) has the trace.
+
+**Cause.** Turns are exclusive. Over a round trip of 0.9 s to the node and from there to the leader, one takes about 3.6 s, and each writer waits for all others.
+
+**What changed.** Such writers no longer hold the store against everybody else ([K106](k106-slow-turn-holder-blocks-store.md)). The price is their own wait: five of them now share 44% of the time, and each waits about 40 s instead of 18 s in the sequencer's model. One store cannot both give them 30 s and keep them under half of its time, and the healthy writers were put first.
+
+**Not tried.** A degraded node could refuse pushes that need a turn, which would move the writers that know other nodes. It would stop those that know only this one.
+
+**Test.** `TestKnownBugWritersOnADelayedNodeWaitOver30Seconds` is expected to fail.

@@ -1,0 +1,17 @@
+# K106: one slow HTTP writer held a store all the time
+
+Status: fixed
+
+**Found** by an independent tester of overload. Beside a writer that took 3 s for each turn, a device made 11 commits in 30 s instead of 2,097.
+
+**Cause.** Only an expired turn had a penalty, and that belonged to a client ID ([K23](k023-unused-turns-block-writers.md)).
+
+**Fix.** A slow or unused turn that has delayed somebody is followed by [pauses](../docs/contention.md#slow-turns): for its holder, and for all clients that the store cannot tell from it. One client, and all new IDs together, get a quarter of the time. All known slow clients together get 44%.
+
+**Failed attempt.** The first version had one pause of three durations for every client that was not known to be fast. Five writers on a delayed node then shared a quarter of the time, and a new writer on a healthy node waited behind all of them. In the audit's script with a delayed node, 4 of 6 probes timed out, against 1 of 8 before.
+
+**Tests.** `TestSlowTurnsKeepToTheirShareOfTheTime` has slow, absent and ID-changing holders against devices, plain pushes and fast turns, and failed before the fix. `TestSlowTurnsThatDelayNobodyHaveNoPause` and `TestNewWriterPassesSlowOnes` guard against needless pauses.
+
+**Rerun.** The script held, with and without its control. The slow writer held the store for 20% of the time. On a loaded machine, the device made 1,089 commits, and 999 in the control.
+
+**Cost.** Slow HTTP and LiveStore writers commit less often on a store that faster writers use too: one waits three times its turn, and several wait 2.25 times as long as before ([K22](k022-http-writers-on-a-delayed-node.md)). Turns are no longer strictly in order of arrival there.

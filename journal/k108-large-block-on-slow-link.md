@@ -1,0 +1,17 @@
+# K108: a push of 4 MB never reached a device at 200 kbit/s
+
+Status: fixed
+
+**Found** by an independent tester of overload. After 165 s and two connections, the device's cursor was 0.
+
+**Cause.** The push was one message. A ping waited behind it, the node closed the connection after 90 s, and the next one started the message again.
+
+**Fix.** Catch-up sends a block of over 512 KiB in parts, until the link has shown that it carries it within 2 s. Then no timeout or disconnect loses more than one part, in any SDK of any release. The idle timeout also grows by the time that a large message takes at 64 kbit/s. A device that loses a large live frame gets its events through catch-up.
+
+**Limit.** One event is never split. An SDK waits 2 minutes for a block, so an event of 1 MiB that does not compress needs about 70 kbit/s.
+
+**Tests.** `TestDeviceThatKeepsDisconnectingPassesALargeBlock` and `TestSweepAllowsForTheTransferOfALargeMessage` failed before the fix.
+
+**Rerun.** The script held: in sync after 123 s on one connection.
+
+**Cost.** The node decompresses a large block again for each part, and compresses the part.
