@@ -43,7 +43,7 @@ type device struct {
 	link     *link.Model
 	up, down link.Queue
 	// arrivalTime is that of the connection's latest download.
-	arrivalTime time.Duration
+	arrivalTime, uploadArrivalTime time.Duration
 	// backlogCount is the number of preloaded events that it has yet to receive.
 	backlogCount int
 	// returnTime is the end of its offline period, until it has caught up at liveTime.
@@ -94,7 +94,7 @@ func (d *device) startOutage(outage link.Outage) {
 	d.isSubscribed, d.isInStep = false, false
 	d.up.Clear()
 	d.down.Clear()
-	d.sentCount, d.resolvedSize, d.arrivalTime, d.offer = 0, 0, 0, nil
+	d.sentCount, d.resolvedSize, d.arrivalTime, d.uploadArrivalTime, d.offer = 0, 0, 0, 0, nil
 	if outage.IsSilent {
 		// The node notices later than the device's next connection supersedes the chain.
 		noticeTime += silenceTimeout
@@ -136,6 +136,9 @@ func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 	if queue == &d.down {
 		arrivalTime = max(arrivalTime+d.getFaultDelay(), d.arrivalTime)
 		d.arrivalTime = arrivalTime
+	} else {
+		arrivalTime = max(arrivalTime, d.uploadArrivalTime)
+		d.uploadArrivalTime = arrivalTime
 	}
 	d.model.schedule(arrivalTime, func() {
 		if d.origin == connection {

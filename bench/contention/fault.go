@@ -81,6 +81,6 @@ func (d *device) moveToOtherNode() {
 		m.flushSequencer()
 	})
 	d.origin.NodeID += uint64(len(m.devices))
-	d.sentCount, d.resolvedSize, d.arrivalTime, d.offer, d.isSubscribed, d.isInStep = 0, 0, 0, nil, false, false
+	d.sentCount, d.resolvedSize, d.arrivalTime, d.uploadArrivalTime, d.offer, d.isSubscribed, d.isInStep = 0, 0, 0, 0, nil, false, false
 	d.catchUp(d.snapshot.headSeq)
 }

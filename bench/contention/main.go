@@ -61,6 +61,15 @@ func main() {
 }
 
 func runSeed(options options, seed int64) ([]figure, error) {
+	m, err := loadModel(options, seed)
+	if err != nil {
+		return nil, err
+	}
+	m.run()
+	return m.listFigures(), nil
+}
+
+func loadModel(options options, seed int64) (*model, error) {
 	w, err := workload.Load(options.Workload)
 	if err != nil {
 		return nil, err
@@ -78,7 +87,5 @@ func runSeed(options options, seed int64) ([]figure, error) {
 		group.PreloadEvents = workload.NewConstant(0)
 	}
 	w.Seed, w.Duration, group.JobCount = cmp.Or(seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
-	m := newModel(app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope), config, options)
-	m.run()
-	return m.listFigures(), nil
+	return newModel(app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope), config, options), nil
 }

@@ -53,6 +53,8 @@ type model struct {
 	wakeTime  time.Time
 	config    sequencer.Config
 	term      uint64
+	// confirmTime keeps the commits in order when ServerDelay decreases.
+	confirmTime time.Duration
 
 	hasLeader, isDegraded bool
 
@@ -150,7 +152,8 @@ func (m *model) flushSequencer() {
 	}
 	effects := m.sequencer.Flush(m.getTime())
 	for _, proposed := range effects.Commits {
-		m.schedule(m.now+commitLatency+m.options.ServerDelay, func() {
+		m.confirmTime = max(m.confirmTime, m.now+commitLatency+m.options.ServerDelay)
+		m.schedule(m.confirmTime, func() {
 			if !m.hasLeader {
 				return
 			}
