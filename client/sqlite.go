@@ -56,9 +56,9 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	case tableCount > 0 && (version < oldestSchemaVersion || version > sqliteSchemaVersion):
 		return nil, fmt.Errorf("schema version is %d, this SDK supports %d to %d: %w", version, oldestSchemaVersion, sqliteSchemaVersion, ErrInvalid)
 	}
-	// A sync takes twice as long while the WAL file grows, so early checkpoints let it be reused sooner.
+	// Only guardWrite runs checkpoints.
 	_, err = d.connection.ExecContext(context.Background(), `PRAGMA page_size = 16384; PRAGMA journal_mode = WAL;
-		PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA wal_autocheckpoint = 100`)
+		PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 16777216; PRAGMA wal_autocheckpoint = 0`)
 	if err != nil {
 		return nil, err
 	}

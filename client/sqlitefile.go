@@ -15,6 +15,13 @@ import (
 	"github.com/gofrs/flock"
 )
 
+// The WAL is copied into the database after maxWALWriteCount transactions, or when it grows beyond
+// maxWALSize bytes. A sync takes twice as long while it grows, so early checkpoints let it be reused sooner.
+const (
+	maxWALWriteCount = 32
+	maxWALSize       = 2 << 20
+)
+
 // sqliteFile is the only connection to a database file. Calls must be sequential.
 //
 // SQLite's own POSIX lock ends when the process closes any descriptor of the file, as a copy
@@ -26,6 +33,8 @@ type sqliteFile struct {
 	connection *sql.Conn
 	// files holds the database, its WAL and the lock file.
 	files []watchedFile
+	// walWriteCount counts the transactions since the last checkpoint of the WAL.
+	walWriteCount int
 }
 
 func (f *sqliteFile) connect(path string) error {
@@ -82,10 +91,29 @@ func (f *sqliteFile) guardWrite(write func() error) error {
 		return err
 	}
 	err := write()
+	// A transaction writes only the WAL, so a change of the database is another writer's.
+	if changeErr := f.files[0].checkState(); changeErr != nil {
+		return errors.Join(err, changeErr)
+	}
+	if err == nil {
+		f.checkpointIfDue()
+	}
 	for index := range f.files {
 		err = errors.Join(err, f.files[index].recordState())
 	}
 	return err
+}
+
+func (f *sqliteFile) checkpointIfDue() {
+	wal, sizeLimit := f.files[1], int64(maxWALSize)
+	if wal.info != nil {
+		sizeLimit = max(sizeLimit, wal.info.Size())
+	}
+	info, err := wal.statSameFile()
+	if f.walWriteCount++; err == nil && (f.walWriteCount >= maxWALWriteCount || info.Size() > sizeLimit) {
+		f.walWriteCount = 0
+		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`) // The WAL keeps the commits.
+	}
 }
 
 func (f *sqliteFile) checkFiles() error {

@@ -1,12 +1,16 @@
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
+import { once } from "node:events";
 import * as fs from "node:fs";
+import { createServer } from "node:net";
 import { dirname, join } from "node:path";
-import { describe, expect, test } from "vitest";
+import Database from "better-sqlite3";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { memoryStorage, sqliteStorage } from "../src/index.js";
-import { sqliteFileStorage } from "../src/node.js";
+import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
 import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
 import { REPOSITORY_DIRECTORY } from "./support/server.js";
 
 const openFile = (path: string) => openDevice("store", undefined, { storage: sqliteFileStorage(path) });
@@ -33,6 +37,7 @@ test.each<[string, (path: string) => void, Record<string, number>]>([
   ["database is replaced", (path) => fs.renameSync(`${path}.backup`, path), { "": 2 }],
   ["database is overwritten", (path) => fs.copyFileSync(`${path}.backup`, path), {}],
   ["WAL is deleted", (path) => fs.rmSync(`${path}-wal`), { "": 1 }],
+  ["lock file is deleted", (path) => fs.rmSync(`${path}-lock`), { "": 1 }],
   ["WAL is truncated", (path) => fs.truncateSync(`${path}-wal`), {}],
 ])("a commit fails after the %s", async (_, changeFiles, expectedCountBySuffix) => {
   const path = createTemporaryPath("app/store.db");
@@ -48,6 +53,97 @@ test.each<[string, (path: string) => void, Record<string, number>]>([
   await expect(store.close()).rejects.toMatchObject(expected);
   for (const [suffix, expectedCount] of Object.entries(expectedCountBySuffix))
     expect((await openFile(path + suffix)).getStatus().pendingCount, suffix).toBe(expectedCount);
+});
+
+/** Returns a closed file, and the function that writes its current content over it again. */
+async function prepareOverwrite() {
+  const path = createTemporaryPath();
+  await (await openFile(path)).close();
+  const content = fs.readFileSync(path);
+  const overwriteFile = () => {
+    fs.writeFileSync(path, content);
+    // The clock of a file system may be too coarse to tell this write from the last one.
+    fs.utimesSync(path, 1, 1);
+  };
+  return { path, overwriteFile };
+}
+
+test("a commit fails if the database is overwritten during its transaction", async () => {
+  const { path, overwriteFile } = await prepareOverwrite();
+  const driver = await openSqliteFile(path);
+  const storage = sqliteStorage(() => ({
+    close: () => driver.close(),
+    execute(sql, parameters) {
+      if (sql.startsWith('INSERT INTO "pending"')) overwriteFile();
+      return driver.execute(sql, parameters);
+    },
+  }));
+  const store = await openDevice("store", undefined, { storage });
+  await expect(store.commitAll(createNotes(1))).rejects.toThrow("modified by another writer");
+});
+
+test("the WAL is reused", async () => {
+  const path = createTemporaryPath();
+  const store = await openFile(path);
+  for (let index = 0; index < 300; index++) await store.commitAll(createNotes(1));
+  expect(fs.statSync(`${path}-wal`).size).toBeLessThan(1 << 20);
+});
+
+expectFailure("K6", "a commit fails if the database is overwritten during a checkpoint of the WAL", async () => {
+  const { path, overwriteFile } = await prepareOverwrite();
+  const store = await openFile(path);
+  const { pragma } = Database.prototype;
+  const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
+    if (source === "wal_checkpoint(PASSIVE)") overwriteFile();
+    return pragma.call(this as Database.Database, source);
+  });
+  onTestFinished(() => spy.mockRestore());
+  const commitNotes = async () => {
+    for (let index = 0; index < 100; index++) await store.commitAll(createNotes(1));
+  };
+  await expect(commitNotes()).rejects.toThrow("modified by another writer");
+});
+
+describe.runIf(process.platform === "linux")("on Linux", () => {
+  function hideFlockProgram(): void {
+    vi.stubEnv("PATH", dirname(createTemporaryPath()));
+    onTestFinished(() => void vi.unstubAllEnvs());
+  }
+
+  async function openBesideForeignSocket(): Promise<void> {
+    const path = createTemporaryPath();
+    await (await openFile(path)).close();
+    const { dev, ino } = fs.statSync(path, { bigint: true });
+    const server = createServer().listen(`\0lineal-${dev}-${ino}`.padEnd(108, "-"));
+    onTestFinished(() => void server.close());
+    await once(server, "listening");
+    expect((await openFile(path)).getStatus().state).toBe("offline");
+  }
+
+  test("the lock is a flock, which no network namespace confines", async () => {
+    const path = createTemporaryPath();
+    const store = await openFile(path);
+    fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
+    const runFlock = () => spawnSync("flock", ["-n", `${path}-lock`, "true"]).status;
+    expect(runFlock()).toBe(1);
+    await store.close();
+    expect(runFlock()).toBe(0);
+  });
+
+  test("a process without access to the file cannot block its opening", openBesideForeignSocket);
+
+  test("a second open fails without the program flock too", async () => {
+    hideFlockProgram();
+    const path = createTemporaryPath();
+    await openFile(path);
+    fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
+    expect(openInOtherProcess(path)).toBe("locked");
+  });
+
+  expectFailure("K37", "another process cannot block the opening without the program flock either", () => {
+    hideFlockProgram();
+    return openBesideForeignSocket();
+  });
 });
 
 test("close reports a deleted file", async () => {

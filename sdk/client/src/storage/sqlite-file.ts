@@ -16,6 +16,10 @@ import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
 
+/** The WAL is copied into the database after this many transactions, or when it grows beyond MAX_WAL_SIZE bytes. */
+const MAX_WAL_TRANSACTION_COUNT = 32;
+const MAX_WAL_SIZE = 1 << 20;
+
 /** Keeps the state in the SQLite file at path, which is created with its directory. It needs better-sqlite3. */
 export function sqliteFileStorage(path: string): StorageBackend {
   return sqliteStorage(() => openSqliteFile(path));
@@ -37,7 +41,11 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
   try {
     // Unlike resolve, this keeps the meaning of ".." after a symbolic link.
     const absolutePath = isAbsolute(path) ? path : `${process.cwd()}/${path}`;
-    const files = [new WatchedFile(absolutePath), new WatchedFile(`${realPath}-wal`)];
+    const files = [
+      new WatchedFile(absolutePath),
+      new WatchedFile(`${realPath}-wal`),
+      new WatchedFile(`${realPath}-lock`),
+    ] as const;
     return createDriver(new Database(realPath, { timeout: 0 }), files, releaseLock);
   } catch (error) {
     releaseLock();
@@ -45,16 +53,34 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
   }
 }
 
-function createDriver(database: Database, files: readonly WatchedFile[], releaseLock: () => void): SqliteDriver {
+function createDriver(
+  database: Database,
+  files: readonly [main: WatchedFile, wal: WatchedFile, lock: WatchedFile],
+  releaseLock: () => void,
+): SqliteDriver {
   const statements = new Map<string, Statement>();
+  const [mainFile, walFile] = files;
+  let walTransactionCount = 0;
+  /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
+  const finishTransaction = () => {
+    mainFile.checkState();
+    const previousWalSize = walFile.size;
+    walFile.recordState();
+    if (++walTransactionCount < MAX_WAL_TRANSACTION_COUNT && walFile.size <= Math.max(previousWalSize, MAX_WAL_SIZE))
+      return;
+    walTransactionCount = 0;
+    tryCheckpoint(database, "PASSIVE");
+  };
   return {
     execute(sql, parameters) {
       if (!database.inTransaction) for (const file of files) file.checkState();
+      if (sql === "COMMIT") database.pragma("wal_autocheckpoint = 0");
       const statement = statements.get(sql) ?? database.prepare(sql);
       statements.set(sql, statement);
       let rows: SqliteRow[] = [];
       if (statement.reader) rows = statement.all(parameters) as SqliteRow[];
       else statement.run(parameters);
+      if (sql === "COMMIT") finishTransaction();
       if (!database.inTransaction) for (const file of files) file.recordState();
       // A foreign file is refused before the first commit, and keeps its permissions.
       if (sql === "COMMIT") for (const file of files) file.removeWorldAccess();
@@ -62,16 +88,20 @@ function createDriver(database: Database, files: readonly WatchedFile[], release
     },
     close() {
       if (!database.open) return;
-      try {
-        // SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
-        database.pragma("wal_checkpoint(TRUNCATE)");
-      } catch {
-        // The WAL keeps the commits.
-      }
+      // SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
+      tryCheckpoint(database, "TRUNCATE");
       database.close();
       releaseLock();
     },
   };
+}
+
+function tryCheckpoint(database: Database, mode: "PASSIVE" | "TRUNCATE"): void {
+  try {
+    database.pragma(`wal_checkpoint(${mode})`);
+  } catch {
+    // The WAL keeps the commits.
+  }
 }
 
 class WatchedFile {
@@ -79,6 +109,10 @@ class WatchedFile {
   #stats: BigIntStats | undefined;
 
   constructor(readonly path: string) {}
+
+  get size(): number {
+    return Number(this.#stats?.size ?? 0);
+  }
 
   #statSameFile(): BigIntStats | undefined {
     const stats = statSync(this.path, { bigint: true, throwIfNoEntry: false });

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func openTestDatabase(t *testing.T) (*sqliteDatabase, string) {
+	path := filepath.Join(t.TempDir(), "store.db")
+	store, err := Open(Options{StoreID: "crew", Storage: SQLite(path)})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = store.Close() }) // It reports an overwrite again.
+	return store.database, path
+}
+
+func TestOverwriteDuringTransactionFailsIt(t *testing.T) {
+	database, path := openTestDatabase(t)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	err = database.runTransaction(func(transaction *sqliteTransaction) {
+		transaction.saveProperty(deletedProperty, true)
+		// The clock of a file system may be too coarse to tell this write from the last one.
+		require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, time.Unix(1, 0))))
+	})
+	require.ErrorContains(t, err, "modified by another writer")
+}
+
+func TestWALIsReused(t *testing.T) {
+	database, path := openTestDatabase(t)
+	for index := range 300 {
+		require.NoError(t, database.runTransaction(func(transaction *sqliteTransaction) { transaction.saveProperty("count", index) }))
+	}
+	info, err := os.Stat(path + "-wal")
+	require.NoError(t, err)
+	require.Less(t, info.Size(), int64(2<<20))
+}
