@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"database/sql"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -15,8 +17,14 @@ import (
 )
 
 func TestReleasedStorageOpensAndSyncs(t *testing.T) {
+	for _, release := range []string{"4a471a4", "0ceb210"} {
+		t.Run(release, func(t *testing.T) { checkUpgrade(t, release) })
+	}
+}
+
+func checkUpgrade(t *testing.T, release string) {
 	urls, directory := startCluster(t).URLs(), t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/4a471a4")))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", release))))
 	expectedJSON, err := os.ReadFile(filepath.Join(directory, "state.json"))
 	require.NoError(t, err)
 	var expected observedState
@@ -49,4 +57,17 @@ func TestReleasedStorageOpensAndSyncs(t *testing.T) {
 	require.Equal(t, expected.View[`"digest"`], replayEvents(t, log[:len(log)-1])["digest"])
 	maps.Copy(expected.View, quoteKeys(replayEvents(t, log)))
 	require.Equal(t, expected.View, quoteKeys(readView(openStore(t, nil, options))))
+}
+
+func TestReleasedStorageWithoutEvidenceOfACompleteSyncHasNotSynced(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/4a471a4")))
+	path := filepath.Join(directory, "device.db")
+	database, err := sql.Open("sqlite", path)
+	require.NoError(t, err)
+	_, err = database.Exec(`DELETE FROM drops`)
+	require.NoError(t, errors.Join(err, database.Close()))
+	status := openStore(t, nil, client.Options{Storage: client.SQLite(path)}).Status()
+	require.NotZero(t, status.Cursor.Seq)
+	require.False(t, status.HasSynced)
 }

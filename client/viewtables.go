@@ -63,9 +63,9 @@ func (v *viewTables) createViews(t *sqliteTransaction, initial *storedState) {
 
 // loadViews loads what a reducer of the given version needs.
 func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version int) {
-	// Schema version 2 has no header.
+	// Schema version 2 has no header. Only a drop, which is reported at the head, proves that its first sync has ended.
 	seq := state.Cursor.Seq
-	state.header = viewHeader{progress: progress{seq, seq, seq > 0}, ReducerVersion: defaultReducerVersion}
+	state.header = viewHeader{progress: progress{seq, seq, len(state.drops) > 0}, ReducerVersion: defaultReducerVersion}
 	t.loadProperty(viewProperty, &state.header)
 	state.View = v.current.loadView(t)
 	t.loadProperty(manifestProperty, &v.savedManifest)

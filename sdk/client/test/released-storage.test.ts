@@ -1,4 +1,4 @@
-// Opens the storages that commit 4a471a4 wrote, and expects what that commit showed for them.
+// Opens the storages that the releases wrote, and expects what each release showed for them.
 import { copyFileSync, readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
@@ -9,7 +9,9 @@ import { commitAndSync, FIXTURE_STORE_ID, observeState } from "./support/observe
 
 type State = Awaited<ReturnType<typeof observeState>>;
 
-const getFixtureUrl = (name: string) => new URL(`../testdata/4a471a4/${name}`, import.meta.url);
+const RELEASES = ["4a471a4", "0ceb210"];
+
+const getFixtureUrl = (name: string) => new URL(`../testdata/${name}`, import.meta.url);
 const readFixture = (name: string) => readFileSync(getFixtureUrl(name), "utf8");
 
 async function checkUpgrade(
@@ -42,11 +44,11 @@ async function checkUpgrade(
   expect(await observeDevice([])).toMatchObject({ view, pending: [], retained: log });
 }
 
-test("a released SQLite storage opens and syncs", async () => {
+test.each(RELEASES)("a SQLite storage of %s opens and syncs", async (release) => {
   const path = createTemporaryPath();
-  copyFileSync(getFixtureUrl("sqlite.db"), path);
+  copyFileSync(getFixtureUrl(`${release}/sqlite.db`), path);
   await checkUpgrade(
-    "sqlite-state.json",
+    `${release}/sqlite-state.json`,
     (tokens) => observeState(sqliteFileStorage(path), tokens),
     (url) => commitAndSync(sqliteFileStorage(path), url),
   );
@@ -54,11 +56,11 @@ test("a released SQLite storage opens and syncs", async () => {
 
 describeBrowsers(
   ({ loadPage }) => {
-    test("a released IndexedDB storage opens and syncs", async () => {
+    test.each(RELEASES)("an IndexedDB storage of %s opens and syncs", async (release) => {
       const page = await loadPage();
-      await page.evaluate((dump) => released.restoreDatabase(dump), readFixture("indexeddb.json"));
+      await page.evaluate((dump) => released.restoreDatabase(dump), readFixture(`${release}/indexeddb.json`));
       await checkUpgrade(
-        "indexeddb-state.json",
+        `${release}/indexeddb-state.json`,
         async (tokens) => JSON.parse(await page.evaluate((list) => released.observeState(list), tokens)),
         (url) => page.evaluate((nodeUrl) => released.commitAndSync(nodeUrl), url),
       );

@@ -1,4 +1,5 @@
 import { copyFileSync } from "node:fs";
+import Database from "better-sqlite3";
 import { describe, expect, test } from "vitest";
 import type { Server, Store, StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
@@ -259,4 +260,13 @@ test("a released storage has version 1", async () => {
   const store = await open(2);
   await expect.poll(() => store.getStatus()).toEqual(status);
   expect(store.queryConfirmed((view) => view.get("count"))).toBe(2 * status.seq);
+});
+
+test("a released storage without evidence of a complete sync does not report hasSynced", async () => {
+  const path = createTemporaryPath();
+  copyFileSync(new URL("../testdata/4a471a4/sqlite.db", import.meta.url), path);
+  new Database(path).exec("DELETE FROM drops").close();
+  const store = await openDevice(FIXTURE_STORE_ID, undefined, { storage: sqliteFileStorage(path) });
+  expect(store.getStatus().seq).toBeGreaterThan(0);
+  expect(store.getStatus()).toMatchObject({ hasSynced: false, catchUpProgress: 0 });
 });

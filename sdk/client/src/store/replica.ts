@@ -139,7 +139,8 @@ export class Replica {
     this.#viewVersion = header.reducerVersion ?? DEFAULT_REDUCER_VERSION;
     if (rows.rebuild.length > 0) this.#applyRebuildRows(rows.rebuild);
     const cursor = parseCursor(header.cursor);
-    this.progress = header.progress ?? { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: cursor.seq > 0 };
+    // Format version 2 has no progress. Only a drop, which is reported at the head, proves that its first sync has ended.
+    this.progress = header.progress ?? { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: rows.drops.length > 0 };
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
     this.#addDrops(rows.drops);

@@ -1,5 +1,5 @@
 // The page of released-storage.test.ts.
-import { openDB } from "idb";
+import { deleteDB, openDB } from "idb";
 import { indexedDbStorage } from "../../src/index.js";
 import { commitAndSync, observeState } from "./observe.js";
 
@@ -12,6 +12,7 @@ interface DatabaseDump {
 
 async function restoreDatabase(dumpJson: string): Promise<void> {
   const dump: DatabaseDump = JSON.parse(dumpJson, (_, value) => (value?.bytes ? Uint8Array.from(value.bytes) : value));
+  await deleteDB(DATABASE_NAME);
   const database = await openDB(DATABASE_NAME, dump.version, {
     upgrade(created) {
       for (const { name, lastKey, keys, values, ...parameters } of dump.stores) {
