@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/syncstate"
@@ -16,7 +15,12 @@ func (s *Store) deliverEffects() {
 	for index := 0; index < len(s.undelivered); index++ {
 		effects := s.undelivered[index]
 		if s.options.OnConfirmed != nil && len(effects.Confirmed) > 0 && !s.isCallbackBehind() {
+			s.callbackCheckpoint = effects.Checkpoint
 			s.repeatCallback("OnConfirmed", func() { s.options.OnConfirmed(effects.Confirmed) })
+			if s.callbackErr == nil {
+				s.callbackCheckpoint, s.unreportedCursor = nil, Cursor{}
+				s.openCheckpoint()
+			}
 		}
 		if s.callbackErr == nil && effects.Checkpoint != nil {
 			s.deliverCheckpoint(*effects.Checkpoint)
@@ -39,8 +43,7 @@ func (s *Store) deliverCheckpoint(checkpoint syncstate.Checkpoint) {
 		s.addCheckpoint(&checkpoint)
 		return
 	}
-	checkpoint.Outcomes, checkpoint.DeferredOutcomes = nil, slices.Concat(outcomes, checkpoint.DeferredOutcomes)
-	s.addCheckpoint(&checkpoint)
+	s.addCheckpoint(deferOutcomes(checkpoint))
 	for index, outcome := range outcomes {
 		if s.repeatCallback("OnOutcome", func() { s.options.OnOutcome(outcome) }); s.callbackErr != nil {
 			return

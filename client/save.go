@@ -46,6 +46,10 @@ type saveState struct {
 	isDatabaseClosed bool
 	// deliveredCursor is that of the latest addCheckpoint. The machine's may be ahead, by events that wait for a callback.
 	deliveredCursor Cursor
+	// callbackCheckpoint covers the events of the running OnConfirmed, until a commit makes it part of checkpoint.
+	callbackCheckpoint *syncstate.Checkpoint
+	// unreportedCursor precedes those events from then on.
+	unreportedCursor Cursor
 	// savedSeq is the cursor of the last checkpoint that was handed to the storage.
 	savedSeq   uint64
 	storageErr error
@@ -68,8 +72,29 @@ func (s *Store) addToGroup(receipts []*Receipt) *commitGroup {
 		s.group = &commitGroup{saved: make(chan struct{})}
 	}
 	s.group.receipts = append(s.group.receipts, receipts...)
+	s.addCallbackCheckpoint()
+	// After a crash, no node might be reachable to supply the unsaved events on which the commits were made.
+	s.isCheckpointDue = s.isCheckpointDue || (s.checkpoint != nil && s.checkpoint.Cursor.Seq > s.savedSeq)
 	s.startSaver()
 	return s.group
+}
+
+// addCallbackCheckpoint lets the stored view pass the running OnConfirmed, whose position is then stored beside it.
+func (s *Store) addCallbackCheckpoint() {
+	if s.callbackCheckpoint == nil {
+		return
+	}
+	checkpoint := *s.callbackCheckpoint
+	s.callbackCheckpoint.ViewChanges, s.callbackCheckpoint.OwnEvents = nil, nil
+	s.callbackCheckpoint, s.unreportedCursor = nil, s.deliveredCursor
+	s.own.add(checkpoint.OwnEvents, s.options.RecoverySize)
+	s.addCheckpoint(deferOutcomes(checkpoint))
+}
+
+// deferOutcomes returns a copy of checkpoint in which no outcome is final.
+func deferOutcomes(checkpoint syncstate.Checkpoint) *syncstate.Checkpoint {
+	checkpoint.Outcomes, checkpoint.DeferredOutcomes = nil, slices.Concat(checkpoint.Outcomes, checkpoint.DeferredOutcomes)
+	return &checkpoint
 }
 
 func (s *Store) addCheckpoint(checkpoint *syncstate.Checkpoint) {
@@ -93,8 +118,8 @@ func (s *Store) openCheckpoint() *summedCheckpoint {
 	return s.checkpoint
 }
 
-// saveCheckpointIfDisconnected stores the view no later than the next commit that is made
-// on it. After a crash, no node might be reachable to supply the unsaved events again.
+// saveCheckpointIfDisconnected stores the view at once, because after a crash no node
+// might be reachable to supply the unsaved events again.
 func (s *Store) saveCheckpointIfDisconnected() {
 	if s.connection == nil && s.checkpoint != nil && !s.isClosed {
 		s.isCheckpointDue = true
@@ -149,6 +174,7 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
+		change.header.CallbackCursor = cmp.Or(s.header.CallbackCursor, s.unreportedCursor)
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
 		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.own.takeUnsaved()
 		s.savedSeq = change.checkpoint.Cursor.Seq

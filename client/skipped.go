@@ -1,7 +1,10 @@
 package client
 
 import (
+	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
 // isCallbackBehind reports whether OnConfirmed gets its events from deliverSkippedEvents.
@@ -11,9 +14,19 @@ func (s *Store) isCallbackBehind() bool { return s.header.CallbackCursor != Curs
 func (s *Store) resumeSkippedEvents() {
 	if s.options.OnConfirmed == nil || s.header.CallbackCursor.Seq >= s.machineStatus.Cursor.Seq {
 		s.header.CallbackCursor = Cursor{}
-	} else if s.isCallbackBehind() {
-		s.syncer.Go(s.deliverSkippedEvents)
 	}
+	if !s.isCallbackBehind() {
+		return
+	}
+	after, untilSeq := s.header.CallbackCursor, s.machineStatus.Cursor.Seq
+	if !s.retained.containsEvent(after.Seq + 1) {
+		s.syncer.Go(s.deliverSkippedEvents)
+		return
+	}
+	// The events are at hand, so their call precedes the stored outcomes and the connection.
+	_, records := decodeBatches(s.retained.selectBatches(after.Seq, untilSeq), after.Seq, untilSeq)
+	s.undelivered = slices.Insert(s.undelivered, 0, syncstate.Effects{Confirmed: records})
+	s.header.CallbackCursor, s.unreportedCursor = Cursor{}, after
 }
 
 // deliverSkippedEvents gives OnConfirmed the events that a snapshot has skipped, and the later ones

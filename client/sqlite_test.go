@@ -207,3 +207,34 @@ func TestSQLiteKeepsAnyKeyAndPath(t *testing.T) {
 	require.Equal(t, view, readView(reopened))
 	require.Equal(t, store.ClientID(), reopened.ClientID())
 }
+
+func TestCommitOfLiveStoreIsDurableWithItsView(t *testing.T) {
+	for _, isCallbackRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("callback is running: ", isCallbackRunning), func(t *testing.T) {
+			urls, path := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}).URLs(), newPath(t)
+			// The callback for the commit's own event keeps it pending in the storage.
+			released := make(chan struct{})
+			defer close(released)
+			store := openStore(t, urls, client.Options{Storage: client.SQLite(path), OnConfirmed: func(records []client.Record) {
+				if isCallbackRunning || records[0].Seq > 1 {
+					<-released
+				}
+			}})
+			confirm(t, openStore(t, urls, client.Options{}), newNotes(1)...)
+			waitForSeq(t, store, 1)
+			commit(t, store, newClaim(42, "bob"))
+
+			directory, seqs := t.TempDir(), make(chan uint64, 2)
+			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
+			reopened := openStore(t, urls, client.Options{
+				Storage: client.SQLite(filepath.Join(directory, filepath.Base(path))), StartOffline: true,
+				OnConfirmed: func(records []client.Record) { seqs <- records[0].Seq },
+			})
+			require.EqualValues(t, 1, reopened.Status().Cursor.Seq)
+			require.Equal(t, 1, reopened.Status().PendingCount)
+			if isCallbackRunning {
+				require.EqualValues(t, 1, receiveValue(t, seqs))
+			}
+		})
+	}
+}

@@ -1,4 +1,4 @@
-import { statSync, writeFileSync } from "node:fs";
+import { copyFileSync, statSync, writeFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { type Outcome, sqliteStorage } from "../src/index.js";
 import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
@@ -114,4 +114,16 @@ test("a file that is open, foreign, newer or damaged is refused", async () => {
   });
   writeFileSync(path, "not a database, but long enough to have a header");
   await expect(open()).rejects.toMatchObject({ code: "storage" });
+});
+
+test("a commit of a live store is durable with the view that it was made on", async () => {
+  const [storeId, path, copyPath] = [createStoreId(), createTemporaryPath(), createTemporaryPath()];
+  const store = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path) });
+  await store.commitAll(createNotes(3));
+  await store.waitUntilSynced();
+  await store.commitAll(createNotes(1));
+  // A copy of the open files is what a crash leaves.
+  for (const suffix of ["", "-wal"]) copyFileSync(path + suffix, copyPath + suffix);
+  const reopened = await openDevice(storeId, undefined, { storage: sqliteFileStorage(copyPath) });
+  expect(reopened.getStatus()).toMatchObject({ seq: 3, pendingCount: 1 });
 });

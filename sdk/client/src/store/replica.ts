@@ -98,6 +98,11 @@ export class Replica {
     return this.#unsaved !== undefined;
   }
 
+  /** Whether the view has confirmed events that no checkpoint covers. */
+  get hasUnsavedEvents(): boolean {
+    return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq;
+  }
+
   get unreportedOutcomeCount(): number {
     return this.#unreported.length;
   }

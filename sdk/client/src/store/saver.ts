@@ -118,7 +118,9 @@ export class Saver {
 
   async #runTransaction(): Promise<void> {
     const commits = this.#commits.splice(0);
-    const checkpoint = this.#isCheckpointDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
+    // After a reload, no node might be reachable to supply the unsaved events on which commits were made.
+    const isDue = this.#isCheckpointDue || (commits.length > 0 && this.replica.hasUnsavedEvents && this.host.isOwner());
+    const checkpoint = isDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
     this.#next = undefined;
     this.#isCheckpointDue = false;
     if (!(await this.#saveChanges(commits, checkpoint))) {
