@@ -4,6 +4,7 @@ import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { downgradeAndFill, limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
+import { getState, refuseAdditions, syncStore } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const QUOTA_MESSAGE = expect.stringContaining("storage quota");
@@ -16,21 +17,6 @@ async function openStore(page: TestPage, storeId: string, startOffline = true): 
 async function reopenStore(page: TestPage, storeId: string): Promise<void> {
   await page.reload();
   await openStore(page, storeId);
-}
-
-function getState(page: TestPage) {
-  return page.evaluate(() => {
-    const { seq, pendingCount, isOwner, lastError } = tab.store.getStatus();
-    const eventCount = tab.store.query((view) => view.get("count") ?? 0);
-    return { seq, pendingCount, isOwner, eventCount, error: lastError?.message ?? "" };
-  });
-}
-
-function syncStore(page: TestPage): Promise<void> {
-  return page.evaluate(() => {
-    tab.store.goOnline();
-    return tab.store.waitUntilSynced();
-  });
 }
 
 /** Commits until not even a small event fits, and returns the IDs. */
@@ -86,24 +72,21 @@ describeBrowsers((fixture) => {
     expect(await getState(active)).toMatchObject(expected);
   });
 
-  test("a tab takes over without space for its term, and the former owner's checkpoint does no harm", async () => {
+  test("a tab takes over without space for its term, and the former owner stores no checkpoint", async () => {
     const storeId = createStoreId();
     const stale = await blockOwner(storeId);
     const active = await loadPage();
-    await active.evaluate(() => {
-      const { add } = IDBObjectStore.prototype;
-      IDBObjectStore.prototype.add = () => {
-        throw new DOMException("", "QuotaExceededError");
-      };
-      addEventListener("free", () => (IDBObjectStore.prototype.add = add));
-    });
+    const freeSpace = await refuseAdditions(active);
     await getNode().seed(storeId, 2);
     await syncStore(await openStore(active, storeId, false));
     await expect.poll(() => getState(active)).toMatchObject({ seq: 5, isOwner: true, error: QUOTA_MESSAGE });
     await stale.resumePage();
     await stale.page.evaluate(() => tab.store.close());
+    const observer = await openStore(stale.page, storeId);
+    expect((await getState(observer)).seq, "the stored cursor").toBeLessThan(3);
+    await observer.evaluate(() => tab.store.close());
 
-    await active.evaluate(() => dispatchEvent(new Event("free")));
+    await freeSpace();
     await active.evaluate(() => tab.commitRandomNotes(1, 0));
     await syncStore(active);
     await active.evaluate(() => tab.store.close());
@@ -166,8 +149,7 @@ describeBrowsers((fixture) => {
     await expect.poll(() => getState(page)).toMatchObject({ seq: 1, eventCount: 1, isOwner: true, error: "" });
   });
 
-  // Commits are occasionally refused for a minute after the upload; see journal/device-storage-faults.md.
-  describe.skipIf(browserName === "webkit")("at the quota", { retry: { count: 2, condition: /storage quota/ } }, () => {
+  describe.skipIf(browserName === "webkit")("at the quota", () => {
     async function expectUpload(page: TestPage, storeId: string, ids: string[]): Promise<void> {
       expect(await getState(page)).toMatchObject({ pendingCount: ids.length });
       await syncStore(page);
@@ -195,16 +177,20 @@ describeBrowsers((fixture) => {
       expect(await getState(page)).toMatchObject({ pendingCount: 0 });
     });
 
-    test("the events that are kept for a recovery give way to new commits", async () => {
-      const storeId = createStoreId();
-      const page = await openStore(await (await limitQuota(fixture))(), storeId);
-      for (let round = 0; round < 16; round++) {
-        await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 500_000))).toHaveLength(1);
-        await syncStore(page);
-        await page.evaluate(() => tab.store.goOffline());
-      }
-      await expect.poll(() => getState(page)).toMatchObject({ seq: 16, eventCount: 16, error: "" });
-    });
+    test.each(["the owner", "another tab"])(
+      "the events that are kept for a recovery give way to commits of %s",
+      async (author) => {
+        const [storeId, loadLimitedPage] = [createStoreId(), await limitQuota(fixture)];
+        let page = await openStore(await loadLimitedPage(), storeId);
+        if (author === "another tab") page = await openStore(await loadLimitedPage(), storeId);
+        for (let round = 0; round < 16; round++) {
+          await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 500_000))).toHaveLength(1);
+          await syncStore(page);
+          await page.evaluate(() => tab.store.goOffline());
+        }
+        await expect.poll(() => getState(page)).toMatchObject({ seq: 16, eventCount: 16, error: "" });
+      },
+    );
 
     test("a store of format version 2 uploads its events without space for its migration", async () => {
       const storeId = createStoreId();

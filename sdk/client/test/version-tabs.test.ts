@@ -1,8 +1,9 @@
+import { execFileSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { readServerLog, shareNode } from "./support/fixture.js";
-import { createStoreId } from "./support/server.js";
+import { createStoreId, LINEAL_PATH } from "./support/server.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const NEWER_VERSION = { state: "stopped", errorCode: "newer_version", isOwner: false };
@@ -94,6 +95,56 @@ describeBrowsers(
       await waitForOwner(owner, 6);
       await owner.evaluate(() => versionedTab.store.close());
       await waitForOwner(await openTab(storeId, 1), 2);
+    });
+
+    test.each(["before", "after"])(
+      "an older tab decides no commit that a newer one makes %s its suspension",
+      async (time) => {
+        const { storeId, owner } = await openOwner(2);
+        // Version 2 drops this claim, and version 1 keeps it.
+        const commitClaim = () =>
+          versionedTab.store.commit({ type: "claim", data: { job: "1", by: "me" } }).then(() => true);
+        if (time === "before") {
+          await owner.evaluate(() => versionedTab.store.goOffline());
+          await owner.evaluate(commitClaim);
+        }
+        const resumePage = await blockPage(owner, time === "before" ? async () => true : commitClaim);
+        const older = await openTab(storeId, 1);
+        if (time === "before") await waitForSummary(older, NEWER_VERSION);
+        else await waitForOwner(older, 2);
+        await resumePage();
+        await owner.evaluate(() => versionedTab.store.goOnline());
+        await owner.evaluate(() => versionedTab.store.waitUntilSynced());
+        await waitForSummary(older, NEWER_VERSION);
+        expect(await readServerLog(storeId, getNode().url)).toHaveLength(3);
+      },
+    );
+
+    test("a stopped owner that is offline keeps the next owner offline", async () => {
+      const storeId = createStoreId();
+      await getNode().seed(storeId, 2);
+      const stopped = await openTab(storeId, 1, 1);
+      await waitForSummary(stopped, { state: "stopped" });
+      await stopped.evaluate(() => versionedTab.store.goOffline());
+      const corrected = await openTab(storeId, 1);
+      await waitForSummary(corrected, { state: "offline", isOwner: true });
+      await waitForSummary(stopped, { state: "offline" });
+      await stopped.evaluate(() => versionedTab.store.goOnline());
+      await waitForOwner(corrected, 2);
+    });
+
+    test("a tab keeps passedEvents when it becomes the owner", async () => {
+      const storeId = createStoreId();
+      await getNode().seed(storeId, 2);
+      const pages = [await openTab(storeId, 1, 1), await openTab(storeId, 1, 1)];
+      for (const page of pages) await waitForSummary(page, { state: "stopped" });
+      execFileSync(LINEAL_PATH, ["admin", "mark-event", storeId, "1", "--yes", "--url", getNode().url]);
+      for (const page of pages) await waitForSummary(page, { state: "live", count: 1 });
+      const { isOwner } = await (pages[0] as TestPage).evaluate(() => versionedTab.getSummary());
+      const [owner, follower] = (isOwner ? pages : pages.toReversed()) as [TestPage, TestPage];
+      await owner.close();
+      await waitForOwner(follower, 1);
+      expect(await follower.evaluate(() => versionedTab.store.getStatus().passedEvents)).toMatchObject([{ seq: 1 }]);
     });
 
     test("a suspended older owner is told when it resumes, also after the newer tabs have closed", async () => {

@@ -46,6 +46,8 @@ export interface Batch {
   readonly lastKeys?: ByLog<number>;
   /** Whether the checkpoint keeps no event for a recovery. */
   readonly isOwnLogEmpty?: boolean;
+  /** The rows of the own log from this key on count all earlier events. */
+  readonly firstCountingOwnKey?: number;
 }
 
 /** The batch had no effect, and the Database remains usable. */
@@ -60,6 +62,10 @@ export interface Database {
    * not stored, and its checkpoint is stored with a later batch.
    */
   readonly quotaError?: LinealError | undefined;
+  /** Whether a checkpoint waits in memory for space. */
+  readonly hasDeferredCheckpoint?: boolean;
+  /** The first key of the pending log at the last read of the view log, or Infinity if it was empty. */
+  readonly firstPendingKey?: number | undefined;
   close(): Promise<void>;
   /** Is set if other stores can have the same storage open. */
   readonly tabs?: TabGroup;
@@ -73,6 +79,10 @@ export interface TabGroup {
    * another store takes over.
    */
   acquire(mode: "if_free" | "wait" | "steal", term: AbortController): Promise<boolean>;
+  /** Makes reducerVersion count for findNewestVersion until this store closes, also while it is suspended. */
+  announceVersion(reducerVersion: number): Promise<void>;
+  /** Returns 0 if no open store has announced a version. */
+  findNewestVersion(): Promise<number>;
   broadcast(message: unknown): void;
   listen(onMessage: (message: unknown) => void): void;
 }

@@ -14,10 +14,10 @@ export class DeferredCheckpoint {
 
   constructor(readonly termSignal: AbortSignal | undefined) {}
 
-  addBatch({ append, deleteThrough, lastKeys = {}, isOwnLogEmpty }: Batch): void {
+  addBatch({ append, deleteThrough, lastKeys = {}, isOwnLogEmpty, firstCountingOwnKey = Infinity }: Batch): void {
     this.#storedOwnKey ??= (lastKeys.own ?? 0) - (append.own?.length ?? 0);
-    // The last stored row stays, because it tells the next owner the log's last key.
-    if (isOwnLogEmpty) this.deletableKeys.own = this.#storedOwnKey - 1;
+    // The last stored row stays, because it tells the next owner the log's last key and the number of deleted events.
+    if (isOwnLogEmpty && this.#storedOwnKey >= firstCountingOwnKey) this.deletableKeys.own = this.#storedOwnKey - 1;
     for (const name of LOG_NAMES) {
       if (name === "versions") continue;
       const deletedKey = deleteThrough[name] || this.deleteThrough[name] || 0;

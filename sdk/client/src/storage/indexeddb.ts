@@ -10,13 +10,16 @@ import {
   type StorageBackend,
 } from "./database.js";
 import { DeferredCheckpoint } from "./deferred-checkpoint.js";
-import { IndexedDbConnection, isQuotaError, type Operation } from "./indexeddb-connection.js";
+import { IndexedDbConnection, isQuotaError, type Operation, TERM_STORE_NAME } from "./indexeddb-connection.js";
 import { BrowserTabGroup } from "./tab-group.js";
 
 /** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
 const PAGE_ROW_COUNT = 128;
 /** The delay after a failed write of a deferred checkpoint, as a multiple of that write's duration. */
 const RETRY_DELAY_FACTOR = 5;
+/** Without other writes, a probe of PROBE_SIZE bytes finds out whether the quota has room again. */
+const PROBE_INTERVAL_MS = 5000;
+const PROBE_SIZE = 60 << 10;
 
 /**
  * Keeps the state in the IndexedDB database of this name. The tabs and workers that open it are one
@@ -48,6 +51,15 @@ function deleteRows(name: LogName, lastKey: number): Operation {
   return [name, (store) => store.delete(IDBKeyRange.upperBound(lastKey))];
 }
 
+/** The writes need space and change nothing: no term has the key 0. */
+function listProbeWrites(): Operation[] {
+  const value = crypto.getRandomValues(new Uint8Array(PROBE_SIZE));
+  return [
+    [TERM_STORE_NAME, (store) => store.add(value, 0)],
+    [TERM_STORE_NAME, (store) => store.delete(0)],
+  ];
+}
+
 function listWrites({ append, deleteThrough }: Batch, deferred: DeferredCheckpoint | undefined): Operation[] {
   return LOG_NAMES.flatMap((name) => {
     // Cloning a view would store the whole buffer behind it.
@@ -62,13 +74,19 @@ function listWrites({ append, deleteThrough }: Batch, deferred: DeferredCheckpoi
 
 class IndexedDatabase implements Database {
   quotaError: LinealError | undefined;
+  firstPendingKey: number | undefined;
   #deferred: DeferredCheckpoint | undefined;
+  #probeTime = 0;
 
   constructor(
     readonly name: string,
     readonly connection: IndexedDbConnection,
     readonly tabs: BrowserTabGroup,
   ) {}
+
+  get hasDeferredCheckpoint(): boolean {
+    return this.#deferred !== undefined;
+  }
 
   async runBatch(batch: Batch): Promise<ByLog<Row[]>> {
     if (this.#deferred?.termSignal?.aborted) {
@@ -82,9 +100,12 @@ class IndexedDatabase implements Database {
       const getRange = () => IDBKeyRange.lowerBound(rows.at(-1)?.key ?? batch.readAfter[name], true);
       return [name, (store) => store.getAll(getRange(), PAGE_ROW_COUNT)];
     });
+    const readsView = "view" in batch.readAfter;
+    if (readsView) reads.push(["pending", (store) => store.getKey(IDBKeyRange.lowerBound(0))]);
     // Rows never change, and the last transaction reaches the end of every log, so the pages are consistent.
     for (let results = await this.#writeBatch(batch, reads); ; results = undefined) {
       const pages = (results ?? (reads.length > 0 ? await this.connection.runTransaction([], reads) : [])) as Row[][];
+      if (readsView) this.firstPendingKey = Number(pages.pop() ?? Infinity);
       for (const [index, page] of pages.entries()) logs[index]?.[1].push(...page);
       if (pages.every((page) => page.length < PAGE_ROW_COUNT)) return Object.fromEntries(logs);
     }
@@ -93,8 +114,11 @@ class IndexedDatabase implements Database {
   /** Stores the deferred checkpoint and batch, and returns the results of reads. Without a write, it returns undefined. */
   async #writeBatch(batch: Batch, reads: readonly Operation[]): Promise<unknown[] | undefined> {
     const writes = listWrites(batch, this.#deferred);
-    if (writes.length === 0) return undefined;
     const startTime = performance.now();
+    // A batch without lastKeys would report the failure of the probe as its own.
+    if (writes.length === 0 && this.quotaError && batch.lastKeys && startTime >= this.#probeTime)
+      writes.push(...listProbeWrites());
+    if (writes.length === 0) return undefined;
     let retryTime = this.#deferred?.retryTime ?? 0;
     if (startTime >= retryTime || batch.append.pending?.length || !batch.lastKeys) {
       try {
@@ -107,6 +131,7 @@ class IndexedDatabase implements Database {
       } catch (error) {
         if (!isQuotaError(error)) throw error;
         this.quotaError ??= createQuotaError(this.name, error);
+        this.#probeTime = performance.now() + PROBE_INTERVAL_MS;
         if (!batch.lastKeys) throw this.quotaError;
         retryTime = performance.now() + RETRY_DELAY_FACTOR * (performance.now() - startTime);
       }
@@ -133,6 +158,6 @@ class IndexedDatabase implements Database {
 
   async close(): Promise<void> {
     this.connection.close();
-    this.tabs.close();
+    await this.tabs.close();
   }
 }

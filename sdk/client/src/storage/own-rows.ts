@@ -1,6 +1,6 @@
 // A row of the own log is an OwnRowHeader in JSON, a zero byte and concatenated records.
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
-import type { EventRange, OwnEvent } from "../syncstate/recovery.js";
+import { type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
 import type { Batch, Row } from "./database.js";
 
 /** IndexedDB needs a request for each row, and a file for each row of more than 64 KiB. */
@@ -12,22 +12,24 @@ const MAX_EXCESS_ROW_COUNT = 1024;
 export interface OwnEvents {
   readonly events: readonly OwnEvent[];
   readonly discarded: EventRange;
+  /** Counts all events before a row, because a full quota deletes rows without a write. Release 0.2.0 omits it. */
+  readonly preceding?: EventRange | undefined;
 }
 
-interface OwnRowHeader {
+interface OwnRowHeader extends Omit<OwnEvents, "events"> {
   readonly events: readonly (readonly [seq: number, size: number, groupId: string])[];
-  readonly discarded: EventRange;
 }
 
 export function getLastSeq({ events, discarded }: OwnEvents): number {
   return events.at(-1)?.seq ?? discarded.lastSeq;
 }
 
+/** Any row may become the first, so none starts inside an atomic commit. */
 function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
   const rows: OwnEvent[][] = [[]];
   let rowSize = 0;
   for (const event of events) {
-    if (rowSize >= OWN_ROW_SIZE) {
+    if (rowSize >= OWN_ROW_SIZE && !(event.groupId && event.groupId === rows.at(-1)?.at(-1)?.groupId)) {
       rows.push([]);
       rowSize = 0;
     }
@@ -37,10 +39,11 @@ function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
   return rows;
 }
 
-function encodeRow({ events, discarded }: OwnEvents): Uint8Array {
+function encodeRow({ events, discarded, preceding }: OwnEvents): Uint8Array {
   const header: OwnRowHeader = {
     events: events.map(({ seq, bytes, groupId = "" }) => [seq, bytes.length, groupId]),
     discarded,
+    preceding,
   };
   return concatenateBytes([encodeText(`${JSON.stringify(header)}\0`), ...events.map(({ bytes }) => bytes)]);
 }
@@ -53,12 +56,14 @@ function decodeRow(bytes: Uint8Array): OwnEvents {
     return { seq, bytes: bytes.subarray(offset - size, offset), groupId: groupId || undefined };
   });
   if (offset !== bytes.length) throw new Error(`a row of the own log has ${bytes.length} bytes, expected ${offset}`);
-  return { events, discarded: header.discarded };
+  return { ...header, events };
 }
 
 /** Tracks the stored rows of the own log. */
 export class OwnRows {
   lastKey = 0;
+  /** The rows from this key on have the field preceding. */
+  firstCountingKey = 1;
   /** The last seq of each row up to lastKey. */
   #lastSeqs: number[] = [];
   #discardedSeq = 0;
@@ -72,9 +77,11 @@ export class OwnRows {
     const savedSeq = this.#lastSeqs.at(-1) ?? 0;
     this.#lastSeqs = this.#lastSeqs.filter((seq) => seq > discarded.lastSeq);
     batch.deleteThrough.own = this.lastKey - this.#lastSeqs.length;
-    const unsaved = events.slice(events.findLastIndex(({ seq }) => seq <= savedSeq) + 1);
-    batch.append.own = splitEvents(unsaved).map((part) => {
-      const row = { events: part, discarded };
+    let index = events.findLastIndex(({ seq }) => seq <= savedSeq) + 1;
+    batch.append.own = splitEvents(events.slice(index)).map((part) => {
+      const kept = { firstSeq: events[0]?.seq ?? 0, lastSeq: events[index - 1]?.seq ?? 0, eventCount: index };
+      const row = { events: part, discarded, preceding: mergeRanges(discarded, kept) };
+      index += part.length;
       this.#addRow(this.lastKey + 1, row);
       return encodeRow(row);
     });
@@ -93,6 +100,7 @@ export class OwnRows {
     const isRewritten = (row.events[0]?.seq ?? Infinity) <= (this.#lastSeqs.at(-1) ?? 0);
     if (key !== this.lastKey + 1 || isRewritten) this.#lastSeqs = [];
     this.lastKey = key;
+    if (!row.preceding) this.firstCountingKey = key + 1;
     this.#discardedSeq = row.discarded.lastSeq;
     this.#lastSeqs.push(getLastSeq(row));
   }

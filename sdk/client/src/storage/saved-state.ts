@@ -89,6 +89,8 @@ interface RebuildHeader {
 export interface LoadedRows {
   readonly identity: Identity | undefined;
   readonly pending: PendingCommit[];
+  /** The commits up to this key have left the storage. A full quota deletes them ahead of their checkpoint. */
+  readonly deletedKey: number;
   readonly view: ViewRow<CheckpointHeader>[];
   /** A last row without a header ends the rebuild. */
   readonly rebuild: ViewRow<RebuildHeader | undefined>[];
@@ -125,7 +127,7 @@ export function listDrops(outcomes: readonly Resolution[]): Drop[] {
   );
 }
 
-function encodeOutcome({ kind, record, reason, isReplaced }: Resolution): SavedOutcome {
+export function encodeOutcome({ kind, record, reason, isReplaced }: Resolution): SavedOutcome {
   const { clientId, id, type, conflictKeys, seq } = record;
   const replacement = isReplaced ? { clientId, id, type, conflictKeys, dataJson: record.event.dataJson } : undefined;
   return { id, kind, seq, reason, replacement };
@@ -253,7 +255,11 @@ export class SavedState {
     for (const name of isOwner ? (["device", "pending", "versions"] as const) : STATE_LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
     const lastKeys = Object.fromEntries(STATE_LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
-    const rows = await this.database.runBatch({ ...batch, lastKeys, isOwnLogEmpty: checkpoint?.own.size === 0 });
+    const ownLog = {
+      isOwnLogEmpty: checkpoint?.own.size === 0,
+      firstCountingOwnKey: this.#indexes.own.firstCountingKey,
+    };
+    const rows = await this.database.runBatch({ ...batch, lastKeys, ...ownLog });
     return this.#decodeRows(rows).catch((cause) => {
       throw new Error(`a stored row is damaged: ${getMessage(cause)}`, { cause });
     });
@@ -314,6 +320,7 @@ export class SavedState {
     return {
       identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
+      deletedKey: ((this.database.firstPendingKey ?? 1) - 1) * PENDING_ROW_RECORD_COUNT,
       view: await this.#indexes.view.decodeRows(rows.view),
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,

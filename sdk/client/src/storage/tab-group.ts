@@ -7,6 +7,9 @@ import {
   TERM_STORE_NAME,
 } from "./indexeddb-connection.js";
 
+/** A tab that has waited longer for an answer may have been suspended for long enough to lose its lock. */
+const MAX_LOCK_QUERY_DURATION_MS = 2000;
+
 function readLastKey(storeName: string): Operation {
   return [storeName, (store) => store.openKeyCursor(null, "prev")];
 }
@@ -23,10 +26,15 @@ function addTerm(termNumber: number): Operation {
  * A Web Lock selects the owner, and the browser releases it when its tab closes or crashes. A suspended
  * tab keeps its lock, so another may steal it. The former owner can resume before it learns of that.
  * Each owner therefore stores the next term number, and its checkpoints fail once a later one exists.
+ * At a full quota the successor cannot store its number, so an owner also asks who holds the lock.
  */
 export class BrowserTabGroup implements TabGroup {
   readonly #name: string;
   readonly #channel: BroadcastChannel;
+  readonly #versionPrefix: string;
+  #releaseVersion: (() => Promise<unknown>) | undefined;
+  /** The browser's ID of this tab or worker. */
+  #holderId: Promise<string | undefined> | undefined;
   #termNumber = 0;
   /** The last key of the view log at the start of a term whose number has not yet fit into the quota. */
   #unfencedViewKey: number | undefined;
@@ -38,6 +46,7 @@ export class BrowserTabGroup implements TabGroup {
     readonly connection: IndexedDbConnection,
   ) {
     this.#name = `lineal:${name}`;
+    this.#versionPrefix = `lineal-version:${JSON.stringify(name)}:`;
     this.#channel = new BroadcastChannel(this.#name);
   }
 
@@ -56,9 +65,21 @@ export class BrowserTabGroup implements TabGroup {
         term.abort();
       });
     });
-    if (isLocked) this.termSignal = signal;
+    if (isLocked) {
+      this.termSignal = signal;
+      this.#holderId = this.#findHolderId().catch(() => undefined);
+    }
     while (isLocked && !signal.aborted) if (await this.#storeNextTerm()) return true;
     return false;
+  }
+
+  async #findHolderId(): Promise<string | undefined> {
+    for (;;) {
+      const startTime = performance.now();
+      const { held = [] } = await navigator.locks.query();
+      if (performance.now() - startTime < MAX_LOCK_QUERY_DURATION_MS)
+        return held.find(({ name }) => name === this.#name)?.clientId;
+    }
   }
 
   /** Returns false if another tab has stored the same number. */
@@ -79,6 +100,8 @@ export class BrowserTabGroup implements TabGroup {
 
   /** Is like runTransaction, but throws OwnershipLostError if there is a later owner. */
   async runOwnerTransaction(writes: readonly Operation[], reads: readonly Operation[]): Promise<unknown[]> {
+    const holderId = await this.#holderId;
+    if (holderId !== undefined && holderId !== (await this.#findHolderId())) throw new OwnershipLostError();
     const nextNumber = this.#termNumber + 1;
     const fence: Operation[] = [addTerm(nextNumber), [TERM_STORE_NAME, (store) => store.delete(nextNumber)]];
     try {
@@ -94,6 +117,28 @@ export class BrowserTabGroup implements TabGroup {
     }
   }
 
+  announceVersion(reducerVersion: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const holdLock = () =>
+        new Promise<void>((release) => {
+          this.#releaseVersion = () => Promise.all([release(), request]);
+          resolve();
+        });
+      const request: Promise<unknown> = navigator.locks
+        .request(this.#versionPrefix + reducerVersion, { mode: "shared" }, holdLock)
+        .catch(reject);
+    });
+  }
+
+  async findNewestVersion(): Promise<number> {
+    const { held = [] } = await navigator.locks.query();
+    const prefix = this.#versionPrefix;
+    return Math.max(
+      0,
+      ...held.map(({ name = "" }) => (name.startsWith(prefix) ? Number(name.slice(prefix.length)) : 0)),
+    );
+  }
+
   broadcast(message: unknown): void {
     this.#channel.postMessage(message);
   }
@@ -102,7 +147,8 @@ export class BrowserTabGroup implements TabGroup {
     this.#channel.onmessage = ({ data }) => onMessage(data);
   }
 
-  close(): void {
+  async close(): Promise<void> {
     this.#channel.close();
+    await this.#releaseVersion?.();
   }
 }

@@ -12,9 +12,15 @@ export class EventMarks {
   passEvent(seq: number, error: unknown): boolean {
     if (!this.#seqs.has(seq)) return false;
     // A later failure in the same batch makes the reducer run again.
-    if (!this.passedEvents.some((passed) => passed.seq === seq))
-      this.passedEvents = [...this.passedEvents, { seq, message: getMessage(error) }];
+    this.addPassedEvents([{ seq, message: getMessage(error) }]);
     return true;
+  }
+
+  /** The list keeps its identity unless one of events is new. */
+  addPassedEvents(events: readonly PassedEvent[]): void {
+    const seqs = new Set(this.passedEvents.map(({ seq }) => seq));
+    const added = events.filter(({ seq }) => !seqs.has(seq));
+    if (added.length > 0) this.passedEvents = [...this.passedEvents, ...added];
   }
 
   /** Forgets the marks of a history that the server has lost. */

@@ -14,6 +14,7 @@ import type { Json, Untyped } from "../types.js";
 import { waitForAbandonment } from "./abandon.js";
 import { adoptIdentity, createRandomId, markCopyableCommit } from "./identity.js";
 import { EventMarks } from "./marks.js";
+import { findNewerVersion } from "./newer-tabs.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
@@ -51,6 +52,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
   try {
     await waitForAbandonment(storeId);
     database = await options.storage.open(initialRows);
+    if (reducerVersion > DEFAULT_REDUCER_VERSION) await database.tabs?.announceVersion(reducerVersion);
     // Once this tab is the owner, no checkpoint can follow its first read.
     const isOwner = (await database.tabs?.acquire("if_free", term)) ?? true;
     const state = new SavedState(database, retainedSize);
@@ -76,8 +78,10 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       claimedVersion = addedRows.claimedVersion ?? claimedVersion;
     }
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
+    const newerVersion = await findNewerVersion(database, replica.pending, reducerVersion);
     const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
-    if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
+    if (newerVersion > reducerVersion) runtime.saver.checkVersion(newerVersion);
+    else if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
     return runtime;
   } catch (error) {
     term.abort();

@@ -1,5 +1,5 @@
 import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
-import { EMPTY_RANGE, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
+import { EMPTY_RANGE, type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
 import { inferGroupId } from "./event-ids.js";
 
 export const DEFAULT_RECOVERY_SIZE = 16 << 20;
@@ -33,13 +33,18 @@ export class OwnLog implements OwnEvents {
 
   /** Follows the stored rows. */
   applyRows(rows: readonly OwnEvents[]): void {
-    const discarded = rows.at(-1)?.discarded ?? EMPTY_RANGE;
-    if (discarded.lastSeq > this.discarded.lastSeq) {
-      this.discarded = discarded;
-      while ((this.events[0]?.seq ?? Infinity) <= discarded.lastSeq)
-        this.size -= (this.events.shift() as OwnEvent).bytes.length;
+    this.#discardRange(rows.at(-1)?.discarded ?? EMPTY_RANGE);
+    for (const { events, preceding } of rows) {
+      if (preceding && preceding.lastSeq > getLastSeq(this)) this.#discardRange(preceding);
+      this.#append(events);
     }
-    for (const { events } of rows) this.#append(events);
+  }
+
+  #discardRange(discarded: EventRange): void {
+    if (discarded.lastSeq <= this.discarded.lastSeq) return;
+    this.discarded = discarded;
+    while ((this.events[0]?.seq ?? Infinity) <= discarded.lastSeq)
+      this.size -= (this.events.shift() as OwnEvent).bytes.length;
   }
 
   #append(events: readonly OwnEvent[]): void {

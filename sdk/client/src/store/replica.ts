@@ -11,6 +11,7 @@ import {
   type LoadedRows,
   listDrops,
   type SavedCheckpoint,
+  type SavedOutcome,
 } from "../storage/saved-state.js";
 import { applyViewRows } from "../storage/view-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
@@ -67,6 +68,8 @@ export class Replica {
   #unresolved = new IdList();
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
+  /** The outcomes from the owner's messages, until their events leave pending. */
+  readonly relayed = new Map<string, SavedOutcome>();
   /** The outcomes that have left pending and wait for onOutcome. Checkpoints store them as deferred. */
   #unreported: { key: number; resolution: Resolution }[] = [];
   #resolvedKey = 0;
@@ -110,6 +113,10 @@ export class Replica {
   /** The position up to which onConfirmed has completed, if that precedes the cursor. */
   get reportedCursor(): Cursor | undefined {
     return this.unreportedCursor ?? this.callbackCursor;
+  }
+
+  isUnresolved(id: string): boolean {
+    return this.#unresolved.has(id);
   }
 
   getDevice(): Device {
@@ -160,12 +167,21 @@ export class Replica {
       const outcome = outcomeById.get(record.id);
       return outcome && decodeOutcome(outcome, record);
     };
-    for (const { record } of this.#takePending(
-      this.pending.findLastIndex(({ key }) => key <= header.resolvedKey) + 1,
-    )) {
+    // An owner that has never read a deleted commit reduces it without resolving it.
+    const keptIndex = this.pending.findIndex(
+      ({ key, record }) =>
+        key > header.resolvedKey && (key > rows.deletedKey || (this.relayed.get(record.id)?.seq ?? 0) > cursor.seq),
+    );
+    const unstored: Resolution[] = [];
+    for (const { key, record } of this.#takePending(keptIndex < 0 ? Infinity : keptIndex)) {
+      const outcome = outcomeById.get(record.id) ?? this.relayed.get(record.id);
+      const resolution = outcome && decodeOutcome(outcome, record);
+      if (resolution && key > header.resolvedKey) unstored.push(resolution);
       this.#unresolved.remove(record.id);
-      onResolved(record.id, findResolution(record));
+      this.relayed.delete(record.id);
+      onResolved(record.id, resolution);
     }
+    this.#addDrops(listDrops(unstored));
     this.#resolvedKey = header.resolvedKey;
     const pending = this.pending.map((commit) => ({ ...commit, resolution: findResolution(commit.record) }));
     this.#deferred.clear();
@@ -283,6 +299,7 @@ export class Replica {
     for (const outcome of checkpoint.deferredOutcomes) this.#deferred.set(outcome.record.id, outcome);
     for (const [index, { key, record }] of this.#takePending(checkpoint.outcomes.length).entries()) {
       this.#deferred.delete(record.id);
+      this.relayed.delete(record.id);
       this.#unreported.push({ key, resolution: checkpoint.outcomes[index] as Resolution });
     }
     if (!hasOutcomeCallback) this.completeOutcomes(this.#unreported.length);

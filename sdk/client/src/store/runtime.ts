@@ -3,10 +3,17 @@ import { awaitWithTimeout, deriveController, Notifier, yieldToEventLoop } from "
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
+import type { LogRecord } from "../eventlog/record.js";
 import { canDecodeParts } from "../snapshot/part.js";
 import { RemoteSnapshots } from "../snapshot/remote.js";
 import { DownloadRows } from "../storage/download-rows.js";
-import type { LoadedRows, SavedState } from "../storage/saved-state.js";
+import {
+  decodeOutcome,
+  encodeOutcome,
+  type LoadedRows,
+  type SavedOutcome,
+  type SavedState,
+} from "../storage/saved-state.js";
 import type { Effects } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
@@ -14,16 +21,17 @@ import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { createAbandonedError } from "./abandon.js";
 import { Backfill } from "./backfill.js";
-import { CallbackQueue, toOutcome } from "./callbacks.js";
+import { CallbackQueue } from "./callbacks.js";
 import { startCopyCheck } from "./copies.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
+import { Receipts } from "./receipts.js";
 import type { Replica } from "./replica.js";
 import { Saver } from "./saver.js";
 import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
 import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
-import { Tabs } from "./tabs.js";
+import { type OfflineSetting, Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
 const CALLBACK_GRACE_MS = 1000;
@@ -41,7 +49,7 @@ const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0, p
 export class DeviceRuntime {
   readonly notifier = new Notifier();
   readonly saver: Saver;
-  readonly #outcomeListeners = new Map<string, (result: Outcome | LinealError) => void>();
+  readonly #receipts = new Receipts();
   readonly #stopController = new AbortController();
   #haltController = new AbortController();
   /** The position at which this tab last gave up the ownership because its reducer failed. */
@@ -55,6 +63,8 @@ export class DeviceRuntime {
   readonly #ownership: Promise<void>;
   #closing: Promise<void> | undefined;
   #isOffline: boolean;
+  /** The time of the OfflineSetting that #isOffline follows. */
+  #settingTime = 0;
   /** The owner's state, for a tab that is not the owner. */
   #ownerLink = INITIAL_LINK;
   #status: Status;
@@ -70,12 +80,14 @@ export class DeviceRuntime {
     ownedTerm: AbortController | undefined,
   ) {
     this.#isOffline = Boolean(options.startOffline) || endpoint.urls.length === 0;
+    if (ownedTerm && options.startOffline) this.#settingTime = Date.now();
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
+      onQuotaExceeded: () => this.#tabs.send({ kind: "quota" }),
     });
     this.#tabs = new Tabs(state.database.tabs, {
       isOwner,
@@ -93,8 +105,11 @@ export class DeviceRuntime {
           this.#yieldAfterReducerError();
         });
       },
-      onLinkState: (link) => this.#followOwner(link),
-      onOfflineChanged: (isOffline) => this.#applyOffline(isOffline),
+      onQuotaExceeded: () => this.saver.requestSpace(),
+      onPing: () => this.#shareLinkState(true),
+      onLinkState: (link, setting) => this.#followOwner(link, setting),
+      onOfflineChanged: (setting) => this.#applyOffline(setting),
+      onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),
       onNetworkAvailable: this.#onOnline,
     });
     globalThis.addEventListener?.("online", this.#onOnline);
@@ -123,9 +138,19 @@ export class DeviceRuntime {
   }
 
   /** Returns the outcome of a commit of this tab, or the reason why this tab will not learn it. */
-  waitForOutcome(id: string): Promise<Outcome | LinealError> {
+  waitForOutcome(record: LogRecord): Promise<Outcome | LinealError> {
     if (this.stopSignal.aborted) return Promise.resolve(this.stopSignal.reason);
-    return new Promise((resolve) => this.#outcomeListeners.set(id, resolve));
+    return this.#receipts.waitForOutcome(record);
+  }
+
+  /** Follows the write of records. A large one is read back in pages, between which the owner may delete rows. */
+  resolveUnreadCommits(records: readonly LogRecord[]): void {
+    for (const record of records) {
+      if (this.replica.isUnresolved(record.id)) continue;
+      const outcome = this.replica.relayed.get(record.id);
+      this.replica.relayed.delete(record.id);
+      this.#receipts.resolveReceipt(record.id, outcome && decodeOutcome(outcome, record));
+    }
   }
 
   /** Alternates between waiting for the ownership and holding it, until sync stops. */
@@ -184,7 +209,10 @@ export class DeviceRuntime {
     term.signal.addEventListener("abort", () => {
       this.#syncer = undefined;
       this.#ownerLink = INITIAL_LINK;
-      if (!this.stopSignal.aborted) reloaded = this.saver.reload();
+      if (this.stopSignal.aborted) return;
+      reloaded = this.saver.reload();
+      // This tab has ignored the link state of its successor so far.
+      this.#tabs.send({ kind: "ping" });
     });
     // The callbacks for stored outcomes must not run before openStore has returned.
     await yieldToEventLoop();
@@ -221,8 +249,7 @@ export class DeviceRuntime {
 
   #stop(reason: LinealError): void {
     this.#stopController.abort(reason);
-    for (const listener of this.#outcomeListeners.values()) listener(reason);
-    this.#outcomeListeners.clear();
+    this.#receipts.rejectAll(reason);
     if (!this.#syncer) this.#term?.abort();
     this.#publishStatus(false);
   }
@@ -235,8 +262,9 @@ export class DeviceRuntime {
     const isCatchingUp = this.#status.state === "catching_up";
     if (!onConfirmed) this.replica.callbackCursor = undefined;
     else if (!this.replica.callbackCursor) for (const batch of effects.confirmed) callbacks.addBatch(batch);
+    this.#relayOutcomes(effects.checkpoint?.outcomes ?? []);
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
-      this.#resolveReceipt(resolution.record.id, resolution);
+      this.#receipts.resolveReceipt(resolution.record.id, resolution);
       if (onOutcome) callbacks.addOutcome(resolution);
     }
     const { checkpoint } = effects;
@@ -271,17 +299,25 @@ export class DeviceRuntime {
     if (!isAtHead(state) && state !== "catching_up") this.saver.expediteCheckpoint();
   }
 
-  #resolveReceipt(id: string, resolution: Resolution | undefined): void {
-    this.#outcomeListeners.get(id)?.(
-      resolution
-        ? toOutcome(resolution)
-        : new LinealError("storage", `event "${id}" is resolved, but its outcome is no longer stored`),
-    );
-    this.#outcomeListeners.delete(id);
+  /** Sends what the receipts and the streams of other tabs need. A tab that is suspended may be unknown to this one. */
+  #relayOutcomes(outcomes: readonly Resolution[]): void {
+    if (!this.saver.state.database.tabs) return;
+    const relayed = outcomes.filter(({ kind, record }) => kind !== "confirmed" || !this.#receipts.has(record.id));
+    if (relayed.length > 0) this.#tabs.send({ kind: "outcomes", outcomes: relayed.map(encodeOutcome) });
+  }
+
+  #receiveOutcomes(outcomes: readonly SavedOutcome[]): void {
+    for (const outcome of outcomes) {
+      if (this.#receipts.resolveOverdue(outcome)) continue;
+      if (this.#receipts.has(outcome.id) || this.replica.isUnresolved(outcome.id))
+        this.replica.relayed.set(outcome.id, outcome);
+    }
   }
 
   #handleSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void {
-    this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) => this.#resolveReceipt(id, resolution));
+    this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) =>
+      this.#receipts.resolveReceipt(id, resolution),
+    );
     if (rows.identity?.isAbandoned) this.#stop(createAbandonedError());
     // An older version that opens beside this one must not downgrade the view.
     if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
@@ -295,25 +331,36 @@ export class DeviceRuntime {
   }
 
   #shareLinkState(isForced: boolean): void {
-    if (this.#syncer) this.#tabs.shareLinkState(this.#syncer.getLinkState(), isForced);
+    if (this.#syncer) this.#tabs.shareLinkState(this.#syncer.getLinkState(), this.#getOfflineSetting(), isForced);
   }
 
-  #followOwner(link: LinkState): void {
+  #getOfflineSetting(): OfflineSetting {
+    return { isOffline: this.#isOffline, time: this.#settingTime };
+  }
+
+  #followOwner(link: LinkState, setting: OfflineSetting): void {
+    this.marks.addPassedEvents(link.passedEvents);
     if (this.#syncer) return;
     // The owner may have written between this tab's first read and its join message.
     if (link.state !== this.#ownerLink.state || link.headSeq > this.replica.machine.cursor.seq) this.saver.refresh();
     this.#ownerLink = link;
-    this.#applyOffline(link.state === "offline");
+    // An owner that has opened since the call does not know of it.
+    if (setting.time < this.#settingTime) this.#tabs.send({ kind: "offline", ...this.#getOfflineSetting() });
+    this.#applyOffline(setting);
   }
 
   setOffline(isOffline: boolean): void {
     if (this.endpoint.urls.length === 0 || this.isClosed) return;
-    this.#tabs.send({ kind: "offline", isOffline });
-    this.#applyOffline(isOffline);
+    const setting = { isOffline, time: Math.max(Date.now(), this.#settingTime + 1) };
+    this.#tabs.send({ kind: "offline", ...setting });
+    this.#applyOffline(setting);
   }
 
-  #applyOffline(isOffline: boolean): void {
-    this.#isOffline = isOffline || this.endpoint.urls.length === 0;
+  #applyOffline({ isOffline, time }: OfflineSetting): void {
+    if (time >= this.#settingTime) {
+      this.#isOffline = isOffline || this.endpoint.urls.length === 0;
+      this.#settingTime = time;
+    }
     this.#syncer?.setOffline(this.#isOffline);
     this.#publishStatus(false);
     this.#saveIfDisconnected();
@@ -365,7 +412,7 @@ export class DeviceRuntime {
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
-      passedEvents: link.passedEvents,
+      passedEvents: this.marks.passedEvents,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.state.database.quotaError,
     };

@@ -3,6 +3,7 @@ import { LinealError, wrapError } from "../errors.js";
 import { type Database, OwnershipLostError } from "../storage/database.js";
 import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
+import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
@@ -23,6 +24,8 @@ export interface SaverHost {
   onOwnershipLost(): void;
   /** Must stop sync at once. */
   onFailure(error: LinealError): void;
+  /** Must make the owner call requestSpace, because a commit of this tab has not fit. */
+  onQuotaExceeded(): void;
 }
 
 /** Runs a store's transactions, one at a time. The requests that arrive during one share the next. */
@@ -39,6 +42,8 @@ export class Saver {
   #isSuperseded = false;
   #checkpointTimer: Timer | undefined;
   #quotaTimer: Timer | undefined;
+  /** Whether the quota has refused a commit, of any tab, since the last retry. */
+  #isSpaceRequested = false;
   /** The transaction that has not started yet. */
   #next: Promise<void> | undefined;
   #last: Promise<unknown> = Promise.resolve();
@@ -138,6 +143,7 @@ export class Saver {
     if (isReload) this.state = new SavedState(this.state.database, this.replica.retainedSize);
     const claimedVersion = this.#isClaimDue ? this.replica.reducerVersion : undefined;
     let rows: LoadedRows;
+    let newerVersion: number;
     try {
       rows = await this.state.runTransaction(
         commits,
@@ -145,6 +151,7 @@ export class Saver {
         this.host.isOwner() || this.#isSuperseded,
         claimedVersion,
       );
+      newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
     } catch (cause) {
       if (cause instanceof OwnershipLostError) return false;
       this.fail(cause);
@@ -156,7 +163,7 @@ export class Saver {
     const hasClaimed = claimedVersion && !quotaError;
     if (hasClaimed) this.#isClaimDue = false;
     const hasWritten = Boolean(commits.length > 0 || checkpoint || hasClaimed);
-    this.#checkVersion(rows);
+    this.checkVersion(Math.max(rows.claimedVersion ?? 0, newerVersion));
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
       rows = { ...rows, view: [], pending: quotaError ? [] : rows.pending.slice(rows.pending.length - commits.length) };
@@ -164,23 +171,40 @@ export class Saver {
       if (isReload) this.replica.takeCheckpoint();
     }
     this.host.onSaved(rows, hasWritten, isReload && !this.#isSuperseded);
-    if (quotaError) this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), QUOTA_RETRY_DELAY_MS);
-    if (quotaError && commits.length > 0) throw quotaError;
-    return true;
+    if (!quotaError) return true;
+    this.#scheduleRetry();
+    if (commits.length === 0) return true;
+    this.requestSpace();
+    this.host.onQuotaExceeded();
+    throw quotaError;
+  }
+
+  /** Makes the owner free space for a commit that has not fit, even if its own writes do. */
+  requestSpace(): void {
+    this.#isSpaceRequested = true;
+    this.#scheduleRetry();
+  }
+
+  #scheduleRetry(): void {
+    this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), QUOTA_RETRY_DELAY_MS);
   }
 
   /** If the uploads have not freed enough space, the copies that are kept for a recovery give way. */
   async #retryAtQuota(): Promise<void> {
     const isUploaded = this.replica.pending.length === 0;
-    this.#quotaTimer = undefined;
+    const isSpaceRequested = this.#isSpaceRequested;
+    [this.#quotaTimer, this.#isSpaceRequested] = [undefined, false];
     if (!this.host.isOwner()) return;
     await this.saveCheckpoint();
-    if (!isUploaded || !this.host.isOwner() || !this.state.database.quotaError || this.replica.own.size === 0) return;
+    const needsSpace = isSpaceRequested || this.state.database.hasDeferredCheckpoint;
+    if (!isUploaded || !this.host.isOwner() || !needsSpace || this.replica.own.size === 0) return;
     this.replica.own.halveSize();
     this.replica.markUnsaved();
+    await this.saveCheckpoint();
   }
 
-  #checkVersion({ claimedVersion = 0 }: LoadedRows): void {
+  /** Stops this store if claimedVersion, that of another tab, is newer. */
+  checkVersion(claimedVersion: number): void {
     const { reducerVersion, config } = this.replica;
     if (claimedVersion <= reducerVersion) return;
     this.#isSuperseded = true;

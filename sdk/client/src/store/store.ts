@@ -1,8 +1,9 @@
 import type { Receipt, Store } from "../api.js";
-import { deriveController, raceSignal, throwIfAborted } from "../async.js";
+import { raceSignal, throwIfAborted } from "../async.js";
 import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
+import type { LogRecord } from "../eventlog/record.js";
 import { validateGroup } from "../eventlog/validate.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type {
@@ -84,28 +85,28 @@ export class LocalStore implements Store {
     }
     this.#ids = ids;
     this.#unsavedCount += records.length;
-    const receipts = records.map((record) => this.#createReceipt(record.id));
-    const baseSeq = replica.machine.cursor.seq;
-    const metadata = isAtomic && records[0] ? { baseSeq, groupId: records[0].id } : { baseSeq };
+    const receipts = records.map((record) => this.#createReceipt(record));
+    const origin = { baseSeq: replica.machine.cursor.seq, reducerVersion: replica.reducerVersion };
+    const metadata = isAtomic && records[0] ? { ...origin, groupId: records[0].id } : origin;
     try {
       await saver.saveCommits(records.map((record) => ({ record, metadata })));
     } finally {
       this.#unsavedCount -= records.length;
     }
+    this.#runtime.resolveUnreadCommits(records);
     return receipts;
   }
 
-  #createReceipt(id: string): Receipt {
-    const resolved = this.#runtime.waitForOutcome(id);
+  #createReceipt(record: LogRecord): Receipt {
+    const resolved = this.#runtime.waitForOutcome(record);
     const wait = async ({ signal }: WaitOptions = {}) => {
       // The event stays pending during a stop, so a later call can still get its outcome.
-      const controller = deriveController(this.#runtime.haltSignal);
-      const settled = Promise.race([resolved, raceSignal(resolved, controller.signal)]);
-      const result = await raceSignal(settled, signal).finally(() => controller.abort());
+      const settled = Promise.race([resolved, raceSignal(resolved, this.#runtime.haltSignal)]);
+      const result = await raceSignal(settled, signal);
       if (result instanceof LinealError) throw result;
       return result;
     };
-    return { id, wait };
+    return { id: record.id, wait };
   }
 
   query<Result>(query: (view: View) => Result): Result {

@@ -1,21 +1,37 @@
 import { LinealError } from "../errors.js";
 import type { TabGroup } from "../storage/database.js";
+import type { SavedOutcome } from "../storage/saved-state.js";
 import type { LinkState } from "./syncer.js";
 
 /** How often a tab reads the storage anyway, in case another closed between a write and its message. */
 const POLL_INTERVAL_MS = 2000;
 /** Each poll pings the owner. Pings are counted, not timed, because this tab may be suspended too. */
 const MAX_UNANSWERED_PING_COUNT = 2;
-const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress"] as const;
+const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents"] as const;
 
-// Messages carry no events and losing one loses nothing: all data passes through the storage.
+/** The latest call of goOffline or goOnline in any tab. */
+export interface OfflineSetting {
+  readonly isOffline: boolean;
+  /** Orders the calls. It is 0 in a tab that has just joined an owner. */
+  readonly time: number;
+}
+
+// Losing a message loses no event: all commits pass through the storage.
 type TabMessage =
   | { kind: "join" }
   | { kind: "saved" }
   | { kind: "ping" }
+  /** Release 0.2.0 answers a ping with this, and omits setting and time. */
   | { kind: "pong" }
-  | { kind: "link"; link: Omit<LinkState, "error">; error: { code: string; message: string } | undefined }
-  | { kind: "offline"; isOffline: boolean }
+  | {
+      kind: "link";
+      link: Omit<LinkState, "error">;
+      error?: { code: string; message: string } | undefined;
+      setting?: OfflineSetting;
+    }
+  | ({ kind: "offline" } & OfflineSetting)
+  | { kind: "outcomes"; outcomes: SavedOutcome[] }
+  | { kind: "quota" }
   | { kind: "network" };
 
 export interface TabHost {
@@ -24,8 +40,13 @@ export interface TabHost {
   onOwnerSilent(): void;
   onStorageChanged(): void;
   onTabJoined(): void;
-  onLinkState(link: LinkState): void;
-  onOfflineChanged(isOffline: boolean): void;
+  /** The owner must answer with its link state. */
+  onPing(): void;
+  onLinkState(link: LinkState, setting: OfflineSetting): void;
+  onOfflineChanged(setting: OfflineSetting): void;
+  onOutcomes(outcomes: readonly SavedOutcome[]): void;
+  /** Reports that a commit of another tab has not fit. */
+  onQuotaExceeded(): void;
   onNetworkAvailable(): void;
 }
 
@@ -56,13 +77,13 @@ export class Tabs {
   }
 
   /** Sends the owner's link state if it has changed. A new head alone is sent only if isForced. */
-  shareLinkState(link: LinkState, isForced: boolean): void {
+  shareLinkState(link: LinkState, setting: OfflineSetting, isForced: boolean): void {
     const sent = this.#sentLink;
     const hasChanged = ANNOUNCED_FIELDS.some((name) => sent?.[name] !== link[name]);
     if (!this.#group || !(isForced || hasChanged)) return;
     this.#sentLink = link;
     const { error, ...rest } = link;
-    this.send({ kind: "link", link: rest, error: error && { code: error.code, message: error.message } });
+    this.send({ kind: "link", link: rest, setting, error: error && { code: error.code, message: error.message } });
   }
 
   /** Records that another tab exists. */
@@ -86,7 +107,7 @@ export class Tabs {
     if (message.kind === "pong" || message.kind === "link") this.#unansweredPingCount = 0;
     switch (message.kind) {
       case "ping":
-        if (this.host.isOwner()) this.send({ kind: "pong" });
+        this.host.onPing();
         break;
       case "join":
         this.host.onTabJoined();
@@ -99,10 +120,19 @@ export class Tabs {
         if (message.error?.message !== this.#receivedError?.message) {
           this.#receivedError = message.error && new LinealError(message.error.code, message.error.message);
         }
-        this.host.onLinkState({ ...message.link, error: this.#receivedError });
+        this.host.onLinkState(
+          { ...message.link, error: this.#receivedError },
+          message.setting ?? { isOffline: message.link.state === "offline", time: Date.now() },
+        );
         break;
       case "offline":
-        this.host.onOfflineChanged(message.isOffline);
+        this.host.onOfflineChanged({ isOffline: message.isOffline, time: message.time ?? Date.now() });
+        break;
+      case "outcomes":
+        this.host.onOutcomes(message.outcomes);
+        break;
+      case "quota":
+        this.host.onQuotaExceeded();
         break;
       case "network":
         this.host.onNetworkAvailable();

@@ -7,6 +7,8 @@ export interface Metadata {
   readonly baseSeq?: number;
   /** The ID of the first event of an atomic commit. */
   readonly groupId?: string;
+  /** That of the tab that committed the event. */
+  readonly reducerVersion?: number;
   /** Is not stored. A copy of the storage may push the event under another client ID, so its ID alone identifies it. */
   readonly mayHaveOtherClientId?: boolean;
 }

@@ -109,6 +109,7 @@ export async function blockPage<Result>(
       while (hasNewTransaction) {
         hasNewTransaction = false;
         for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
+          if (!name.startsWith("lineal:")) continue;
           const request = indexedDB.open(name.replace("lineal:", ""));
           await new Promise((resolve) => (request.onsuccess = resolve));
           const barrier = transaction.call(request.result, "pending");

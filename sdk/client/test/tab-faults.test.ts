@@ -1,0 +1,148 @@
+// Receipts, views and the status of tabs across suspensions, reloads and a full quota.
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { expect, onTestFinished, test } from "vitest";
+import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import { openDevice, shareNode } from "./support/fixture.js";
+import { createNotes } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
+import { createStoreId, listenOnLoopback } from "./support/server.js";
+import { getState, refuseAdditions, syncStore, waitForOutcomes } from "./support/tab-state.js";
+
+const getNode = shareNode("--allowed-origins=*");
+const CLAIM = { type: "claim", data: { job: "1", by: "ann" } } as const;
+
+describeBrowsers(({ browserName, loadPage }) => {
+  async function openTab(storeId: string, startOffline = true, page?: TestPage): Promise<TestPage> {
+    page ??= await loadPage();
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, getNode().url, startOffline] as const);
+    return page;
+  }
+
+  test.each([
+    ["the owner", "open"],
+    ["another tab", "open"],
+    ["another tab", "closed"],
+  ])(
+    "%s applies its commits once after a full quota has deleted them during its suspension, with the uploader %s",
+    async (role, uploaderState) => {
+      const storeId = createStoreId();
+      await (await (await openDevice(storeId, getNode().url)).commit(CLAIM)).wait();
+      const pages = [await openTab(storeId), await openTab(storeId)];
+      const [author, uploader] = (role === "the owner" ? pages : pages.toReversed()) as [TestPage, TestPage];
+      await author.evaluate((events) => tab.commitEach(events), [...createNotes(2), CLAIM]);
+      await refuseAdditions(uploader);
+      const resumePage = await blockPage(author, () => {});
+      await syncStore(uploader);
+      await uploader.evaluate(() => tab.store.close());
+      await uploader.reload();
+      await openTab(storeId, false, uploader);
+      expect(await getState(uploader)).toMatchObject({ pendingCount: 0 });
+      await syncStore(uploader);
+      // This stores the checkpoint.
+      await uploader.evaluate(() => tab.store.close());
+      if (uploaderState === "open") await syncStore(await openTab(storeId, false, uploader));
+
+      await resumePage();
+      await expect.poll(() => getState(author)).toMatchObject({ seq: 3, eventCount: 3, pendingCount: 0 });
+      expect(await waitForOutcomes(author)).toEqual(["confirmed 2", "confirmed 3", "dropped claimed by ann"]);
+    },
+  );
+
+  test("a suspended tab gets more outcomes than the storage keeps", async () => {
+    const [storeId, noteCount] = [createStoreId(), 25_000];
+    const [owner, author] = [await openTab(storeId), await openTab(storeId)];
+    await author.evaluate(async (length) => {
+      const notes = Array(length).fill({ type: "note", data: { index: 0 } });
+      tab.receipts.push(...(await tab.store.commitAll(notes)));
+    }, noteCount);
+    await expect.poll(() => getState(owner)).toMatchObject({ pendingCount: noteCount });
+    const resumePage = await blockPage(author, () => {});
+    await syncStore(owner);
+    await owner.evaluate(() => tab.store.close());
+    await resumePage();
+    expect(await waitForOutcomes(author)).toEqual(
+      Array.from({ length: noteCount }, (_, index) => `confirmed ${index + 1}`),
+    );
+  });
+
+  test("a former owner becomes live although it has ignored its successor's messages", async () => {
+    const storeId = createStoreId();
+    const former = await loadPage();
+    await former.evaluate(() => {
+      // The tab learns of the theft of its lock only after the successor's messages.
+      const request = navigator.locks.request.bind(navigator.locks) as (...values: unknown[]) => Promise<unknown>;
+      const isNotified = new Promise((resolve) => addEventListener("notify", resolve));
+      navigator.locks.request = ((...values: unknown[]) =>
+        request(...values).catch((error) => isNotified.then(() => Promise.reject(error)))) as LockManager["request"];
+    });
+    await syncStore(await openTab(storeId, false, former));
+    const successor = await openTab(storeId, false);
+    await syncStore(successor);
+    const resumePage = await blockPage(former, () => {});
+    await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
+    await syncStore(successor);
+    await resumePage();
+    await former.evaluate(() => dispatchEvent(new Event("notify")));
+    await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
+    await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
+  });
+
+  test("lastError ends when the quota has room again, in every tab", async () => {
+    const storeId = createStoreId();
+    const pages = [await openTab(storeId), await openTab(storeId)];
+    for (const page of pages) {
+      const freeSpace = await refuseAdditions(page);
+      await expect(page.evaluate(() => tab.commitRandomNotes(1, 0))).rejects.toThrow(/storage quota/);
+      expect((await getState(page)).error).toContain("storage quota");
+      await freeSpace();
+    }
+    for (const page of pages) await expect.poll(() => getState(page)).toMatchObject({ error: "", pendingCount: 0 });
+  });
+
+  test("the own events that a full quota has deleted count as discarded after a reload", async () => {
+    const storeId = createStoreId();
+    const page = await openTab(storeId, false);
+    await page.evaluate(() => tab.commitRandomNotes(4, 50_000));
+    await syncStore(page);
+    await page.evaluate(() => tab.store.close());
+    await openTab(storeId, false, page);
+    await refuseAdditions(page);
+    await getNode().seed(storeId, 1);
+    const getSnapshot = () => page.evaluate(() => tab.store.getRecoverySnapshot());
+    await expect.poll(async () => (await getSnapshot()).pending).toEqual([]);
+    await page.evaluate(() => tab.store.close());
+    await page.reload();
+    await openTab(storeId, true, page);
+    const { pending = [], recovery } = await getSnapshot();
+    expect(pending.length + (recovery?.history.discarded.eventCount ?? 0)).toBe(4);
+  });
+
+  // Firefox runs other tasks during a synchronous request.
+  if (browserName === "chromium")
+    expectFailure("K25", "a tab that is stopped inside a transaction blocks no other tab's commit", async () => {
+      const [storeId, server] = [createStoreId(), createServer()];
+      const [stopped, other] = [await openTab(storeId), await openTab(storeId)];
+      onTestFinished(() => server.close().closeAllConnections());
+      const blocking = stopped.evaluate(
+        (url) => {
+          const { commit } = IDBTransaction.prototype;
+          IDBTransaction.prototype.commit = function () {
+            if (this.mode === "readwrite") {
+              IDBTransaction.prototype.commit = commit;
+              const request = new XMLHttpRequest();
+              request.open("GET", url, false);
+              request.send();
+            }
+            commit.call(this);
+          };
+          return tab.commitRandomNotes(1, 0);
+        },
+        await listenOnLoopback(server),
+      );
+      blocking.catch(() => {});
+      await once(server, "request");
+      other.evaluate(() => tab.commitRandomNotes(1, 0)).catch(() => {});
+      await expect.poll(() => getState(other), { timeout: 15_000 }).toMatchObject({ pendingCount: 1 });
+    });
+});
