@@ -5,14 +5,30 @@ export type Timer = ReturnType<typeof setTimeout>;
 /** A longer delay would make setTimeout fire at once. */
 export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
+const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
+
+function runAbortCallbacks(this: AbortSignal): void {
+  for (const callback of abortCallbacks.get(this) ?? []) callback();
+}
+
+/** Returns the function that removes callback. Callbacks share a listener, because addEventListener takes linear time. */
+function addAbortCallback(signal: AbortSignal, callback: () => void): () => void {
+  const callbacks = abortCallbacks.get(signal) ?? new Set();
+  abortCallbacks.set(signal, callbacks.add(callback));
+  if (callbacks.size === 1) signal.addEventListener("abort", runAbortCallbacks);
+  return () => {
+    callbacks.delete(callback);
+    if (callbacks.size === 0) signal.removeEventListener("abort", runAbortCallbacks);
+  };
+}
+
 /** Settles like promise, unless signal aborts first. */
 export function raceSignal<Result>(promise: Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
   if (!signal) return promise;
   return new Promise((resolve, reject) => {
     const onAbort = () => reject(signal.reason);
     if (signal.aborted) onAbort();
-    signal.addEventListener("abort", onAbort);
-    promise.then(resolve, reject).finally(() => signal.removeEventListener("abort", onAbort));
+    promise.then(resolve, reject).finally(addAbortCallback(signal, onAbort));
   });
 }
 

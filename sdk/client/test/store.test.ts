@@ -1,4 +1,4 @@
-import { describe, expect, expectTypeOf, test } from "vitest";
+import { describe, expect, expectTypeOf, test, vi } from "vitest";
 import {
   createReader,
   type LogEvent,
@@ -301,4 +301,17 @@ describe("sync", () => {
     await recovered.waitUntilSynced();
     expect((await readServerLog(storeId, node.url)).map((event) => event.id)).toEqual(receipts.map(({ id }) => id));
   });
+});
+
+test("concurrent waits for receipts share one listener on each signal", async () => {
+  const store = await openDevice(createStoreId(), getNode().url, { startOffline: true });
+  const [receipts, controller] = [await store.commitAll(createNotes(1000)), new AbortController()];
+  // Its cost grows with the number of listeners.
+  const addListener = vi.spyOn(EventTarget.prototype, "addEventListener");
+  const waits = receipts.map((receipt) => receipt.wait({ signal: controller.signal }));
+  const listenerCount = addListener.mock.calls.length;
+  addListener.mockRestore();
+  controller.abort("cancelled");
+  expect(await Promise.allSettled(waits)).toEqual(Array(1000).fill({ status: "rejected", reason: "cancelled" }));
+  expect(listenerCount).toBeLessThanOrEqual(2);
 });
