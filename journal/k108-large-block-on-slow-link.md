@@ -12,6 +12,6 @@ Status: fixed
 
 **Tests.** `TestDeviceThatKeepsDisconnectingPassesALargeBlock` and `TestSweepAllowsForTheTransferOfALargeMessage` failed before the fix.
 
-**Rerun.** The script held: in sync after 123 s on one connection.
+**Rerun.** The script held: in sync after 123 s on one connection, as in its control.
 
 **Cost.** The node decompresses a large block again for each part, and compresses the part.

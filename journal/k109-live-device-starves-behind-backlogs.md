@@ -10,6 +10,6 @@ Status: fixed
 
 **Tests.** `TestWaitingChainGetsOffersBeforeItsDeviceTimesOut` and `TestWaitingEventKeepsItsProgressInANewChain` failed before the fix.
 
-**Limit.** The event still waits for one turn of each backlog.
+**Rerun.** The script held: the event was confirmed after 20.0 s, and 21.3 s in the control. It still waits for one turn of each backlog.
 
 **Cost.** One small offer and its answer for each waiting device every 4 to 8 s.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Tests.** `TestRefusedChainIsNotChargedAgain` failed before the fix. `TestAdmittedPartOfARefusedChainCanStillCommit` covers the first part.
 
+**Rerun.** 1,437 to 1,541 commits in each 5 s after the first burst. Ten of 300 writers had no outcome in 25 s, which was [K150](k150-store-rate-starves-distant-clients.md).
+
 **Cost.** A device learns of `rate_limited` up to 3 s later.

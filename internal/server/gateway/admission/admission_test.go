@@ -120,3 +120,25 @@ func TestPushLimiter(t *testing.T) {
 	require.Positive(t, limiter.Admit(now, "busy", "new", 1, 0))
 	require.Zero(t, limiter.Admit(now, "other", "new", 1, 0))
 }
+
+func TestPushLimiterServesDistantClientOfASaturatedStore(t *testing.T) {
+	const rate, eventCount, duration = 100, 50, 10 * time.Minute
+	for _, distantRoundTrip := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		limiter, start := NewPushLimiter(10_000, rate), time.Unix(1, 0)
+		// Each client pushes again one round trip after its admission or its retry delay. The last one is distant.
+		pushTimes, admissionTimes, admittedCount := make([]time.Duration, 20), make([]time.Duration, 20), 0
+		for now := time.Duration(0); now < duration; now = slices.Min(pushTimes) {
+			index, roundTrip := slices.Index(pushTimes, now), 10*time.Millisecond
+			if index == len(pushTimes)-1 {
+				roundTrip = distantRoundTrip
+			}
+			retryAfter := limiter.Admit(start.Add(now), "store", strconv.Itoa(index), eventCount, 0)
+			if pushTimes[index] = now + retryAfter + roundTrip; retryAfter == 0 {
+				admissionTimes[index], admittedCount = now, admittedCount+eventCount
+			}
+			// One push of each client takes 10 s of the rate.
+			require.Less(t, now-slices.Min(admissionTimes), 30*time.Second, "distantRoundTrip=%v", distantRoundTrip)
+		}
+		require.InEpsilon(t, rate*duration.Seconds(), admittedCount, 0.01)
+	}
+}

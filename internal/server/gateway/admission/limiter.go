@@ -30,6 +30,7 @@ type PushLimiter struct {
 	// Both generations map a sender's hash to the time after startTime at which its admitted
 	// events fit its rate. Without strings and lists, a lookup misses the cache only once.
 	current, previous map[uint64]time.Duration
+	waiters           waiters
 }
 
 // NewPushLimiter takes positive rates, in events per second.
@@ -48,10 +49,17 @@ func (p *PushLimiter) Admit(now time.Time, storeID, clientID string, eventCount,
 	}
 	elapsed := now.Sub(p.startTime)
 	clientDebt, storeDebt := p.getDebt(elapsed, clientKey), p.getDebt(elapsed, storeKey)
-	if excess := max(clientDebt, storeDebt) - burstDuration; excess > 0 {
+	storeBurst := p.waiters.getStoreBurst(elapsed, storeKey, clientKey)
+	if excess := max(clientDebt-burstDuration, storeDebt-storeBurst); excess > 0 {
 		// The sender returns with half a burst, enough for several pipelined pushes.
-		return excess + burstDuration/2
+		if clientDebt > burstDuration {
+			return excess + burstDuration/2
+		}
+		retryAfter = excess + storeBurst/2
+		p.waiters.recordRefusal(elapsed, storeKey, clientKey, retryAfter)
+		return retryAfter
 	}
+	p.waiters.recordAdmission(clientKey)
 	cost := float64(max(1, eventCount, size/BytesPerEvent)) * float64(time.Second)
 	p.current[clientKey] = elapsed + clientDebt + time.Duration(cost/p.clientRate)
 	p.current[storeKey] = elapsed + storeDebt + time.Duration(cost/p.storeRate)
