@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
 var linealBinary string
@@ -51,6 +53,17 @@ func TestPromisesHoldUnderNetworkFaultsAndAnOutage(t *testing.T) {
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
 		scripts: []string{script}, usesProxies: true, probeTimeout: recoveryTimeout,
+	})
+	require.NoError(t, err)
+	require.Empty(t, checkHistories(histories))
+}
+
+// Nodes 1 and 2 are a majority in contact, but node 1 may have forgotten commits that only node 0 holds.
+func TestKnownBugProbesFailAfterACutDuringARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "K20")
+	histories, err := runAudit(t.Context(), options{
+		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
+		scripts: []string{"kill:1 cut:0-rc start:1 probe:r reconnect heal"}, usesProxies: true, probeTimeout: 30 * time.Second,
 	})
 	require.NoError(t, err)
 	require.Empty(t, checkHistories(histories))

@@ -34,7 +34,7 @@ func (r *run) openProbes() error {
 	}
 	for index, h := range r.histories {
 		writer, device := r.newWriter(h, "probe-writer"), r.newActor(h, &observer{Name: "probe-device"})
-		writer.usesUUIDs, writer.usesFullPages = index%2 == 0, true
+		writer.usesUUIDs = index%2 == 0
 		store, err := client.Open(client.Options{
 			StoreID: h.StoreID, ClientID: device.Name, Storage: client.InMemory(), Server: client.Server{URLs: r.cluster.urls}, Reduce: reduceEvent,
 		})
@@ -54,12 +54,13 @@ func (r *run) closeProbes() {
 
 // prepareProbes makes the HTTP writers read the events since their last probe, as the devices
 // have. That backlog grows with the run, and a delayed link alone can need r.probeTimeout for its pages.
+// The next probe also reads full pages.
 func (r *run) prepareProbes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, probe := range r.probes {
-		probe.writer.urls = r.cluster.urls
+		probe.writer.urls, probe.writer.usesFullPages = r.cluster.urls, true
 		group.Go(func() { probe.writer.readToHead(ctx, "") })
 	}
 	group.Wait()
@@ -86,6 +87,7 @@ func (p *availabilityProbe) pushBatch(ctx context.Context, urls []string) {
 	if p.writer.urls = urls; p.writer.commitBatch(ctx, p.pendingBatch) {
 		result.Result, p.pendingBatch = resultAccepted, nil
 	}
+	p.writer.usesFullPages = false
 	p.writer.addRecord(result)
 }
 

@@ -46,9 +46,9 @@ func (r *run) injectFaults(ctx context.Context, random *rand.Rand) error {
 }
 
 func (r *run) runFaultScript(ctx context.Context, random *rand.Rand, script string) error {
-	// Availability is not promised if a node fails while the previous script's last one is still restarting.
+	// A node that fails while the previous script's last one is still restarting causes K20, which has its own test.
 	if strings.Contains(script, "probe:") {
-		script = "heal prepare " + script
+		script = "heal " + script
 	}
 	permutation := random.Perm(r.nodeCount)
 	log.Printf("node indexes %v: %s", permutation, script)

@@ -51,7 +51,8 @@ const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012
 
 // networkScripts name links as "a-b", or "a>b" for one direction, where "c" is
 // the clients. "reconnect" restores all links and delivers the bytes that were
-// held back; "reset" discards those with their connections.
+// held back; "reset" discards those with their connections. "prepare" is only for
+// a probe over a delayed client link; see prepareProbes.
 var networkScripts = []string{
 	"cut:0-r probe:r sleep sleep reconnect heal",
 	"cut:0-rc probe:r sleep sleep sleep reset heal",
@@ -61,7 +62,7 @@ var networkScripts = []string{
 	"cut:0>1 probe:1 probe:0 sleep reset heal",
 	// Pushes arrive, and their acknowledgements are lost.
 	"cut:0r>c sleep reset sleep cut:0>c probe:r sleep reset",
-	"delay:0-rc sleep sleep probe:0r sleep reconnect heal",
+	"prepare delay:0-rc sleep sleep probe:0r sleep reconnect heal",
 	"limit:0-rc sleep sleep probe:r sleep reconnect heal",
 	// The node that forwards for a cut link fails, and old direct messages arrive late.
 	"cut:0-1 sleep sleep kill:2 sleep start:2 sleep reconnect heal",
