@@ -217,6 +217,7 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 		return eventlog.Block{}, err
 	}
 	defer reservation.Release()
+	ctx = context.WithValue(ctx, loadMemoryKey{}, &reservation)
 	isPaused := maxSize > 0 && !r.cache.allowReadAhead()
 	if isPaused {
 		maxSize = 0

@@ -144,3 +144,30 @@ func TestReadAheadPausesWhenWasted(t *testing.T) {
 	}
 	require.EqualValues(t, 11+9, source.readCount.Load(), "only the first read fetches further blocks")
 }
+
+// unavailableSource has only the store storeID.
+type unavailableSource struct{ *testSource }
+
+func (s unavailableSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	if id == storeID {
+		return s.testSource.ReadBlocks(ctx, id, afterSeq, maxSize)
+	}
+	ReportWait(ctx)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestUnavailableStoresLeaveMemoryForOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := New(unavailableSource{newTestSource()}, nil, memory.NewAccount(64<<20), 1<<20)
+		for index := range 100 {
+			go func() { _, _ = reader.ReadAfter(t.Context(), fmt.Sprint("unavailable-", index), 0) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		_, err := reader.ReadAfter(t.Context(), storeID, 0)
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
+		time.Sleep(2 * readTimeout)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/logread"
 )
 
 const (
@@ -44,6 +45,7 @@ func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint6
 		if time.Since(start) >= blockReadTimeout {
 			return nil, errors.Join(fmt.Errorf("no reachable replica of store %q has seq %d: %w", storeID, afterSeq+1, backend.ErrUnavailable), err)
 		}
+		logread.ReportWait(ctx)
 		if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
 			return nil, err
 		}
@@ -69,6 +71,7 @@ func readFirstAvailable(
 		case err := <-result:
 			return remoteBlocks, err
 		case <-time.After(delay):
+			logread.ReportWait(ctx)
 		}
 		// After a local error, the peer may still answer.
 		if blocks, _ := readLocal(); len(blocks) > 0 {

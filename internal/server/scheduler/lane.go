@@ -3,6 +3,7 @@ package scheduler
 import (
 	"container/list"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -14,8 +15,11 @@ const (
 	// typicalCost is that of sending one block. It is charged on admission and corrected afterwards.
 	typicalCost = 200 * time.Microsecond
 	// minCost covers the fixed costs of a task.
-	minCost        = 12 * time.Microsecond
+	minCost = 12 * time.Microsecond
+	// maxActiveCount bounds the tasks that have run for less than stallDuration. An older one is
+	// waiting for a disk or a peer, and those of many unavailable stores would fill the lane.
 	maxActiveCount = 128
+	stallDuration  = 100 * time.Millisecond
 	// MaxStoreActiveCount keeps the reads of an unavailable store from occupying the lane.
 	MaxStoreActiveCount = 8
 	// maxDebt bounds the rounds that a store skips after costly work.
@@ -48,6 +52,11 @@ type laneStore struct {
 	element     *list.Element // in lane.eligible, or nil
 }
 
+type laneTask struct {
+	store     *laneStore
+	startTime time.Time
+}
+
 // lane is the queue of background work. Stores get equal shares of the budget by deficit
 // round-robin, and a store's tasks run in order: a short backlog finishes early and a long
 // one keeps its share.
@@ -55,8 +64,10 @@ type lane struct {
 	stores   map[string]*laneStore
 	eligible list.List // of *laneStore that have waiters and are below their limit
 	// debts holds what stores have used beyond typicalCost for each round, while others waited.
-	debts                    map[string]time.Duration
-	activeCount, waiterCount int
+	debts map[string]time.Duration
+	// recentTasks holds the running tasks that count against maxActiveCount, oldest first.
+	recentTasks []laneTask
+	waiterCount int
 
 	credit, usedBudget time.Duration
 	// exhaustionTime is the latest admission without credit. creditTime is that of the latest idle credit.
@@ -127,7 +138,7 @@ func (s *Scheduler) Finish(storeID string, cost time.Duration) {
 	l, cost := &s.lane, max(cost, minCost)
 	store := l.stores[storeID]
 	store.activeCount--
-	l.activeCount--
+	l.removeRecentTask(store)
 	l.credit, l.usedBudget = l.credit+typicalCost-cost, l.usedBudget+cost
 	if l.waiterCount == 0 {
 		clear(l.debts)
@@ -175,8 +186,22 @@ func (l *lane) updateStore(store *laneStore) {
 	}
 }
 
+// removeRecentTask removes the newest task of store, if it has one.
+func (l *lane) removeRecentTask(store *laneStore) {
+	for index, task := range slices.Backward(l.recentTasks) {
+		if task.store == store {
+			l.recentTasks = slices.Delete(l.recentTasks, index, index+1)
+			return
+		}
+	}
+}
+
+func (l *lane) removeStalledTasks(now time.Time) {
+	l.recentTasks = slices.DeleteFunc(l.recentTasks, func(task laneTask) bool { return now.Sub(task.startTime) >= stallDuration })
+}
+
 func (l *lane) dispatch() {
-	for l.credit > 0 && l.activeCount < maxActiveCount && l.eligible.Len() > 0 {
+	for l.credit > 0 && len(l.recentTasks) < maxActiveCount && l.eligible.Len() > 0 {
 		store := l.eligible.Front().Value.(*laneStore)
 		l.eligible.MoveToBack(store.element)
 		if l.debts[store.id] >= typicalCost {
@@ -185,7 +210,7 @@ func (l *lane) dispatch() {
 		}
 		close(store.waiters.Remove(store.waiters.Front()).(chan struct{}))
 		l.waiterCount--
-		l.activeCount++
+		l.recentTasks = append(l.recentTasks, laneTask{store, time.Now()})
 		store.activeCount++
 		l.credit -= typicalCost
 		l.updateStore(store)

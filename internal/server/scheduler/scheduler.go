@@ -145,6 +145,7 @@ func (s *Scheduler) tick(now time.Time, elapsed time.Duration, current *period) 
 	if s.lane.isExhausted() {
 		current.exhaustedCount++
 	}
+	s.lane.removeStalledTasks(now)
 	s.lane.refill(s.controller.GetBudget(), elapsed)
 	if now.Sub(current.startTime) >= pacing.Period {
 		*current = s.finishPeriod(now, *current)

@@ -146,3 +146,15 @@ func TestIntervalFollowsMeasuredLoad(t *testing.T) {
 		require.Less(t, s.GetInterval(), time.Millisecond)
 	})
 }
+
+func TestLaneIsNotBlockedByManyUnavailableStores(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		for index := range 4 * maxActiveCount {
+			go func() { _ = s.Admit(t.Context(), strconv.Itoa(index)) }()
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, s.GetState().WaiterCount)
+		uses := measureUse(s, 10*time.Second, []worker{{"healthy", typicalCost}})
+		require.InEpsilon(t, 10*s.GetState().Budget, uses[0].Seconds(), 0.15)
+	})
+}
