@@ -24,8 +24,6 @@ import (
 const (
 	// readAheadSize is the size that a forward read requests from the source.
 	readAheadSize = 512 << 10
-	// estimatedReadSize is reserved for a read whose size is not yet known.
-	estimatedReadSize = readAheadSize + eventlog.TargetBlockSize
 	// readTimeout bounds a shared read, which outlives the caller that started it. A source
 	// gives up much sooner unless a large block is arriving over a slow link.
 	readTimeout = time.Minute
@@ -116,7 +114,7 @@ func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head e
 		return head, nil
 	}
 	reservation := r.checkMemory.NewReservation(storeID)
-	if err := reservation.WaitForSize(ctx, estimatedReadSize); err != nil {
+	if err := reservation.WaitForSize(ctx, typicalReadSize); err != nil {
 		return eventlog.Cursor{}, err
 	}
 	defer reservation.Release()
@@ -212,12 +210,11 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if seq == 0 {
 		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
 	}
-	reservation := r.loadMemory.NewReservation(storeID)
-	if err := reservation.WaitForSize(ctx, estimatedReadSize); err != nil {
+	ctx, release, err := r.reserveLoad(ctx, storeID)
+	if err != nil {
 		return eventlog.Block{}, err
 	}
-	defer reservation.Release()
-	ctx = context.WithValue(ctx, loadMemoryKey{}, &reservation)
+	defer release()
 	isPaused := maxSize > 0 && !r.cache.allowReadAhead()
 	if isPaused {
 		maxSize = 0

@@ -171,3 +171,47 @@ func TestUnavailableStoresLeaveMemoryForOtherReads(t *testing.T) {
 		time.Sleep(2 * readTimeout)
 	})
 }
+
+// largeBlockSource counts the concurrent reads of stores whose first block has the largest push.
+type largeBlockSource struct {
+	*testSource
+	mutex                   sync.Mutex
+	runningCount, peakCount int
+}
+
+func (s *largeBlockSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	addReads := func(count int) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.runningCount += count
+		s.peakCount = max(s.peakCount, s.runningCount)
+	}
+	addReads(1)
+	defer addReads(-1)
+	return s.testSource.ReadBlocks(ctx, id, afterSeq, maxSize)
+}
+
+func TestConcurrentReadsOfLargeBlocksFitTheirShare(t *testing.T) {
+	const accountSize, storeCount = 128 << 20, 20
+	for _, isDiskStalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source := &largeBlockSource{testSource: newTestSource()}
+			if source.readDelay = 10 * time.Millisecond; isDiskStalled {
+				source.readDelay = 10 * time.Second
+			}
+			reader := New(source, nil, memory.NewAccount(accountSize), 1<<20)
+			var readers sync.WaitGroup
+			for index := range storeCount {
+				readers.Go(func() {
+					_, err := reader.ReadAfter(t.Context(), fmt.Sprint("store-", index), 0)
+					assert.NoError(t, err)
+				})
+			}
+			if readers.Wait(); isDiskStalled {
+				require.Greater(t, source.peakCount, storeCount/2, "a stalled read must not block the others")
+			} else {
+				require.LessOrEqual(t, source.peakCount*3*eventlog.MaxPushSize, accountSize/4)
+			}
+		})
+	}
+}

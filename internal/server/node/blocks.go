@@ -34,6 +34,8 @@ func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint6
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 			return blocks, err
 		}
+		// maxCallCount bounds the replies that can arrive at once.
+		logread.ReportWait(ctx)
 		for _, nodeID := range b.calls.listRemoteReplicas(b.placement.Load().FindPartition(storeID)) {
 			blocks, err = readFirstAvailable(ctx, readLocal, func(ctx context.Context) ([]eventlog.Block, error) {
 				return b.readRemoteBlocks(ctx, nodeID, storeID, afterSeq, maxSize)
@@ -45,7 +47,6 @@ func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint6
 		if time.Since(start) >= blockReadTimeout {
 			return nil, errors.Join(fmt.Errorf("no reachable replica of store %q has seq %d: %w", storeID, afterSeq+1, backend.ErrUnavailable), err)
 		}
-		logread.ReportWait(ctx)
 		if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
 			return nil, err
 		}
@@ -71,7 +72,6 @@ func readFirstAvailable(
 		case err := <-result:
 			return remoteBlocks, err
 		case <-time.After(delay):
-			logread.ReportWait(ctx)
 		}
 		// After a local error, the peer may still answer.
 		if blocks, _ := readLocal(); len(blocks) > 0 {
