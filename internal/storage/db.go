@@ -72,7 +72,7 @@ type Options struct {
 	// periods. The default is 30 s.
 	ActivePeriod time.Duration
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
-	// which Maintain releases them early. The default is 64 MiB.
+	// which Maintain releases them early. From a quarter more, so does each load of a store. The default is 64 MiB.
 	MaxActiveSize int64
 	// CheckpointInterval is the time within which Maintain writes applied commits to the
 	// engine. The default is 8 s.
@@ -86,7 +86,7 @@ type Options struct {
 
 // DB is the storage of one node.
 //
-// Lock order: raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
+// Lock order: maintenanceMutex, raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
 type DB struct {
 	engine  kv.Engine
 	options Options
@@ -119,6 +119,8 @@ type DB struct {
 	mergedSize       int
 	mergeBuffer      []byte
 	dueGroups        []uint64
+	// releaseErr is a failure of releaseOldestStores, which the next Maintain returns.
+	releaseErr error
 
 	active activeStores
 	// postponed maps the storeKey of each store with postponed commits to the error of its reads.

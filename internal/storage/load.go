@@ -75,6 +75,9 @@ func (db *DB) lockLoadedStore(group uint64, storeID string, events []indexedEven
 	if err := db.checkPostponed(group, storeID); err != nil {
 		return nil, err
 	}
+	if db.IsReleaseBehind() && !db.isLoaded(group, storeID) {
+		db.releaseOldestStores()
+	}
 	for {
 		db.generationMutex.RLock()
 		store := db.lockStore(db.getSpace(group), storeID)
@@ -91,6 +94,16 @@ func (db *DB) lockLoadedStore(group uint64, storeID string, events []indexedEven
 			return nil, err
 		}
 	}
+}
+
+func (db *DB) isLoaded(group uint64, storeID string) bool {
+	store := db.active.find(group, storeID)
+	if store == nil {
+		return false
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.isLoaded
 }
 
 // readUnlocked releases s.mutex during read. The result is current unless something left the

@@ -10,6 +10,8 @@ const (
 	// One Maintain rewrites about a block's size for checkpoints, one block for a queued store,
 	// and as much for up to maxExpiryCount expired stores. So it takes a few milliseconds.
 	maxExpiryCount = 16
+	// releasesPerLoad exceeds 1, because a step may only seal a block, or renew a store that is being written.
+	releasesPerLoad = 4
 	// A release is overdue after a further Options.ActivePeriod divided by overdueDivisor.
 	overdueDivisor = 4
 	// A store that is still being written gets maxRenewalCount further active periods. After
@@ -29,6 +31,9 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
 	db.active.setTime(now)
+	if err, db.releaseErr = db.releaseErr, nil; err != nil {
+		return true, err
+	}
 	// Checkpoints free memory, so they precede the work that can wait.
 	if hasMore, err = db.runScheduledCheckpoints(now); err != nil || hasMore && !db.active.isOverdue(&db.options) {
 		return hasMore, err
@@ -60,8 +65,21 @@ func (db *DB) IsMaintenanceOverdue() bool {
 	return db.bufferSize > db.options.MaxBufferSize/8*5 || db.active.isOverdue(&db.options)
 }
 
+// releaseOldestStores makes the caller pay for the store that it is about to load. Lookups and a
+// follower's commits would otherwise load stores faster than the one caller of Maintain releases them.
+func (db *DB) releaseOldestStores() {
+	db.maintenanceMutex.Lock()
+	defer db.maintenanceMutex.Unlock()
+	for stepCount := 0; stepCount < releasesPerLoad && db.releaseErr == nil && db.IsReleaseBehind(); stepCount++ {
+		if oldest := db.active.findExpired(&db.options); oldest != nil {
+			if err := db.expireStore(oldest); err != nil {
+				db.releaseErr = wrapMaintenanceError(oldest, err)
+			}
+		}
+	}
+}
+
 // IsReleaseBehind reports that the active stores exceed Options.MaxActiveSize by a quarter.
-// Apply does not wait for Maintain, so bulk writers should.
 func (db *DB) IsReleaseBehind() bool {
 	db.active.mutex.Lock()
 	defer db.active.mutex.Unlock()
