@@ -19,6 +19,8 @@ import (
 // maxInboxCount bounds the input of one flush. Only a starved process reaches it.
 const maxInboxCount = 1 << 18
 
+var errFeedBehind = &refusal{code: wire.CodeOverloaded, reason: "the node fell behind the store's updates"}
+
 // feed runs a delivery.Feed. It is the backend.Listener of its store.
 type feed struct {
 	gateway *Gateway
@@ -34,9 +36,10 @@ type feed struct {
 
 	// inbox has its own mutex, so that the backend never waits for a flush.
 	inbox struct {
-		mutex sync.Mutex
-		input delivery.Input
-		err   error
+		mutex  sync.Mutex
+		input  delivery.Input
+		memory inboxMemory
+		err    error
 		// headSeq is the head after the latest update. hasCommit means that input moves it.
 		headSeq   uint64
 		hasCommit bool
@@ -66,6 +69,7 @@ func (g *Gateway) acquireFeed(storeID string) *feed {
 	f := g.feeds[storeID]
 	if f == nil {
 		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
+		f.inbox.memory.reservation = g.memory.updates.NewReservation(storeID)
 		g.feeds[storeID] = f
 		f.unsubscribe = g.backend.Subscribe(storeID, f)
 	}
@@ -106,8 +110,13 @@ func (g *Gateway) countFeeds() int {
 func (f *feed) OnUpdate(update *wire.Update) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
+	if f.inbox.err != nil {
+		return
+	}
+	size := update.SizeVT()
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
-	f.inbox.largePushes.recordUpdate(update)
+	f.inbox.largePushes.recordUpdate(size)
+	f.inbox.memory.addUpdate(size)
 	if update.GetHeadSeq() != f.inbox.headSeq {
 		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
 	}
@@ -139,8 +148,9 @@ func (f *feed) OnStatus(err error) {
 // scheduleFlush requires f.inbox.mutex.
 func (f *feed) scheduleFlush() {
 	inbox := &f.inbox
-	if len(inbox.input.Updates)+len(inbox.input.Messages) > maxInboxCount {
-		inbox.input, inbox.err = delivery.Input{}, &refusal{code: wire.CodeOverloaded, reason: "the node fell behind the store's updates"}
+	if len(inbox.input.Updates)+len(inbox.input.Messages) > maxInboxCount || inbox.memory.isExhausted() {
+		inbox.input, inbox.err = delivery.Input{}, errFeedBehind
+		inbox.memory.release()
 	}
 	if !inbox.isFlushing && f.claimDueInput() {
 		f.gateway.flushes.addFeed(f)
@@ -194,6 +204,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.mutex.Lock()
 	input, err := inbox.input, inbox.err
 	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
+	inbox.memory.release()
 	inbox.mutex.Unlock()
 
 	start := time.Now()
@@ -244,6 +255,8 @@ func (f *feed) fail(err error) {
 	f.gateway.detachFeed(f)
 	f.gateway.mutex.Unlock()
 	f.inbox.mutex.Lock()
+	f.inbox.input, f.inbox.err = delivery.Input{}, err
+	f.inbox.memory.release()
 	f.inbox.inputTimer.stop()
 	f.inbox.heartbeatTimer.stop()
 	f.inbox.mutex.Unlock()

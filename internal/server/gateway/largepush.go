@@ -6,12 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
-// pushWindowTimeout bounds how long a large push blocks its connection's reader.
-const pushWindowTimeout = 2 * time.Second
+const (
+	// pushWindowTimeout bounds how long a large push blocks its connection's reader.
+	pushWindowTimeout = 2 * time.Second
+	// importWindowTimeout is longer, because a refusal wastes the upload of the following blocks.
+	importWindowTimeout = 20 * time.Second
+	// A compressed block counts at least as its records divided by plainSizeDivisor, since every replica decodes them.
+	plainSizeDivisor = 4
+)
 
 // ErrPushWindowFull refuses a large push that has waited for too long behind others.
 var ErrPushWindowFull = errors.New("too many large pushes are waiting on this node")
@@ -19,10 +26,19 @@ var ErrPushWindowFull = errors.New("too many large pushes are waiting on this no
 // AcquirePushWindow waits until a push with size bytes of events may go to its leader.
 // A small one never waits. release should follow once the push has its result.
 func (g *Gateway) AcquirePushWindow(ctx context.Context, storeID string, size int) (release func(), err error) {
+	return g.acquireWindow(ctx, storeID, size, pushWindowTimeout)
+}
+
+// AcquireImportWindow is AcquirePushWindow for one block of an import.
+func (g *Gateway) AcquireImportWindow(ctx context.Context, storeID string, block eventlog.Block) (release func(), err error) {
+	return g.acquireWindow(ctx, storeID, max(len(block.Data), block.PlainSize/plainSizeDivisor), importWindowTimeout)
+}
+
+func (g *Gateway) acquireWindow(ctx context.Context, storeID string, size int, timeout time.Duration) (release func(), err error) {
 	if size < admission.MinLargePushSize {
 		return func() {}, nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, pushWindowTimeout, ErrPushWindowFull)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrPushWindowFull)
 	defer cancel()
 	if release, err = g.pushWindow.Acquire(ctx, storeID, size); err != nil {
 		g.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
@@ -72,11 +88,8 @@ func (l *largePushList) recordRestart(connectionID uint64) {
 	})
 }
 
-func (l *largePushList) recordUpdate(update *wire.Update) {
-	if len(*l) == 0 {
-		return
-	}
-	for size := update.SizeVT(); len(*l) > 0; *l = slices.Delete(*l, 0, 1) {
+func (l *largePushList) recordUpdate(size int) {
+	for ; len(*l) > 0; *l = slices.Delete(*l, 0, 1) {
 		oldest := &(*l)[0]
 		if oldest.remainingSize -= size; oldest.remainingSize > 0 {
 			return

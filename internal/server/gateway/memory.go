@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -33,7 +34,7 @@ const unknownStoreID = ""
 
 // memoryUses are the gateway's entries in Config.Memory.
 type memoryUses struct {
-	connections, idleSockets, incoming, unsent, tails, streams *memory.Use
+	connections, idleSockets, incoming, unsent, updates, tails, streams *memory.Use
 }
 
 func addMemoryUses(account *memory.Account) memoryUses {
@@ -42,6 +43,7 @@ func addMemoryUses(account *memory.Account) memoryUses {
 		idleSockets: account.AddUse("idle_sockets", 4),
 		incoming:    account.AddUse("incoming_messages", 1),
 		unsent:      account.AddUse("unsent_messages", 0.5),
+		updates:     account.AddUse("unflushed_updates", 1),
 		tails:       account.AddUse("recent_events", 0.25),
 		streams:     account.AddUse("compression_streams", 0.4),
 	}
@@ -63,6 +65,39 @@ func (f *feed) reserveTail() {
 		f.state.DiscardTail()
 	}
 	f.tailMemory.Resize(queueSize + f.state.GetTailSize())
+}
+
+const (
+	// Updates of up to unreservedInboxSize bytes are part of the memory of a feed's connections.
+	unreservedInboxSize = 4 << 10
+	// maxInboxOverdraftDuration spans several flushes, so that only a feed that has fallen behind ends.
+	maxInboxOverdraftDuration = time.Second
+)
+
+// inboxMemory accounts for the updates that wait for the flush of a feed.
+type inboxMemory struct {
+	reservation memory.Reservation
+	size        int
+	// overdraftTime is zero, or when they first exceeded the store's share.
+	overdraftTime time.Time
+}
+
+func (m *inboxMemory) addUpdate(size int) {
+	if m.size += size; m.size <= unreservedInboxSize || m.reservation.GrowTo(m.size) == nil {
+		return
+	}
+	if m.reservation.Resize(m.size); m.overdraftTime.IsZero() {
+		m.overdraftTime = time.Now()
+	}
+}
+
+func (m *inboxMemory) isExhausted() bool {
+	return !m.overdraftTime.IsZero() && time.Since(m.overdraftTime) >= maxInboxOverdraftDuration
+}
+
+func (m *inboxMemory) release() {
+	m.reservation.Release()
+	m.size, m.overdraftTime = 0, time.Time{}
 }
 
 // streamPool implements delivery.StreamPool.

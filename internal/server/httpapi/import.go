@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -163,8 +164,16 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		}
 		block.Block = rest.Compress()
 	}
+	release, err := i.config.Gateway.AcquireImportWindow(ctx, i.storeID, block.Block)
+	if err != nil {
+		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
+	}
 	appendContext, cancel := context.WithCancel(ctx)
-	wait := i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block})
+	wait := sync.OnceValues(i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block}))
+	go func() {
+		defer release()
+		_, _ = wait() // confirmBlock gets the result, but only after later blocks have needed the window.
+	}()
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()
