@@ -29,6 +29,7 @@ type StoreChange struct {
 type changeLog struct {
 	startID, lastID uint64
 	latest          map[string]StoreChange
+	size            int // in bytes
 }
 
 // advanceChangeID returns an ID that no earlier change or position exceeds, in microseconds.
@@ -46,7 +47,9 @@ func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChang
 		change.StoreID = previous.StoreID
 	} else if l.changedStoreCount < maxChangedStoreCount {
 		change.StoreID = strings.Clone(change.StoreID)
-		l.changedStoreCount++
+		size := storeChangeSize + len(change.StoreID)
+		l.changedStoreCount, log.size = l.changedStoreCount+1, log.size+size
+		l.stateMemory.addSize(size)
 	} else {
 		l.discardChanges(owner)
 		return
@@ -59,6 +62,7 @@ func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChang
 func (l *Leader) discardChanges(owner *partition) {
 	if owner.changes != nil {
 		l.changedStoreCount -= len(owner.changes.latest)
+		l.stateMemory.addSize(-owner.changes.size)
 		// The partition's next log starts after every position of this one.
 		owner.changes, l.lastChangeID = nil, l.lastChangeID+1
 	}

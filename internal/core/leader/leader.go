@@ -78,6 +78,7 @@ type Leader struct {
 	quietBatcher    batcher
 	unappliedSize   int
 	eventMemory     *memory.Use
+	stateMemory     stateMemory
 	lastID          uint64
 
 	// id is drawn at the first read of changes.
@@ -102,7 +103,7 @@ func New(config Config) *Leader {
 	return &Leader{
 		config: config, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
 		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
-		eventMemory: config.Memory.AddUse("unconfirmed_events", 0.5),
+		eventMemory: config.Memory.AddUse("unconfirmed_events", 0.5), stateMemory: newStateMemory(config.Memory),
 	}
 }
 
@@ -128,6 +129,7 @@ func (l *Leader) Flush(now time.Time) {
 		l.markStoreDirty(due)
 	}
 	l.releaseDeferredFlushes(now)
+	l.releaseIdleState()
 	// A failure of one store marks the others of its partition.
 	for index := 0; index < len(l.dirtyStores); index++ {
 		l.flushStore(now, l.dirtyStores[index])

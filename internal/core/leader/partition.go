@@ -118,11 +118,10 @@ func (l *Leader) endTerm(partitionID uint64) {
 	}
 	delete(l.partitions, partitionID)
 	for _, discarded := range ordered.ListValues(ended.stores) {
-		l.discardSequencer(discarded)
+		l.removeStore(discarded)
 	}
 	l.detachAll(ended)
 	l.discardChanges(ended)
-	clear(ended.stores)
 	for _, lost := range ended.entries {
 		l.unappliedSize -= lost.size
 	}

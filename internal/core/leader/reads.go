@@ -75,9 +75,7 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	case isDamaged:
 		l.failHeadWaiters(target, read.Err)
 		if target.headRetryTime = now.Add(damagedHeadRetryDelay); len(target.subscriptions) == 0 {
-			l.timers.setDeadline(target, time.Time{})
-			target.updateReservation()
-			delete(owner.stores, target.id)
+			l.removeStore(target)
 		}
 	case read.Err != nil:
 		target.headRetryTime = now.Add(headRetryDelay)

@@ -23,6 +23,7 @@ type store struct {
 	sequencer     *sequencer.Sequencer
 	subscriptions []*subscription    // at most one for each node
 	reservation   memory.Reservation // of the queued and proposed events
+	stateUsage    stateUsage
 	isDirty       bool
 	deadline      time.Time
 	timerIndex    int
@@ -170,6 +171,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 	}
 	if !target.hasHead {
 		l.timers.setDeadline(target, l.readHead(now, target))
+		l.stateMemory.updateStore(target)
 		target.isDirty = false
 		return
 	}
@@ -183,13 +185,12 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		l.discardSequencer(target)
 	}
 	target.updateReservation()
-	var next time.Time
+	l.stateMemory.updateStore(target)
 	if target.sequencer != nil {
-		next = target.sequencer.Deadline()
-	} else if len(target.subscriptions) == 0 {
-		delete(target.partition.stores, target.id)
+		l.timers.setDeadline(target, target.sequencer.Deadline())
+	} else if l.timers.setDeadline(target, time.Time{}); len(target.subscriptions) == 0 {
+		l.removeStore(target)
 	}
-	l.timers.setDeadline(target, next)
 	target.isDirty = false
 }
 
@@ -245,17 +246,17 @@ func (l *Leader) discardSequencer(target *store) {
 	}
 	target.sequencer = nil
 	target.updateReservation()
+	l.stateMemory.updateStore(target)
 	l.timers.setDeadline(target, time.Time{})
 }
 
 func (l *Leader) closeDeletedStore(owner *partition, storeID string) {
 	if deleted := owner.stores[storeID]; deleted != nil {
-		l.discardSequencer(deleted)
+		l.removeStore(deleted)
 		for _, subscriber := range slices.Clone(deleted.subscriptions) {
 			l.unsubscribe(subscriber)
 			l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_StoreDeleted{StoreDeleted: &peerwire.Empty{}}})
 		}
-		delete(owner.stores, storeID)
 	}
 	l.refuseRequests(owner, storeID)
 }

@@ -223,6 +223,8 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 			ids = append(ids, entry.ID)
 		}
 		return fmt.Sprintf("published %v", ids)
+	case "release-idle-state":
+		s.sequencer.ReleaseIdleState()
 	case "is-idle":
 		return fmt.Sprint(s.sequencer.IsIdle())
 	case "confirm":

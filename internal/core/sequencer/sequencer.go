@@ -49,6 +49,10 @@ type Sequencer struct {
 
 	sweepTime  time.Time
 	needsReset bool
+	// peakEventCount is the highest result of countEvents since the maps were allocated.
+	peakEventCount int
+	// keepsLaggingChain reports that ReleaseIdleState has left a chain since the last sweep.
+	keepsLaggingChain bool
 	// wasUncontended means that the last Flush left no unproposed event.
 	wasUncontended bool
 }
@@ -135,6 +139,7 @@ func (s *Sequencer) Flush(now time.Time) Effects {
 	s.log.closeBatch()
 	s.log.setProposalTimes(now)
 	s.index.startLookup()
+	s.peakEventCount = max(s.peakEventCount, s.countEvents())
 	s.wasUncontended = len(s.queue.items) == 0 && len(s.chains.unproposed) == 0
 
 	effects := s.output.effects
@@ -170,29 +175,11 @@ func (s *Sequencer) Snapshot() *wire.Update {
 
 // IsIdle reports whether, after a Flush, the Sequencer can be discarded.
 func (s *Sequencer) IsIdle() bool {
-	return len(s.links.byClient) == 0 && len(s.chains.byOrigin) == 0 && len(s.log.batches) == 0 && s.turns.countTurns() == 0 && len(s.appends.deferred) == 0 && s.index.lookups.batch == nil
+	return len(s.links.byClient) == 0 && len(s.chains.byOrigin)+len(s.chains.closed) == 0 && len(s.log.batches) == 0 && s.turns.countTurns() == 0 && len(s.appends.deferred) == 0 && s.index.lookups.batch == nil
 }
 
 // Close returns the Sequencer's share of the node's memory. No call may follow it.
 func (s *Sequencer) Close() { s.config.Counters.keys.shrinkIndex(&s.index.history.keyIndex, 0) }
-
-func (s *Sequencer) sweepIdleState(now time.Time) {
-	if !now.Before(s.sweepTime) {
-		s.sweepTime = now.Add(idleTimeout)
-		cutoff := now.Add(-idleTimeout)
-		s.chains.removeChains(func(c *chain) bool { return c.isIdle(now) })
-		for _, c := range s.chains.byOrigin {
-			c.link.activeTime = now
-		}
-		for _, waiting := range slices.Concat(s.turns.waiting, s.turns.queued) {
-			waiting.link.activeTime = now
-		}
-		s.links.byClient.removeIdleLinks(cutoff)
-	}
-	if len(s.links.byClient) > 0 {
-		s.output.setDeadline(s.sweepTime)
-	}
-}
 
 // CompleteLookup reports that the latest Effects.Lookup has its results, or has failed with err.
 func (s *Sequencer) CompleteLookup(err error) { s.index.completeLookup(err) }
