@@ -244,10 +244,10 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
 			return nil
 		}
-		if err := c.feed.acquirePushWindow(c.id, push); err != nil {
-			c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
-			return nil
-		}
+	}
+	if err := c.feed.acquirePushWindow(c.id, message); err != nil {
+		c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
+		return nil
 	}
 	// The message may have waited above, and the timer can be late on a busy or paused node.
 	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {

@@ -18,6 +18,9 @@ const (
 	importWindowTimeout = 20 * time.Second
 	// A compressed block counts at least as its records divided by plainSizeDivisor, since every replica decodes them.
 	plainSizeDivisor = 4
+	// BlockingFlowSuffix follows a store ID, which has no control character, to give a separate share of the window to
+	// replays and pushes with a turn. The store's other pushes wait for those, and would make them miss their timeouts.
+	BlockingFlowSuffix = "\x00blocking"
 )
 
 // ErrPushWindowFull refuses a large push that has waited for too long behind others.
@@ -46,16 +49,22 @@ func (g *Gateway) acquireWindow(ctx context.Context, storeID string, size int, t
 	return release, err
 }
 
-// acquirePushWindow holds the window for push until the store's updates have carried as many bytes.
-func (f *feed) acquirePushWindow(connectionID uint64, push *wire.Push) error {
-	size := 0
-	for _, version := range push.GetVersions() {
+// acquirePushWindow holds the window for a Push or Replay until the store's updates have carried as many bytes.
+func (f *feed) acquirePushWindow(connectionID uint64, message *wire.ClientMessage) error {
+	flow, versions, size := f.storeID, message.GetPush().GetVersions(), 0
+	if replay := message.GetReplay(); replay != nil {
+		versions = replay.GetVersions()
+	}
+	for _, version := range versions {
 		size += len(version.GetRecord())
 	}
 	if size < admission.MinLargePushSize {
 		return nil
 	}
-	release, err := f.gateway.AcquirePushWindow(context.Background(), f.storeID, size)
+	if message.GetReplay() != nil {
+		flow += BlockingFlowSuffix
+	}
+	release, err := f.gateway.AcquirePushWindow(context.Background(), flow, size)
 	if err == nil {
 		f.inbox.mutex.Lock()
 		defer f.inbox.mutex.Unlock()

@@ -38,3 +38,15 @@ func TestReconnectLoopLeavesAttemptsForOtherClients(t *testing.T) {
 	f.waitUntil(func() bool { return !tryConnect("looping") })
 	require.True(t, tryConnect("new"))
 }
+
+func TestLargeReplayWaitsForWindow(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, start := f.connect(startCursor, ""), time.Now()
+	_, err := f.gateway.AcquirePushWindow(f.ctx, "other", admission.PushWindowSize)
+	require.NoError(t, err)
+
+	versions := newPush(f.backend.newRecords(2, admission.MinLargePushSize)...).GetPush().GetVersions()
+	device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Chain: 1, OfferNumber: 1, Versions: versions}}})
+	f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
+	require.GreaterOrEqual(t, time.Since(start), admission.GetHoldTimeout(admission.PushWindowSize))
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway"
 )
 
 // pushMemoryFactor is the peak memory of a push as a multiple of its body: the
@@ -123,8 +124,7 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	}
 	flow := push.storeID
 	if request.Turn != "" {
-		// Behind the store's other pushes, the turn would expire. No store ID has a control character.
-		flow += "\x00turn"
+		flow += gateway.BlockingFlowSuffix
 	}
 	release, err := s.config.Gateway.AcquirePushWindow(ctx, flow, len(request.Records))
 	if err != nil {
