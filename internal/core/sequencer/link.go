@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"maps"
 	"math"
 	"strings"
 	"time"
@@ -124,10 +123,4 @@ func (t linkTable) getLink(now time.Time, clientID string) *link {
 	}
 	found.activeTime = now
 	return found
-}
-
-func (t linkTable) removeIdleLinks(cutoff time.Time) {
-	maps.DeleteFunc(t, func(_ string, l *link) bool {
-		return l.activeTime.Before(cutoff) && l.admissionTime.Before(cutoff)
-	})
 }
