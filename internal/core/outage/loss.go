@@ -42,10 +42,13 @@ type Order struct {
 	NodeID uint64              `json:"node_id"`
 	Resets []replication.Reset `json:"resets"`
 	Map    *placement.Map      `json:"map"`
+	// GoneNodes lists the nodes that will never run again.
+	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 }
 
 // Execute starts the resets on their node, and returns those whose replica has not changed meanwhile.
 func (o Order) Execute(manager *placement.Manager) (started []replication.Reset, err error) {
+	manager.MarkNodesGone(o.GoneNodes)
 	for _, reset := range o.Resets {
 		if resetErr := manager.ResetGroup(reset, o.Map); resetErr == nil {
 			started = append(started, reset)
@@ -59,10 +62,9 @@ func (o Order) Execute(manager *placement.Manager) (started []replication.Reset,
 // FindLosses returns the groups that cannot continue without losing acknowledged events, and the
 // orders that accept those losses. Silent nodes count as lost if they are removed or in goneNodes.
 func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) {
-	groups := s.listLeaderlessGroups(goneNodes)
-	goneNodes = mergeIDs(goneNodes, s.Map.ListRemovedNodes())
-	isGone := func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && slices.Contains(goneNodes, nodeID) }
-	for _, g := range groups {
+	lostNodes := mergeIDs(goneNodes, s.Map.ListRemovedNodes())
+	isGone := func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && slices.Contains(lostNodes, nodeID) }
+	for _, g := range s.listLeaderlessGroups(goneNodes) {
 		lost := g.listLostNodes(isGone)
 		if lost == nil {
 			continue
@@ -81,7 +83,7 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			voters, loss.HasCopy, loss.HasDamagedCopy = damaged[:1], false, true
 		}
 		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(voters) > 0 {
-			orders = s.addReset(orders, g, voters)
+			orders = s.addReset(orders, g, voters, goneNodes)
 		}
 	}
 	return losses, orders
@@ -168,7 +170,7 @@ func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 }
 
 // addReset continues g from the first of voters. All resets of a command start the same epoch, later than any that a node knows.
-func (s *Survey) addReset(orders []Order, g group, voters []uint64) []Order {
+func (s *Survey) addReset(orders []Order, g group, voters, goneNodes []uint64) []Order {
 	sourceID, source := voters[0], g.replicas[voters[0]]
 	epochStart := replication.GetEpochStart(s.highestTerm)
 	reset := replication.Reset{
@@ -180,7 +182,7 @@ func (s *Survey) addReset(orders []Order, g group, voters []uint64) []Order {
 	}
 	index := slices.IndexFunc(orders, func(order Order) bool { return order.NodeID == sourceID })
 	if index < 0 {
-		index, orders = len(orders), append(orders, Order{NodeID: sourceID, Map: s.Map})
+		index, orders = len(orders), append(orders, Order{NodeID: sourceID, Map: s.Map, GoneNodes: goneNodes})
 	}
 	orders[index].Resets = append(orders[index].Resets, reset)
 	return orders

@@ -62,12 +62,11 @@ func (s *Survey) PlanResumption() Resumption {
 }
 
 // awaitsSilentHolders reports whether a voter waits only to learn that its group has neither grown nor moved.
-// A sole voter that awaits no node by ID has been told of seeds that do not answer.
 func (s *Survey) awaitsSilentHolders(g group) bool {
 	return slices.ContainsFunc(g.voters, func(nodeID uint64) bool {
 		replica := g.replicas[nodeID]
 		return replica.State == replication.StateComparing && replica.CanAssert &&
-			(len(filterIDs(replica.AwaitedNodes, s.hasAnswered)) < len(replica.AwaitedNodes) || (len(g.voters) == 1 && len(replica.AwaitedNodes) == 0))
+			(len(filterIDs(replica.AwaitedNodes, s.hasAnswered)) < len(replica.AwaitedNodes) || replica.AwaitsMap)
 	})
 }
 

@@ -10,11 +10,7 @@ import (
 const maxNotifiedNodeCount = 16
 
 // findPossibleHolders implements replication.HolderLookup. An unconfirmed map may be as old as the disk, so any node may hold the group.
-func (m *Manager) findPossibleHolders(group uint64, wasReset bool) (nodeIDs []uint64, isKnown bool) {
-	if wasReset && m.config.MinMapVersion == 0 {
-		// The nodes that the operator has given up may still be in the map.
-		return nil, true
-	}
+func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown bool) {
 	if m.isConfirmed {
 		return m.current.Replicas(group), !m.AwaitsSeeds()
 	}
@@ -28,6 +24,15 @@ func (m *Manager) findPossibleHolders(group uint64, wasReset bool) (nodeIDs []ui
 func (m *Manager) AwaitsSeeds() bool {
 	isPeer := func(node Node) bool { return node.State != NodeRemoved && node.ID != m.host.NodeID() }
 	return m.current.Version < m.config.MinMapVersion || (m.config.HasUnknownSeeds && !slices.ContainsFunc(m.current.nodes, isPeer))
+}
+
+// AssertDiskIsCurrent is Host.AssertDiskIsCurrent. If that releases a replica, Config.MinMapVersion no longer applies.
+func (m *Manager) AssertDiskIsCurrent() (releasedCount int) {
+	if releasedCount = m.host.AssertDiskIsCurrent(); releasedCount > 0 {
+		m.config.MinMapVersion = 0
+		m.host.SetDiskOld(false)
+	}
+	return releasedCount
 }
 
 // ConfirmNewSeeds reports that the peers of Config.HasUnknownSeeds have yet to join, so that they know no newer state.

@@ -110,9 +110,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	m := &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
 	host.SetSuccessorLookup(m.findSuccessors)
 	host.SetHolderLookup(m.findPossibleHolders)
-	if config.Map.Version < config.MinMapVersion {
-		host.MarkDiskOld()
-	}
+	host.SetDiskOld(config.Map.Version < config.MinMapVersion)
 	m.beginStartCheck()
 	return m
 }
@@ -140,6 +138,9 @@ func (m *Manager) Submit(requestID uint64, request Request) {
 	m.requests = append(m.requests, pendingRequest{id: m.host.DrawNonce(), callerID: requestID, request: request, startTime: m.now})
 	m.sendRequests()
 }
+
+// MarkNodesGone passes nodeIDs to the Host.
+func (m *Manager) MarkNodesGone(nodeIDs []uint64) { m.host.MarkNodesGone(nodeIDs) }
 
 // ResetGroup passes reset to the Host. The metadata group continues with newest, the newest map of
 // any node, unless the local replica has a later one: the reset applies and so publishes its whole log.

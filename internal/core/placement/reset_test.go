@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 )
 
 func TestGoneReplicasThatReturnTogetherDoNotResumeTheirHistory(t *testing.T) {
@@ -53,4 +56,104 @@ func TestGoneReplicasThatReturnTogetherDoNotResumeTheirHistory(t *testing.T) {
 		}
 	}
 	c.RunUntil(time.Minute, func() error { return c.CheckConvergence(c.listAllGroups()...) })
+}
+
+// acceptLoss stops goneNodes for good, and executes lineal admin accept-data-loss.
+func (c *testCluster) acceptLoss(goneNodes ...uint64) {
+	for _, nodeID := range goneNodes {
+		c.GetNode(nodeID).Crash(true)
+	}
+	c.Run(5 * time.Second)
+	survey := outage.NewSurvey(getManager(c.drawRunningNode()).Map())
+	for _, n := range c.Nodes {
+		if n.Host != nil {
+			survey.AddReport(n.ID, n.Host.Status().Groups)
+		}
+	}
+	_, orders := survey.FindLosses(goneNodes)
+	require.NotEmpty(c.t, orders)
+	for _, order := range orders {
+		_, err := order.Execute(getManager(c.GetNode(order.NodeID)))
+		require.NoError(c.t, err)
+		c.GetNode(order.NodeID).Wake()
+	}
+}
+
+func TestOldDiskOfAResetSoleVoterRevivesNothing(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 4, partitionCount: 1}, 1)
+	goneID := c.FindLeader(0).ID
+	c.acceptLoss(goneID)
+	c.Run(20 * time.Second)
+	require.NoError(t, c.submit(placement.ActionRemove, goneID).Err)
+	c.commitEvent()
+	drained := c.FindLeader(0)
+	oldDisk := drained.Engine.Clone()
+	require.NoError(t, c.submit(placement.ActionDrain, drained.ID).Err)
+	c.Run(20 * time.Second)
+	require.NotEqual(t, drained.ID, c.FindLeader(0).ID)
+	c.Isolate(drained.ID, true, true)
+	drained.Crash(true)
+	drained.Engine = oldDisk
+	drained.Start()
+	c.Run(time.Minute)
+	require.Zero(t, drained.Host.Counters().ElectionCount)
+}
+
+func TestSoleSurvivorRestartsWithoutTheGoneNodes(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.acceptLoss(2, 3)
+	c.Run(5 * time.Second)
+	c.GetNode(1).Crash(true)
+	c.GetNode(1).Start()
+	c.Run(5 * time.Second)
+	c.commitEvent()
+}
+
+// restoreSoleSurvivor gives up nodes 2 and 3, adds nodes 4 and 5, and restarts node 1 on a copy from in between.
+func restoreSoleSurvivor(t *testing.T) (c *testCluster, survivor *replicationtest.Node) {
+	c = startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	survivor = c.GetNode(1)
+	c.acceptLoss(2, 3)
+	c.Run(20 * time.Second)
+	oldDisk := survivor.Engine.Clone()
+	c.joinNodes(2)
+	c.Run(time.Minute)
+	c.commitEvent()
+	survivor.Crash(true)
+	survivor.Engine = oldDisk
+	survivor.Start()
+	return c, survivor
+}
+
+func TestKnownBugOldDiskOfASoleSurvivorWithoutAPeerFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "K148")
+	c, survivor := restoreSoleSurvivor(t)
+	c.Isolate(survivor.ID, true, true)
+	c.Run(10 * time.Second)
+	require.Zero(t, survivor.Host.Counters().ElectionCount)
+}
+
+func TestOldDiskOfASoleSurvivorListensForNodesThatJoinedLater(t *testing.T) {
+	c, survivor := restoreSoleSurvivor(t)
+	c.GetNode(4).SendDelay, c.GetNode(5).SendDelay = 200*time.Millisecond, 200*time.Millisecond
+	for range 50 {
+		c.Run(10 * time.Millisecond)
+		require.Zero(t, survivor.Host.Counters().ElectionCount)
+	}
+	c.Run(10 * time.Second)
+	c.commitEvent()
+}
+
+func TestResetContinuesAfterARestartAlthoughTheMapListsGoneNodes(t *testing.T) {
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 1})
+	replicas := c.getControllerMap().Replicas(0)
+	source := c.GetNode(replicas[0])
+	c.acceptLoss(replicas[1:]...)
+	c.Isolate(source.ID, true, true)
+	c.Run(time.Second)
+	source.Crash(true)
+	source.Start()
+	c.HealLinks()
+	c.Run(10 * time.Second)
+	c.commitEvent()
 }

@@ -7,22 +7,21 @@ import "slices"
 // replica also awaits the nodes that may hold the group now: those that the placement layer names, and those that these name.
 
 // HolderLookup returns the nodes that would know a newer membership of group. isKnown is false
-// while the node has been told of peers whose IDs it has not learned. wasReset means that an
-// operator has reset the group, and may have given up nodes for that.
-type HolderLookup func(group uint64, wasReset bool) (nodeIDs []uint64, isKnown bool)
+// while the node has been told of peers whose IDs it has not learned.
+type HolderLookup func(group uint64) (nodeIDs []uint64, isKnown bool)
 
 // SetHolderLookup must precede the first Flush.
 func (h *Host) SetHolderLookup(findPossibleHolders HolderLookup) {
 	h.findPossibleHolders = findPossibleHolders
 }
 
-// MarkDiskOld reports that the disk is known to be an old copy. It must precede the first Flush.
-func (h *Host) MarkDiskOld() { h.hasOldDisk = true }
+// SetDiskOld reports whether the disk is known to be an old copy. If so, the call must precede the first Flush.
+func (h *Host) SetDiskOld(isOld bool) { h.hasOldDisk = isOld }
 
 func (c *recovery) needsHolders() bool {
 	r := c.replica
 	members := r.getNewestMembership()
-	if r.host.findPossibleHolders == nil || !c.isComparing || !members.hasVoter(r.id) {
+	if r.host.findPossibleHolders == nil || !c.isComparing || !members.hasVoter(r.id) || r.isAwaitingFirstCommit() {
 		return false
 	}
 	if r.host.hasOldDisk && r.dataState == dataComplete {
@@ -35,30 +34,31 @@ func (c *recovery) needsHolders() bool {
 	})
 }
 
-func (c *recovery) findPossibleHolders() (nodeIDs []uint64, isKnown bool) {
-	r := c.replica
-	return r.host.findPossibleHolders(r.group, r.id.creationIndex() >= ResetGap)
-}
-
 // listPossibleHolders omits the learners, because exclusion.go decides which of them are awaited.
 func (c *recovery) listPossibleHolders() []uint64 {
 	if !c.needsHolders() {
 		return nil
 	}
 	r := c.replica
-	nodeIDs, _ := c.findPossibleHolders()
+	nodeIDs, _ := r.host.findPossibleHolders(r.group)
 	nodeIDs = slices.Clone(nodeIDs)
 	for _, answer := range c.answers {
 		nodeIDs = append(nodeIDs, answer.SuccessorNodes...)
 	}
 	learners := listNodes(r.getNewestMembership().learners)
-	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(learners, nodeID) })
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(learners, nodeID) || r.host.isGone(nodeID) })
+}
+
+// isListeningForHolders gives nodes that have joined after a reset, and that an old map lacks, the time to dial this one.
+func (c *recovery) isListeningForHolders() bool {
+	h := c.replica.host
+	return len(h.origin.next.GoneNodes) > 0 && c.needsHolders() && !h.isDue(h.tuning.PeerTimeout)
 }
 
 func (c *recovery) hasUnknownHolders() bool {
 	if !c.needsHolders() {
 		return false
 	}
-	_, isKnown := c.findPossibleHolders()
+	_, isKnown := c.replica.host.findPossibleHolders(c.replica.group)
 	return !isKnown
 }

@@ -38,6 +38,8 @@ type nodeRecord struct {
 	// PeerDiskIDs holds the disk ID under which this node first knew each peer.
 	PeerDiskIDs map[uint64]uint64 `json:"peer_disk_ids"`
 	Founder     FounderDisk       `json:"founder,omitzero"`
+	// GoneNodes accumulates the arguments of Host.MarkNodesGone.
+	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 	// HasConflict: the last start ended with ErrSecondCluster.
 	HasConflict bool `json:"has_conflict,omitempty"`
 }

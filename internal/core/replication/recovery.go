@@ -92,13 +92,13 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 // members. Of more voters, one still has its tombstone, or the group stops.
 func (c *recovery) listSuccessors() (nodeIDs []uint64) {
 	voters := c.replica.getNewestMembership().voters
-	if len(voters) != 2 {
+	if len(voters) != 2 || c.replica.isAwaitingFirstCommit() {
 		return nil
 	}
 	for _, nodeID := range listNodes(voters) {
 		nodeIDs = append(nodeIDs, c.answers[nodeID].GetSuccessorNodes()...)
 	}
-	return nodeIDs
+	return slices.DeleteFunc(nodeIDs, c.replica.host.isGone)
 }
 
 // SetSuccessorLookup sets the function that returns the nodes that hold a group, or nil if this node is among them.
@@ -269,7 +269,8 @@ func (c *recovery) evaluateAnswers() {
 		return
 	}
 	c.updateLogFloor()
-	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 && !c.hasUnknownHolders() && !r.host.holdsComparisons {
+	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 &&
+		!c.hasUnknownHolders() && !c.isListeningForHolders() && !r.host.holdsComparisons {
 		if !r.mayBeVoter() {
 			c.markComplete()
 		}

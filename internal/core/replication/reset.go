@@ -75,6 +75,17 @@ func (h *Host) ResetGroup(reset Reset) error {
 	return nil
 }
 
+// MarkNodesGone stores an operator's statement that nodeIDs will never run again, although the map may still list them.
+func (h *Host) MarkNodesGone(nodeIDs []uint64) {
+	for _, nodeID := range nodeIDs {
+		if !h.isGone(nodeID) {
+			h.origin.next.GoneNodes, h.origin.isChanged = append(slices.Clip(h.origin.next.GoneNodes), nodeID), true
+		}
+	}
+}
+
+func (h *Host) isGone(nodeID uint64) bool { return slices.Contains(h.origin.next.GoneNodes, nodeID) }
+
 // IsResetDurable reports whether the replica that ResetGroup has started is on the disk.
 func (h *Host) IsResetDurable(reset Reset) bool {
 	r := h.replicas.get(reset.Group)

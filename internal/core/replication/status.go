@@ -85,6 +85,8 @@ type GroupStatus struct {
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
 	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
 	CanAssert    bool     `json:"can_assert,omitempty"`
+	// AwaitsMap: the node has been told of peers that its map lacks, so AwaitedNodes may be incomplete.
+	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
 	Damage string `json:"damage,omitempty"`
 	// DamagedIndex is the last entry that the data of a replica in StateDamaged includes.
@@ -171,7 +173,7 @@ func (r *replica) describe() GroupStatus {
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:
-		status.State, status.AwaitedNodes = StateComparing, r.recovery.listAwaitedNodes()
+		status.State, status.AwaitedNodes, status.AwaitsMap = StateComparing, r.recovery.listAwaitedNodes(), r.recovery.hasUnknownHolders()
 		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
 			status.AwaitedNodes = r.host.origin.listAwaitedNodes()
 		}

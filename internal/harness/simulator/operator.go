@@ -53,7 +53,7 @@ func (w *world) runAssertion(via *node) {
 			}
 			continue
 		}
-		running.state.Host.AssertDiskIsCurrent()
+		running.state.Manager.AssertDiskIsCurrent()
 		if outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
 			w.cover("operator: learner substituted for a voter")
 		}

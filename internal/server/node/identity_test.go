@@ -263,3 +263,34 @@ func TestWipedNodeWhoseSeedsHaveLeftJoinsThroughANodeThatDialsIt(t *testing.T) {
 	c.Restart(3)
 	waitUntilHeldBy(c, 1, 2, 3)
 }
+
+func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: usePeerFile})
+	var copyPaths []string
+	for index := range 3 {
+		c.Stop(index)
+		copyPaths = append(copyPaths, t.TempDir())
+		require.NoError(t, os.CopyFS(copyPaths[index], os.DirFS(c.DataDirectory(index))))
+	}
+	for index := range 4 {
+		c.Restart(index)
+	}
+	waitForPeerFiles(c, 0, 1, 2)
+	c.Stop(3)
+	for index, copyPath := range copyPaths {
+		restoreDisk(t, c, index, copyPath)
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
+	waitForProblem(c, 0, "its peer file")
+	waitForProblem(c, 0, "lineal admin assert-disk-current")
+	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context())
+	require.NoError(t, err)
+	appendEvent(c, 0, "asserted")
+	for index := range 3 {
+		c.Restart(index)
+	}
+	appendEvent(c, 0, "restarted")
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ type Membership struct {
 	unknownSeeds   []string
 	minMapVersion  uint64
 	hasJoinRequest atomic.Bool
+	// peerFileMutex guards the peer file, and minMapVersion once the node runs.
+	peerFileMutex sync.Mutex
 	// hasPeerFileError limits the log to changes.
 	hasPeerFileError bool
 }
@@ -121,14 +124,34 @@ func (m *Membership) joinCluster(ctx context.Context, request startup.Request) (
 
 // recordPeers keeps Config.PeerFile current. The database must hold current already. The node works without the file.
 func (m *Membership) recordPeers(current *placement.Map) {
+	m.peerFileMutex.Lock()
+	defer m.peerFileMutex.Unlock()
 	if current.Version < m.minMapVersion {
 		return
 	}
+	m.minMapVersion = 0
 	err := writePeerRecord(&m.config, current)
 	if err != nil && !m.hasPeerFileError {
 		m.logger.Warn("cannot write the peer file, so this node would not know its cluster after a lost disk; set --peer-file to a writable path outside the data directory", "error", err)
 	}
 	m.hasPeerFileError = err != nil
+}
+
+// acceptOldDisk makes an assertion last across restarts, by removing the map version that shows the disk to be old.
+func (m *Membership) acceptOldDisk() error {
+	m.peerFileMutex.Lock()
+	defer m.peerFileMutex.Unlock()
+	if m.minMapVersion == 0 {
+		return nil
+	}
+	record := *m.peerRecord
+	record.MapVersion = 0
+	if err := record.write(); err != nil {
+		return fmt.Errorf("update the peer file %s, or the node waits again after a restart: %w", record.path, err)
+	}
+	m.minMapVersion = 0
+	signal(m.changed)
+	return nil
 }
 
 // applyOutput runs on the loop. current is nil if the map has not changed.

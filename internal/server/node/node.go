@@ -93,7 +93,7 @@ func (n *Node) createComponents() (err error) {
 	n.Membership = newMembership(env, n.loop, n.disk)
 	n.loop.observeMembership = n.Membership.applyOutput
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
-	n.Recovery = newRecovery(env, n.loop, n.calls)
+	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership)
 	n.Status = &StatusReporter{
 		environment: env, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}

@@ -49,14 +49,15 @@ type nodeSurvey struct {
 type Recovery struct {
 	*environment
 	loop        *loop
+	membership  *Membership
 	surveyNode  procedure[struct{}, nodeSurvey]
 	resetGroups procedure[outage.Order, int]
 	assertDisk  procedure[struct{}, int]
 	substitute  procedure[[]replication.Substitution, int]
 }
 
-func newRecovery(env *environment, loop *loop, calls *peerCalls) *Recovery {
-	r := &Recovery{environment: env, loop: loop}
+func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership) *Recovery {
+	r := &Recovery{environment: env, loop: loop, membership: membership}
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
 	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return r.AssertDiskIsCurrent(ctx) })
@@ -69,11 +70,14 @@ func newRecovery(env *environment, loop *loop, calls *peerCalls) *Recovery {
 // AssertDiskIsCurrent states that this node's disk is not a restored copy, so that its
 // replicas stop waiting for peers that are gone. It returns the number of those replicas.
 func (r *Recovery) AssertDiskIsCurrent(ctx context.Context) (int, error) {
-	return runOnLoop(ctx, r.loop, func(time.Time) int {
-		count := r.loop.engine.Host.AssertDiskIsCurrent()
-		r.logger.Warn("an operator asserted that the disk is current", "replica_count", count)
-		return count
-	})
+	count, err := runOnLoop(ctx, r.loop, func(time.Time) int { return r.loop.engine.Manager.AssertDiskIsCurrent() })
+	if err != nil {
+		return 0, err
+	}
+	if r.logger.Warn("an operator asserted that the disk is current", "replica_count", count); count > 0 {
+		err = r.membership.acceptOldDisk()
+	}
+	return count, err
 }
 
 func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurvey, error) {

@@ -305,8 +305,10 @@ func (m *MemberStatus) listProblems() (problems []string) {
 		report("has damage in %d partitions that have no other replica (%.300q). Their damaged stores get 503, and the others stay in service. "+
 			"Export those, or restore a backup.", partlyReadableCount, damage)
 	}
-	if count := counts[replication.StateComparing]; count > 0 && len(awaited) == 0 {
-		report("has restarted, and %d of its replicas wait for first contact with their peers. If the node runs with --join, start a node that it names.", count)
+	if count := counts[replication.StateComparing]; slices.ContainsFunc(m.TroubledReplicas, func(replica replication.GroupStatus) bool { return replica.AwaitsMap }) {
+		report("has restarted, and %d of its replicas wait for nodes that only --join or its peer file names, so its disk may be an old copy. Start one of those nodes.", count)
+	} else if count > 0 && len(awaited) == 0 {
+		report("has restarted, and %d of its replicas wait for first contact with their peers.", count)
 	} else if count > 0 {
 		report("has restarted, and %d of its replicas wait for the nodes %v, because they cannot tell their disk from an older copy of it. Start those nodes.",
 			count, slices.Sorted(maps.Keys(awaited)))

@@ -33,7 +33,7 @@ type peerRecord struct {
 	ListedAddress string   `json:"listed_address"`
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
 	Peers         []string `json:"peers"`
-	// MapVersion is that of the map with which the other fields last changed.
+	// MapVersion is that of the map with which the other fields last changed, or 0 after assert-disk-current on an older disk.
 	MapVersion uint64 `json:"map_version"`
 
 	path string
@@ -93,7 +93,7 @@ func writePeerRecord(config *Config, current *placement.Map) error {
 	self, _ := current.FindNode(config.NodeID)
 	record := peerRecord{
 		Version: peerFileVersion, ClusterID: current.ClusterID, NodeID: config.NodeID, PeerAddress: config.PeerAddress, SeedAddresses: config.SeedAddresses,
-		ListedAddress: self.PeerAddress, MapVersion: current.Version,
+		ListedAddress: self.PeerAddress, MapVersion: current.Version, path: config.PeerFile,
 	}
 	hasUnnamedPeer := false
 	for _, member := range slices.Backward(current.Nodes()) {
@@ -105,12 +105,16 @@ func writePeerRecord(config *Config, current *placement.Map) error {
 	if config.PeerFile == "" || !hasUnnamedPeer {
 		return nil
 	}
-	if stored, err := readPeerRecord(config.PeerFile); err == nil && stored.MapVersion <= current.Version && stored.hasSameContent(&record) {
+	if stored, err := readPeerRecord(config.PeerFile); err == nil && stored.MapVersion != 0 && stored.MapVersion <= current.Version && stored.hasSameContent(&record) {
 		return nil
 	}
-	data, err := json.MarshalIndent(record, "", "  ")
+	return record.write()
+}
+
+func (r *peerRecord) write() error {
+	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
 	}
-	return atomicfile.Replace(config.PeerFile, data)
+	return atomicfile.Replace(r.path, data)
 }
