@@ -12,11 +12,25 @@ import { getState, refuseAdditions, syncStore, waitForOutcomes } from "./support
 const getNode = shareNode("--allowed-origins=*");
 const CLAIM = { type: "claim", data: { job: "1", by: "ann" } } as const;
 
+function countOwnEvents(page: TestPage) {
+  return page.evaluate(async () => {
+    const { pending = [], recovery } = await tab.store.getRecoverySnapshot();
+    return { keptCount: pending.length, discardedCount: recovery?.history.discarded.eventCount ?? 0 };
+  });
+}
+
 describeBrowsers(({ browserName, loadPage }) => {
   async function openTab(storeId: string, startOffline = true, page?: TestPage): Promise<TestPage> {
     page ??= await loadPage();
     await page.evaluate((parameters) => tab.open(...parameters), [storeId, getNode().url, startOffline] as const);
     return page;
+  }
+
+  async function countOwnEventsAfterReload(storeId: string, page: TestPage): Promise<number> {
+    await page.evaluate(() => tab.store.close());
+    await page.reload();
+    const { keptCount, discardedCount } = await countOwnEvents(await openTab(storeId, true, page));
+    return keptCount + discardedCount;
   }
 
   test.each([
@@ -100,6 +114,17 @@ describeBrowsers(({ browserName, loadPage }) => {
     for (const page of pages) await expect.poll(() => getState(page)).toMatchObject({ error: "", pendingCount: 0 });
   });
 
+  test("the owner frees space for another tab's commit although its own writes fit", async () => {
+    const storeId = createStoreId();
+    const [owner, author] = [await openTab(storeId, false), await openTab(storeId, false)];
+    await owner.evaluate(() => tab.commitRandomNotes(4, 50_000));
+    await syncStore(owner);
+    expect(await countOwnEvents(owner)).toEqual({ keptCount: 4, discardedCount: 0 });
+    await refuseAdditions(author);
+    await expect(author.evaluate(() => tab.commitRandomNotes(1, 0))).rejects.toThrow(/storage quota/);
+    await expect.poll(async () => (await countOwnEvents(owner)).discardedCount).toBeGreaterThan(0);
+  });
+
   test("the own events that a full quota has deleted count as discarded after a reload", async () => {
     const storeId = createStoreId();
     const page = await openTab(storeId, false);
@@ -109,13 +134,17 @@ describeBrowsers(({ browserName, loadPage }) => {
     await openTab(storeId, false, page);
     await refuseAdditions(page);
     await getNode().seed(storeId, 1);
-    const getSnapshot = () => page.evaluate(() => tab.store.getRecoverySnapshot());
-    await expect.poll(async () => (await getSnapshot()).pending).toEqual([]);
-    await page.evaluate(() => tab.store.close());
-    await page.reload();
-    await openTab(storeId, true, page);
-    const { pending = [], recovery } = await getSnapshot();
-    expect(pending.length + (recovery?.history.discarded.eventCount ?? 0)).toBe(4);
+    await expect.poll(() => countOwnEvents(page)).toMatchObject({ keptCount: 0 });
+    expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
+  });
+
+  expectFailure("K3", "the events that were uploaded at a full quota are kept or counted after a reload", async () => {
+    const storeId = createStoreId();
+    const page = await openTab(storeId);
+    await page.evaluate(() => tab.commitRandomNotes(4, 0));
+    await refuseAdditions(page);
+    await syncStore(page);
+    expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
   });
 
   // Firefox runs other tasks during a synchronous request.
