@@ -1,5 +1,9 @@
 # Device storage under faults
 
+This is the state of release 0.2.0. [K3](k003-full-quota-discards-uncounted-events.md), [K4](k004-owner-without-stored-term.md),
+[K5](k005-sqlite-lock-across-network-namespaces.md), [K6](k006-overwrite-during-transaction.md) and
+[K24](k024-commits-refused-after-upload.md) record later changes.
+
 Browsers: Chromium 156, Firefox 153 ESR and WebKitGTK 2.50, on a busy shared machine.
 
 ## Driving three browsers

@@ -1,0 +1,19 @@
+# K25: a tab that is stopped inside a transaction blocks the other tabs' commits
+
+Status: open
+
+**Found** in the work on [device storage under faults](device-storage-faults.md). The wait was about 60 s in Chromium, and has no bound in Firefox. No event is lost or applied twice.
+
+**Cause.** IndexedDB runs the write transactions of an object store one at a time, and has no call that ends another tab's.
+
+**Attempts.** One tab kept a transaction open, and another tried for 5 s to get past it. Chromium and Firefox gave the same results.
+
+| Attempt | Result |
+|---|---|
+| Steal the first tab's Web Lock, and write | Blocked |
+| Open the database with a higher version | Blocked |
+| Write to a second database | Done |
+
+A second database was not built. Its commits would need a provisional position in the pending log and an exactly-once merge without a transaction across both databases. The owner could still neither checkpoint nor read the first tab's commits. That risks duplicates and reordering to shorten a wait.
+
+**Test.** "a tab that is stopped inside a transaction blocks no other tab's commit" in `tab-faults.test.ts` is an expected failure in Chromium.
