@@ -76,6 +76,8 @@ type Store struct {
 	streamBacklogs []*retainedLog
 	// fetched holds the events that a read last had to get from the server.
 	fetched retainedLog
+	// fetchPauseEndTime bounds yieldToSync.
+	fetchPauseEndTime time.Time
 
 	rebuildState
 	snapshotState

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -171,11 +172,14 @@ func (s *Store) readConfirmed(ctx context.Context, after Cursor, snapshot storeS
 	untilSeq := min(snapshot.Cursor.Seq, after.Seq+uint64(maxCount))
 	batches := s.findBatches(after.Seq, untilSeq, backlog)
 	if batches == nil {
+		s.yieldToSync(ctx)
+		startTime := time.Now()
 		// Fetching more than a small page lets the next pages share the request.
 		fetched, err := s.fetchBatches(ctx, after, min(snapshot.Cursor.Seq, max(untilSeq, after.Seq+batchEventCount)))
 		if err != nil {
 			return nil, err
 		}
+		s.recordFetch(startTime)
 		batches = fetched.selectBatches(after.Seq, untilSeq)
 		if maxCount < batchEventCount {
 			s.mutex.Lock()

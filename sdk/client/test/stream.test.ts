@@ -1,8 +1,16 @@
 import { describe, expect, test } from "vitest";
-import { TIME_SLICE_MS } from "../src/async.js";
-import { createReader, type Filter, HEAD, type Message, type PageOptions, type Reader } from "../src/index.js";
+import { sleep, TIME_SLICE_MS } from "../src/async.js";
+import {
+  createReader,
+  type Filter,
+  HEAD,
+  type Message,
+  type PageOptions,
+  type Reader,
+  type Server,
+} from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
-import { createTemporaryPath, openDevice, shareNode, startOwnNode } from "./support/fixture.js";
+import { createTemporaryPath, openDevice, shareNode, startOwnNode, startProxy } from "./support/fixture.js";
 import { collect, createNotes, type Events, listEvents, readThrough } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
 
@@ -147,6 +155,28 @@ test("a live stream that lags behind the retained events reads its backlog witho
   store.goOffline();
   expect(listSeqs(await readThrough(stream, "stale"))).toEqual(createRange(1, 2000));
   await stream.return();
+});
+
+test("a stream leaves the link to pending events between its downloads", async () => {
+  const [storeId, fetchDurationMs, fetchTimes] = [createStoreId(), 100, [] as number[]];
+  for (let count = 0; count < 10_000; count += 500) await getNode().seed(storeId, 500);
+  const proxy = await startProxy(getNode().url);
+  const server: Server = {
+    urls: [proxy.url],
+    async fetch(url, init) {
+      if (url.includes("/blocks")) {
+        fetchTimes.push(performance.now());
+        await sleep(fetchDurationMs);
+      }
+      return fetch(url.replace(proxy.url, getNode().url), init as RequestInit);
+    },
+  };
+  const store = await openDevice(storeId, undefined, { server, retainedSize: 0 });
+  await store.waitUntilSynced();
+  proxy.discardsUpstream = true;
+  await store.commitAll(createNotes(1));
+  expect(listSeqs(await collect(store.stream()))).toEqual(createRange(1, 10_000));
+  expect((fetchTimes[1] as number) - (fetchTimes[0] as number)).toBeGreaterThan(3.5 * fetchDurationMs);
 });
 
 test("a reader reports a dead node as stale and continues without a gap", async () => {

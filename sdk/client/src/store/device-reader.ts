@@ -17,6 +17,8 @@ import { ServerReader } from "./server-reader.js";
 // The bounds of the confirmed events that a stream holds, or fetches in one request.
 const BATCH_EVENT_COUNT = 2048;
 const MAX_FETCH_SIZE = 4 << 20;
+/** The longest pause after such a request, as a multiple of its duration. */
+const FETCH_PAUSE_FACTOR = 3;
 
 /** The parts of a store that its reads use. */
 export interface ReadSource {
@@ -42,6 +44,7 @@ export class DeviceReader implements Reader {
   readonly #source: ReadSource;
   /** The events that a page last had to get from the server. */
   #fetched = new RetainedLog();
+  #pauseEndTime = 0;
 
   constructor(source: ReadSource) {
     this.#source = source;
@@ -139,16 +142,41 @@ export class DeviceReader implements Reader {
       candidate?.containsEvent(after.seq + 1),
     );
     if (!log) {
+      await this.#yieldToSync(signal);
+      const startTime = performance.now();
       // Fetching more than a small page lets the next pages share the request.
       log = await this.#fetchEvents(
         after,
         Math.min(snapshot.cursor.seq, after.seq + Math.max(maxCount, BATCH_EVENT_COUNT)),
         signal,
       );
+      const endTime = performance.now();
+      this.#pauseEndTime = endTime + FETCH_PAUSE_FACTOR * (endTime - startTime);
       if (maxCount < BATCH_EVENT_COUNT) this.#fetched = log;
     }
     const batch = log.select(after.seq, untilSeq);
     return batch ? sliceBatch(batch, after, untilSeq).records : [];
+  }
+
+  /**
+   * Leaves the link to sync until the device is at the head and its current pending events have their
+   * outcomes. A download takes half of a narrow link, with which sync may fall behind without bound.
+   */
+  async #yieldToSync(signal: AbortSignal | undefined): Promise<void> {
+    const source = this.#source;
+    const pause = deriveController(signal);
+    const timer = setTimeout(() => pause.abort(), this.#pauseEndTime - performance.now());
+    let status = source.getStatus();
+    let awaitedCount = status.pendingCount;
+    while (!pause.signal.aborted && (status.state === "catching_up" || (status.state === "live" && awaitedCount > 0))) {
+      await source.notifier.waitForChange(source.notifier.version, pause.signal).catch(() => {});
+      const { pendingCount } = status;
+      status = source.getStatus();
+      // A commit in the same change hides an outcome, which only prolongs the pause.
+      awaitedCount -= Math.max(pendingCount - status.pendingCount, 0);
+    }
+    clearTimeout(timer);
+    pause.abort();
   }
 
   #fetchEvents(after: Cursor, untilSeq: number, signal: AbortSignal | undefined): Promise<RetainedLog> {
