@@ -75,3 +75,13 @@ type Backend interface {
 	// bytes. Sealed blocks are returned whole and compressed, as they are stored.
 	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
+
+// minPeerTransferRate is the rate in bytes per second that a request is expected to reach at least,
+// from its node to the leader and on to a majority.
+const minPeerTransferRate = 128 << 10
+
+// ExtendTimeout returns the timeout of a request that carries size bytes. With a fixed timeout, a large
+// push over a slow link would never be answered, and its retries would keep that link full.
+func ExtendTimeout(timeout time.Duration, size int) time.Duration {
+	return timeout + time.Duration(size/minPeerTransferRate)*time.Second
+}

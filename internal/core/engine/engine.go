@@ -213,6 +213,17 @@ func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
 	e.Leader.ReportUnreachable(nodeID)
 }
 
+// ReportPartialMessage reports that more bytes of a large message have arrived from a node
+// or, if not isInbound, at that node. Everything else in that direction waits behind it.
+func (e *Engine) ReportPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
+	e.Relay.ReportPartialMessage(now, nodeID)
+	if isInbound {
+		e.Host.ReportPartialEnvelope(now, nodeID)
+		e.Leader.ReportPartialMessage(now, nodeID)
+		e.health.RecordPartialMessage(now, nodeID)
+	}
+}
+
 // Complete reports that a task has run. After an error the node must stop.
 func (e *Engine) Complete(now time.Time, task *replication.Task) error {
 	return e.Host.Complete(now, task)

@@ -127,6 +127,15 @@ func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
 }
 
+// RecordPartialMessage notes that more bytes of a large message have arrived over the direct link.
+// The peer's probes wait behind it, so its last report still applies.
+func (m *Monitor) RecordPartialMessage(now time.Time, from uint64) {
+	m.RecordReceive(now, from)
+	if l := m.getLink(from); l.report.GetIsReceiving() {
+		l.contactTime = m.now
+	}
+}
+
 // ReceiveProbe handles a probe that has arrived directly or, if via is not 0, through that node. It retains probe.
 func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.Probe) {
 	m.now = m.clock.Advance(now)

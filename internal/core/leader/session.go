@@ -131,6 +131,14 @@ func (l *Leader) ReportUnreachable(nodeID uint64) {
 	}
 }
 
+// ReportPartialMessage restarts the timeout of the session of a node, whose batches wait behind a large message.
+func (l *Leader) ReportPartialMessage(now time.Time, nodeID uint64) {
+	now = l.clock.AdvanceTime(now)
+	if delayed := l.sessions[nodeID]; delayed != nil {
+		delayed.receiveTime = now
+	}
+}
+
 func (l *Leader) closeSession(closed *session) {
 	delete(l.sessions, closed.nodeID)
 	for _, attached := range ordered.ListValues(closed.attachments) {

@@ -135,6 +135,14 @@ func (r *Relay) ReportUnreachable(now time.Time, nodeID uint64) {
 	}
 }
 
+// ReportPartialMessage restarts the timeouts of the link to a node, whose batches wait behind a large message.
+func (r *Relay) ReportPartialMessage(now time.Time, nodeID uint64) {
+	now = r.clock.AdvanceTime(now)
+	if delayed := r.links[nodeID]; delayed != nil && !delayed.waitStartTime.IsZero() {
+		delayed.waitStartTime = now
+	}
+}
+
 func (r *Relay) failLink(now time.Time, failed *link) {
 	r.linkFailureCount++
 	r.closeLink(now, failed)

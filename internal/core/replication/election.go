@@ -85,7 +85,19 @@ func HashGroupAndNode(group, nodeID uint64) uint64 {
 func (e *election) postpone() {
 	r := e.replica
 	timeout := 2*r.host.tuning.ElectionStagger<<min(max(e.campaignCount-1, 0), 4) + 3*r.host.measureDiskDelay()
+	timeout += min(e.findLongestRoundTrip()*3/2, r.host.tuning.PeerTimeout)
 	e.campaignTime = r.host.scheduleScan(max(e.campaignTime, r.host.now+timeout+r.host.drawJitter(timeout/2)))
+}
+
+// findLongestRoundTrip covers the live voters. A candidate waits a round trip for votes, and a voter as long for the result.
+func (e *election) findLongestRoundTrip() (longest time.Duration) {
+	r := e.replica
+	for _, id := range r.members.voters {
+		if p := r.host.peers.get(replicaID(id).nodeID()); p != nil && p.isLive {
+			longest = max(longest, p.link.getRoundTrip())
+		}
+	}
+	return longest
 }
 
 // postponeAfterVote keeps the replica from disrupting an election in which it takes part.

@@ -39,6 +39,11 @@ func (t *peerTable) findSilentNodes() {
 	}
 }
 
+// isLongSilent reports whether p has been out of contact for Tuning.ExclusionDelay.
+func (t *peerTable) isLongSilent(p *peer) bool {
+	return !p.isLive && t.host.now-p.receiveTime >= t.host.tuning.ExclusionDelay || slices.Contains(t.silentNodes, p.nodeID)
+}
+
 // findFollowerToExclude returns a follower that no live voter has heard from, and prefers a voter.
 // One that only the leader cannot reach stays, because the others need it if the leader fails.
 func (c *reconfiguration) findFollowerToExclude() (excluded *follower) {

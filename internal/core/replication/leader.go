@@ -52,6 +52,10 @@ type follower struct {
 	commitIndex  uint64
 	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
 	needsAppend bool
+	lag         lagMeter
+	// The follower has queuedAppendCount appends in its peer's appendQueue. The last ends at queuedIndex, and has finishTag.
+	queuedAppendCount      int
+	queuedIndex, finishTag uint64
 }
 
 func (l *leaderState) findFollower(nodeID uint64) *follower {
@@ -94,7 +98,7 @@ func (l *leaderState) updateFollowers() {
 		}
 		f := l.findFollower(id.nodeID())
 		if f == nil || f.id != id {
-			f = &follower{id: id, peer: r.host.peers.getPeer(id.nodeID())}
+			f = &follower{id: id, peer: r.host.peers.getPeer(id.nodeID()), lag: newLagMeter()}
 		}
 		f.isVoter = r.members.hasVoter(id)
 		followers = append(followers, f)
@@ -210,6 +214,7 @@ func (l *leaderState) advance() {
 	r.replicatedIndex = r.applied.Index
 	for _, f := range l.followers {
 		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
+		f.lag.update(r.host.now, f.matchIndex, r.hardState.GetCommit())
 	}
 	r.evictEntries(0)
 	l.finishReads()

@@ -32,14 +32,15 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
 	}
-	dataSize := 0
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		encoded.ReplicatedIndex = r.replicatedIndex
 		encoded.Entries = make([]*replicationpb.Entry, len(message.Entries))
 		for index, entry := range message.Entries {
 			encoded.Entries[index] = &replicationpb.Entry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
-			dataSize += len(entry.GetData())
+		}
+		if r.leader != nil && r.leader.queueAppend(p, encoded) {
+			return
 		}
 	case raftpb.MsgHeartbeat:
 		encoded.ReplicatedIndex = r.replicatedIndex
@@ -49,8 +50,12 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		encoded.Commit = r.hardState.GetCommit()
 	}
-	outbox := r.host.peers.reserveOutbox(p, dataSize)
-	outbox.RaftMessages = append(outbox.RaftMessages, encoded)
+	r.host.peers.addRaftMessage(p, encoded)
+}
+
+func (t *peerTable) addRaftMessage(p *peer, message *replicationpb.RaftMessage) {
+	outbox := t.reserveOutbox(p, measureEntries(message.Entries))
+	outbox.RaftMessages = append(outbox.RaftMessages, message)
 }
 
 func decodeRaftMessage(m *replicationpb.RaftMessage) *raftpb.Message {

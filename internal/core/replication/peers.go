@@ -42,10 +42,11 @@ type peer struct {
 	watchTime   time.Duration
 	watchedTime time.Duration
 
-	outbox       *replicationpb.Envelope
-	outboxSize   int
-	sendSequence uint64
-	sendTime     time.Duration
+	outbox      *replicationpb.Envelope
+	outboxSize  int
+	sendTime    time.Duration
+	link        link
+	appendQueue appendQueue
 }
 
 // peerTable holds the other nodes, and sends them envelopes and pings.
@@ -104,6 +105,14 @@ func (h *Host) ConfirmSilence(now time.Time, nodeID uint64) {
 	}
 }
 
+// ReportPartialEnvelope tells the Host that more bytes of a large envelope have arrived from nodeID, whose pings wait behind it.
+func (h *Host) ReportPartialEnvelope(now time.Time, nodeID uint64) {
+	h.advanceClock(now)
+	if p := h.peers.get(nodeID); p != nil && p.isReceiving {
+		p.receiveTime = h.now
+	}
+}
+
 func (h *Host) setPeerLive(p *peer, isLive bool) {
 	if p.isLive == isLive {
 		return
@@ -115,6 +124,7 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 
 // handlePeerChange updates the replicas after p has restarted or its liveness has changed.
 func (h *Host) handlePeerChange(p *peer) {
+	p.appendQueue.discardAppends(func(queuedAppend) bool { return true })
 	for _, r := range h.replicas.values {
 		if r.substitution != nil && slices.Contains(listNodes(r.members.listReplicas()), p.nodeID) {
 			r.substitution.end()
@@ -147,7 +157,7 @@ func (t *peerTable) runTimers() {
 			p.isReceiving = false
 			t.host.setPeerLive(p, false)
 		}
-		isSilent := p.sendSequence == 0 || t.host.now-p.sendTime >= t.host.tuning.PingInterval/4
+		isSilent := p.link.live.sequence == 0 || t.host.now-p.sendTime >= t.host.tuning.PingInterval/4
 		if isPingDue && isSilent && (t.isWatching(p) || t.host.now < p.watchedTime) {
 			t.reserveOutbox(p, 0)
 		}
@@ -172,6 +182,7 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return nil
 	}
 	h.peers.receiveHeader(p, envelope)
+	h.peers.sendQueuedAppends(p)
 	for _, probe := range envelope.Probes {
 		h.receiveProbe(p, probe)
 	}
@@ -197,10 +208,14 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 }
 
 func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
+	if envelope.BulkSequence > p.link.receivedBulkSequence && p.incarnations.findSender(envelope) == 0 {
+		p.link.receivedBulkSequence = envelope.BulkSequence
+	}
 	isNew, isRestart := p.incarnations.recordHeader(envelope)
 	if !isNew {
 		return
 	}
+	p.link.receiveHeader(t.host.now, envelope, isRestart)
 	if isRestart {
 		// Even a peer that is not live may be a replica's leader, after a late message.
 		p.isLive, p.holdTime = false, 0
@@ -255,10 +270,9 @@ func (t *peerTable) sealEnvelopes() {
 }
 
 func (t *peerTable) sealEnvelope(p *peer) {
-	p.sendSequence++
 	envelope := p.outbox
 	envelope.Incarnation = t.host.incarnation
-	envelope.Sequence = p.sendSequence
+	p.link.fillHeader(t.host.now, envelope)
 	t.host.origin.fillHeader(p.nodeID, envelope)
 	envelope.SilentNodes = t.silentNodes
 	envelope.IsReceiving = p.isReceiving
@@ -266,7 +280,9 @@ func (t *peerTable) sealEnvelope(p *peer) {
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	// Only nodes of the first release read it, to choose whom to hand over to.
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())
-	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: encodeEnvelope(envelope)})
+	data := encodeEnvelope(envelope)
+	p.link.live.recordSend(t.host.now, len(data))
+	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: data})
 	p.outbox, p.outboxSize, p.sendTime = nil, 0, t.host.now
 }
 

@@ -91,6 +91,14 @@ func (n raftNode) hasSentEntry(to replicaID, index uint64) bool {
 	return progress.Match >= index || (progress.State == tracker.StateReplicate && progress.Next > index)
 }
 
+// isProbing reports whether a leader is searching for the end of the log that it shares with a follower.
+func (n raftNode) isProbing(to replicaID) (isProbing bool) {
+	n.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || (id == uint64(to) && progress.State == tracker.StateProbe)
+	})
+	return isProbing
+}
+
 // startTransfer makes a leader refuse proposals, and tell the transferee to campaign once that has the whole log.
 func (n raftNode) startTransfer(transferee replicaID) {
 	n.TransferLeader(uint64(transferee))

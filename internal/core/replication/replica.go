@@ -175,9 +175,13 @@ func (r *replica) processReady(ready raft.Ready) {
 			// Recovery relies on a candidate remembering every term in which it asked for votes.
 			write.responses = append(write.responses, message)
 		case raftpb.MsgApp:
-			if r.leader == nil || !r.leader.isRedundantAppend(message) {
-				r.sendRaftMessage(message)
+			if r.leader != nil {
+				if r.leader.isRedundantAppend(message) {
+					continue
+				}
+				r.leader.shortenProbe(message)
 			}
+			r.sendRaftMessage(message)
 		case raftpb.MsgSnap:
 			r.host.snapshotSender.queue(r, replicaID(message.GetTo()))
 		default:

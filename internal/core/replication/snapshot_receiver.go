@@ -33,7 +33,7 @@ type snapshotReceiver struct {
 
 func (s *snapshotReceiver) runTimers() {
 	for _, t := range slices.Clone(s.incoming) {
-		if !t.peer.isLive || s.host.now-t.receiveTime > snapshotTimeoutCount*s.host.tuning.PeerTimeout {
+		if s.host.peers.isLongSilent(t.peer) || s.host.now-t.receiveTime > snapshotTimeoutCount*s.host.tuning.PeerTimeout {
 			s.cancel(t.replica)
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,11 +14,18 @@ import (
 const (
 	// snapshotWindow is the number of chunks that a transfer may have unacknowledged.
 	snapshotWindow = 4
+	// nominalChunkSize is the default of storage.Options.ChunkSize.
+	nominalChunkSize = 1 << 20
 	// A node sends and receives at most this many snapshots at a time.
 	maxOutgoingSnapshotCount = 4
 	maxIncomingSnapshotCount = 12
-	// A transfer without progress repeats its chunks after Tuning.PeerTimeout, and ends after this many timeouts.
+	// A transfer repeats chunks that have left the link and got no acknowledgement for Tuning.PeerTimeout.
+	// It ends after this many repetitions.
 	snapshotTimeoutCount = 10
+	// A transfer also ends if its bulk connection delivers nothing for this many timeouts.
+	bulkTimeoutCount = 120
+	// keepAliveChunkIndex marks a chunk that only prolongs the receiver's timeout.
+	keepAliveChunkIndex = math.MaxUint64
 )
 
 // snapshotOperation is work for the snapshot worker. Only run, on that worker, touches the snapshot's storage handle.
@@ -49,8 +57,12 @@ type outgoingSnapshot struct {
 	acknowledgedCount uint64
 	isRead            bool
 	isEnded           bool
+	startTime         time.Duration
 	retryTime         time.Duration
 	retryCount        int
+	// bulkSequence is that of the last chunk that was sent. wasInflight: the previous timer found it unacknowledged.
+	bulkSequence uint64
+	wasInflight  bool
 
 	source *storage.Snapshot
 }
@@ -98,27 +110,37 @@ func (s *snapshotSender) queueOperations() {
 		}
 		t := s.waiting[bestIndex]
 		s.waiting = slices.Delete(s.waiting, bestIndex, bestIndex+1)
-		t.retryTime = s.host.now + s.host.tuning.PeerTimeout
+		t.startTime, t.retryTime = s.host.now, s.host.now+s.host.tuning.PeerTimeout
 		s.outgoing = append(s.outgoing, t)
 	}
+	var reservedSizes [maxOutgoingSnapshotCount]int
 	for _, t := range s.outgoing {
-		if count := snapshotWindow - len(t.unacknowledged); count > 0 && !t.isRead && s.host.isDue(s.readTime) {
+		count := snapshotWindow - len(t.unacknowledged)
+		// The transfers to one peer share the element of the first.
+		reservedSize := &reservedSizes[slices.IndexFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other.to.peer == t.to.peer })]
+		if link := &t.to.peer.link; link.canAcknowledge() {
+			count = min(count, (link.bulk.getFreeSize()-*reservedSize+nominalChunkSize-1)/nominalChunkSize)
+		}
+		if count > 0 && !t.isRead && s.host.isDue(s.readTime) {
+			*reservedSize += count * nominalChunkSize
 			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
 		}
 	}
 }
 
+func (t *outgoingSnapshot) buildChunk(index uint64, data []byte) *replicationpb.SnapshotChunk {
+	return &replicationpb.SnapshotChunk{
+		Group: t.replica.group, TransferId: t.id, From: uint64(t.replica.id), To: uint64(t.to.id), Term: t.term, ChunkIndex: index, Data: data,
+	}
+}
+
 func (s *snapshotSender) sendChunks(t *outgoingSnapshot, firstOffset int) {
 	for offset := firstOffset; offset < len(t.unacknowledged); offset++ {
-		chunk := &replicationpb.SnapshotChunk{
-			Group: t.replica.group, TransferId: t.id, From: uint64(t.replica.id), To: uint64(t.to.id), Term: t.term,
-			ChunkIndex: t.acknowledgedCount + uint64(offset), Data: t.unacknowledged[offset],
-		}
-		data := encodeEnvelope(&replicationpb.Envelope{Version: formatVersion, SnapshotChunks: []*replicationpb.SnapshotChunk{chunk}})
-		s.host.output.Envelopes = append(s.host.output.Envelopes, Envelope{To: t.to.peer.nodeID, Data: data, IsBulk: true})
-		s.host.counters.SnapshotByteCount += uint64(len(data))
+		size := s.host.peers.sendBulkEnvelope(t.to.peer, t.buildChunk(t.acknowledgedCount+uint64(offset), t.unacknowledged[offset]))
+		t.bulkSequence = t.to.peer.link.bulk.sequence
+		s.host.counters.SnapshotByteCount += uint64(size)
 		// The credit of one timer step keeps the rounding of deadlines from lowering the rate.
-		s.readTime = max(s.readTime, s.host.now-timerResolution) + time.Duration(len(data))*time.Second/time.Duration(s.host.tuning.SnapshotRate)
+		s.readTime = max(s.readTime, s.host.now-timerResolution) + time.Duration(size)*time.Second/time.Duration(s.host.tuning.SnapshotRate)
 	}
 }
 
@@ -135,20 +157,39 @@ func (s *snapshotSender) receiveAck(ack *replicationpb.SnapshotAck) {
 	case ack.ChunkCount > t.acknowledgedCount && ack.ChunkCount-t.acknowledgedCount <= uint64(len(t.unacknowledged)):
 		t.unacknowledged = slices.Delete(t.unacknowledged, 0, int(ack.ChunkCount-t.acknowledgedCount))
 		t.acknowledgedCount = ack.ChunkCount
-		t.retryTime, t.retryCount = s.host.now+s.host.tuning.PeerTimeout, 0
+		t.retryTime, t.retryCount, t.wasInflight = s.host.now+s.host.tuning.PeerTimeout, 0, false
 	}
 }
 
 func (s *snapshotSender) runTimers() {
 	for _, t := range slices.Clone(s.outgoing) {
-		if !t.to.peer.isLive || t.retryCount >= snapshotTimeoutCount {
+		h, link := s.host, &t.to.peer.link
+		isBulkStalled := link.canAcknowledge() && min(link.bulk.getOldestAge(h.now), h.now-t.startTime) > bulkTimeoutCount*h.tuning.PeerTimeout
+		if h.peers.isLongSilent(t.to.peer) || t.retryCount >= snapshotTimeoutCount || isBulkStalled {
 			s.end(t, raft.SnapshotFailure)
-		} else if s.host.now >= t.retryTime && (len(t.unacknowledged) > 0 || t.isRead) {
-			t.retryTime = s.host.now + s.host.tuning.PeerTimeout
-			t.retryCount++
-			s.sendChunks(t, 0)
+		} else if h.now >= t.retryTime && t.to.peer.isLive {
+			t.retryTime = h.now + h.tuning.PeerTimeout
+			s.retryTransfer(t)
 		}
 	}
+}
+
+// retryTransfer follows a timeout without progress. A copy of a chunk that is still crossing a slow link would only delay it.
+func (s *snapshotSender) retryTransfer(t *outgoingSnapshot) {
+	p := t.to.peer
+	isInflight := p.link.canAcknowledge() && p.link.bulk.acknowledgedSequence < t.bulkSequence
+	if isInflight || (p.link.canAcknowledge() && p.link.bulk.getFreeSize() <= 0) {
+		// The acknowledgement of this envelope shows that the earlier ones have arrived or are lost.
+		s.host.peers.sendBulkEnvelope(p)
+	}
+	if !isInflight && !t.wasInflight && (len(t.unacknowledged) > 0 || t.isRead) {
+		t.retryCount++
+		s.sendChunks(t, 0)
+	} else if t.acknowledgedCount > 0 {
+		outbox := s.host.peers.reserveOutbox(p, 0)
+		outbox.SnapshotChunks = append(outbox.SnapshotChunks, t.buildChunk(keepAliveChunkIndex, nil))
+	}
+	t.wasInflight = isInflight
 }
 
 type readChunksOperation struct {

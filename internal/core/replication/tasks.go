@@ -164,7 +164,8 @@ func (q *taskQueues) queueApplies(r *replica, entries []*raftpb.Entry) {
 }
 
 func (q *taskQueues) queueFetch(r *replica) {
-	if low, high := r.log.missingIndex, r.log.getFirstCachedIndex(); !r.isFetching && low < high {
+	low, high := r.log.missingIndex, r.log.getFirstCachedIndex()
+	if !r.isFetching && low < high && r.leader != nil && slices.ContainsFunc(r.leader.followers, func(f *follower) bool { return r.leader.canUseFetchedEntries(f, high) }) {
 		r.isFetching = true
 		q.fetches = append(q.fetches, &fetchItem{replica: r, group: r.group, low: low, high: high})
 	}
@@ -363,7 +364,7 @@ func (q *taskQueues) completeFetch(item *fetchItem) {
 	}
 	r.log.fetched = item.entries
 	for _, f := range r.leader.followers {
-		if f.isResponsive && f.matchIndex < item.high {
+		if r.leader.canUseFetchedEntries(f, item.high) {
 			r.raft.retryAppend(f.id)
 		}
 	}

@@ -10,8 +10,6 @@ import (
 var ErrNoTransferee = errors.New("no replica can take over the leadership")
 
 const (
-	// maxCloseLag is the number of entries by which a replica that is promoted or made leader may lag.
-	maxCloseLag = 64
 	// A failed handover stops the group for Tuning.PeerTimeout. The next waits this many times as long.
 	transferBackoffFactor = 10
 	// diskSampleLifetime is how long the duration of a write says something about the disk.
@@ -80,17 +78,16 @@ func (h *Host) TransferLeadership(group, nodeID uint64) error {
 	return err
 }
 
-// isCloseToLeader reports whether f is in contact and can reach the end of the log in about a round trip.
-func (r *replica) isCloseToLeader(f *follower) bool {
-	return f.isResponsive && f.matchIndex >= r.log.truncated.Index && f.matchIndex+maxCloseLag >= r.hardState.GetCommit()
-}
-
 // startTransfer hands the replica over to the replica on nodeID, or any if that is 0.
 func (l *leaderState) startTransfer(nodeID uint64) bool {
 	r := l.replica
 	var best *follower
 	for _, f := range l.followers {
 		if !f.isVoter || f.peer.avoidsLeadership || !r.isCloseToLeader(f) || (nodeID != 0 && nodeID != f.peer.nodeID) {
+			continue
+		}
+		// Behind a long queue the handover would time out, which is worth a try only if this node must not lead.
+		if !r.host.avoidsLeadership && f.peer.link.getQueueDelay(r.host.now) > r.host.tuning.PeerTimeout/2 {
 			continue
 		}
 		if best == nil || f.matchIndex > best.matchIndex || (f.matchIndex == best.matchIndex &&
@@ -119,7 +116,8 @@ func (l *leaderState) startTransfer(nodeID uint64) bool {
 // repeatTransfer tells the transferee, if any, to campaign. Raft first waits for the acknowledgement
 // of the last entry, so that a handover would cross the queue of a full link twice.
 func (l *leaderState) repeatTransfer() {
-	if r := l.replica; l.transferee != 0 && r.raft.hasSentEntry(l.transferee, r.log.last.Index) {
+	r, f := l.replica, l.findFollower(l.transferee.nodeID())
+	if f != nil && f.queuedAppendCount == 0 && r.raft.hasSentEntry(l.transferee, r.log.last.Index) {
 		r.sendRaftMessage(buildCampaignRequest(l.transferee, l.term))
 	}
 }

@@ -211,6 +211,11 @@ func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) 
 // Isolate silently discards the traffic between a node and all others. Clients still reach it.
 func (c *Cluster) Isolate(index int) { c.setIsolated(index, true) }
 
+// LimitRate limits each connection from one node to another to bytesPerSecond, or ends the limit if that is 0.
+func (c *Cluster) LimitRate(fromIndex, toIndex int, bytesPerSecond int64) {
+	c.members[toIndex].peerPorts[fromIndex].rate.Store(bytesPerSecond)
+}
+
 // Cut silently discards what one node sends to another.
 func (c *Cluster) Cut(fromIndex, toIndex int) { c.members[toIndex].peerPorts[fromIndex].setCut(true) }
 

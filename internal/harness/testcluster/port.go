@@ -3,7 +3,9 @@ package testcluster
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -48,6 +50,8 @@ type port struct {
 	mutex  sync.Mutex
 	target *mailbox
 	isCut  bool
+	// rate, if not 0, limits the bytes per second of each connection.
+	rate atomic.Int64
 	// lossy holds the connections that have lost data.
 	lossy map[net.Conn]struct{}
 }
@@ -114,6 +118,8 @@ func (p *port) shouldDiscard(connection net.Conn) bool {
 	return p.isCut
 }
 
+const limitedReadSize = 16 << 10
+
 type cuttableConnection struct {
 	net.Conn
 	port *port
@@ -121,7 +127,14 @@ type cuttableConnection struct {
 
 func (c *cuttableConnection) Read(buffer []byte) (int, error) {
 	for {
+		rate := c.port.rate.Load()
+		if rate > 0 {
+			buffer = buffer[:min(len(buffer), limitedReadSize)]
+		}
 		size, err := c.Conn.Read(buffer)
+		if rate > 0 {
+			time.Sleep(time.Duration(int64(size) * int64(time.Second) / rate))
+		}
 		if size == 0 || !c.port.shouldDiscard(c.Conn) {
 			return size, err
 		}

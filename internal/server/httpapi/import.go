@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -177,7 +178,7 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()
-		defer time.AfterFunc(i.config.BackendTimeout, cancel).Stop()
+		defer time.AfterFunc(backend.ExtendTimeout(i.config.BackendTimeout, len(block.Data)), cancel).Stop()
 		return wait()
 	}
 	i.submitting = append(i.submitting, block)

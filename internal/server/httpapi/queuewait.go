@@ -5,31 +5,37 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // limitPushWait returns the context within which push must get its results.
 func (s *Server) limitPushWait(ctx context.Context, storeID string, push *apiwire.Push) (context.Context, context.CancelFunc) {
+	size := 0
+	for index := range push.Events {
+		size += len(push.Events[index].Data)
+	}
+	timeout := backend.ExtendTimeout(s.config.BackendTimeout, size)
 	switch {
 	case push.WaitForTurn:
 		return context.WithTimeout(ctx, apiwire.MaxTurnWait)
 	case slices.ContainsFunc(push.Events, func(event eventlog.Event) bool { return !event.ConflictKeys.IsEmpty() }):
-		return context.WithTimeout(ctx, s.config.BackendTimeout)
+		return context.WithTimeout(ctx, timeout)
 	}
-	return s.limitQueueWait(ctx, storeID)
+	return s.limitQueueWait(ctx, storeID, timeout)
 }
 
 // limitQueueWait is for a push that depends on nothing, and so is never rejected: it waits in the rebase queue
 // behind whole-store events and turns. The result ends with ctx, after apiwire.MaxTurnWait, or once the
-// store's leader has answered no read for BackendTimeout.
-func (s *Server) limitQueueWait(ctx context.Context, storeID string) (context.Context, context.CancelFunc) {
+// store's leader has answered no read for timeout.
+func (s *Server) limitQueueWait(ctx context.Context, storeID string, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, apiwire.MaxTurnWait)
 	interval := s.config.BackendTimeout / 4
-	expiry := time.AfterFunc(s.config.BackendTimeout, cancel)
+	expiry := time.AfterFunc(timeout, cancel)
 	watch := time.AfterFunc(interval, func() {
 		for ctx.Err() == nil {
-			deadline := time.Now().Add(s.config.BackendTimeout)
+			deadline := time.Now().Add(timeout)
 			if _, err := s.config.Backend.ReadHead(ctx, storeID); err == nil {
 				expiry.Reset(time.Until(deadline))
 			}

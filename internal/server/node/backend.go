@@ -18,7 +18,7 @@ import (
 const requestTimeout = 15 * time.Second
 
 var (
-	errRequestTimeout = fmt.Errorf("the leader did not answer within %v: %w", requestTimeout, backend.ErrUnavailable)
+	errRequestTimeout = fmt.Errorf("the leader did not answer in time: %w", backend.ErrUnavailable)
 
 	_ backend.Backend = (*Backend)(nil)
 )
@@ -95,7 +95,7 @@ func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (
 		response *peerwire.Response
 		err      error
 	}
-	answers := make(chan answer, 1)
+	answers, timeout := make(chan answer, 1), backend.ExtendTimeout(requestTimeout, request.SizeVT())
 	var requestID uint64 // used on the loop only
 	b.loop.inbox.add(func(now time.Time) {
 		requestID = b.loop.engine.Relay.Submit(now, request, func(response *peerwire.Response, err error) { answers <- answer{response, err} })
@@ -104,7 +104,7 @@ func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (
 		ctx := ctx
 		if !request.GetAppend().GetWaitForTurn() {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
+			ctx, cancel = context.WithTimeoutCause(ctx, timeout, errRequestTimeout)
 			defer cancel()
 		}
 		received, err := receiveResult(ctx, b.environment, answers)

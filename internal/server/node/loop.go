@@ -9,6 +9,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -120,6 +121,7 @@ func (l *loop) dispatchOutput(output engine.Output) {
 	}
 	if output.Health != nil {
 		l.transport.TimeoutExtension.Store(int64(output.Health.TimeoutExtension))
+		l.transport.DiscardsLiveBacklog.Store(output.Health.State == health.Evicted)
 		l.health.publishVerdict(output.Health)
 	}
 	l.observeMembership(output.Placement, output.Results)

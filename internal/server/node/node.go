@@ -143,7 +143,7 @@ func (n *Node) startGoroutines() {
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
-		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor,
+		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage,
 	})
 	n.loop.transport, n.calls.transport = n.transport, n.transport
 	n.scheduler.SetPeers(n.transport)

@@ -82,6 +82,10 @@ func (h *peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
 	}
 }
 
+func (h *peerHandler) observePartialMessage(nodeID uint64, isInbound bool) {
+	h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportPartialMessage(now, nodeID, isInbound) }, 0)
+}
+
 func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
 	var request startup.Request
 	if err := json.Unmarshal(data, &request); err != nil {

@@ -12,7 +12,7 @@ import (
 
 const (
 	probeTimeout = 5 * time.Second
-	// startupPeriod is how long readiness waits for the last partition.
+	// startupPeriod is how long readiness waits for a partition without a leader.
 	startupPeriod     = 30 * time.Second
 	readinessLifetime = 50 * time.Millisecond
 )
@@ -64,12 +64,16 @@ func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
 		return errStopped
 	case verdict.State.ShedsDevices():
 		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
-	case err == nil:
+	case err == nil, counts.Leaderless <= counts.Total/2 && (s.wasReady.Load() || isStartupOver(time.Since(s.startTime), counts)):
 		s.wasReady.Store(true)
-	case (s.wasReady.Load() || time.Since(s.startTime) >= startupPeriod) && counts.Leaderless <= counts.Total/2:
 		return nil
 	}
 	return err
+}
+
+// isStartupOver is false while a replica catches up, however long that takes, or a rolling restart would stop its partition.
+func isStartupOver(uptime time.Duration, counts ReplicaCounts) bool {
+	return uptime >= startupPeriod && counts.returning == 0
 }
 
 // CheckSettled returns nil if every replica votes and has a leader.

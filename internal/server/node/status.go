@@ -46,6 +46,8 @@ type ReplicaCounts struct {
 	Leaderless int `json:"leaderless"`
 	// Recovering replicas may not vote yet.
 	Recovering int `json:"recovering"`
+	// returning counts the recovering replicas that are catching up with a leader, other than those of a move.
+	returning int
 	// Degraded replicas lead a group that has a missing, unreachable or lagging member, or unreadable stores.
 	Degraded int `json:"degraded"`
 	// MaxLag is the largest number of entries that a replica has received but not applied.
@@ -135,6 +137,9 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		}
 		if !isLeader && group.State != replication.StateFollower && group.State != replication.StateElecting {
 			counts.Recovering++
+		}
+		if group.State == replication.StateCatchingUp && group.Leader != 0 && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
+			counts.returning++
 		}
 		if isLeader && (len(group.LaggingNodes) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
 			counts.Degraded++

@@ -37,6 +37,8 @@ type handshake struct {
 	To        uint64       `json:"to"`
 	Class     TrafficClass `json:"lane"`
 	Address   string       `json:"address"`
+	// AcceptsProgress allows other replies than replyPong. Release 0.2.0 does not set it.
+	AcceptsProgress bool `json:"accepts_progress,omitempty"`
 	// Request is set on classRequest.
 	Request []byte `json:"request,omitempty"`
 }

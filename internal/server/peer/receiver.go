@@ -42,7 +42,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			if t.config.TLS != nil {
 				connection = tls.Server(rawsocket.WrapForTLS(socket), t.config.TLS)
 			}
-			source := &countingReader{rawsocket.NewReader(connection), new(atomic.Uint64)}
+			source := &progressReader{source: rawsocket.NewReader(connection), size: new(atomic.Uint64), hasCompleteFrame: true}
 			reader := bufio.NewReaderSize(source, readBufferSize)
 			hello, err := t.answerHandshake(connection, reader)
 			<-handshakeSlots
@@ -57,7 +57,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				if t.recordContact(hello); hello.Class == ClassBulk {
 					source.size = t.getBulkCounter(hello.From)
 				}
-				err = t.receiveMessages(hello, connection, reader)
+				err = t.receiveMessages(hello, connection, reader, source)
 				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Class, "error", err)
 			}
 		})
@@ -85,16 +85,27 @@ func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader) (
 	return hello, errors.Join(err, connection.SetDeadline(time.Now().Add(handshakeTimeout)), writeJSON(connection, reply))
 }
 
-func (t *Transport) receiveMessages(hello handshake, connection net.Conn, reader *bufio.Reader) error {
+func (t *Transport) receiveMessages(hello handshake, connection net.Conn, reader *bufio.Reader, source *progressReader) error {
 	t.Counters.OpenConnections.Add(1)
 	defer t.Counters.OpenConnections.Add(-1)
 	// TCP keep-alives end the connection if the sender's machine disappears.
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
+	source.report = func(isPartialFrame bool) {
+		reply := replyProgress
+		if isPartialFrame {
+			reply = replyPartialFrame
+			t.reportPartialMessage(hello.From, hello.Class, true)
+		}
+		if hello.AcceptsProgress {
+			_, _ = connection.Write([]byte{reply}) // A failure also ends the reads.
+		}
+	}
 	handle := func(payload []byte) error {
+		source.hasCompleteFrame = true
 		if len(payload) == 0 {
-			_, err := connection.Write([]byte{0})
+			_, err := connection.Write([]byte{replyPong})
 			return err
 		}
 		t.Counters.ReceivedBytes.Add(uint64(frameHeaderSize + len(payload)))

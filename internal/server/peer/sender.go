@@ -161,7 +161,7 @@ func (s *sender) connect() (connection net.Conn, err error) {
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
 	}
-	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress, AcceptsProgress: true}
 	for _, address := range addresses {
 		if connection, _, err = dial(transport.ctx, address, config.TLS, hello, handshakeTimeout); err == nil {
 			break
@@ -233,8 +233,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			pingTime, frames = now, append(frames, pingFrame[:]...)
 			// Every write starts within pingInterval of this ping, or while the ping is
 			// outstanding, so both deadlines also cover the writes until the next one.
-			deadline := now.Add(s.transport.pingTimeouts[s.class] + time.Duration(s.transport.TimeoutExtension.Load()))
-			if err := errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline.Add(pingInterval))); err != nil {
+			if err := s.renewDeadlines(connection, true); err != nil {
 				cancel(err)
 			}
 		}
@@ -249,13 +248,34 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	}
 }
 
-// readPongs returns when the peer closes connection or misses a ping's deadline.
+func (s *sender) renewDeadlines(connection net.Conn, hasOutstandingPing bool) error {
+	deadline := time.Now().Add(s.transport.pingTimeouts[s.class] + time.Duration(s.transport.TimeoutExtension.Load()))
+	err := connection.SetWriteDeadline(deadline.Add(pingInterval))
+	if hasOutstandingPing {
+		err = errors.Join(err, connection.SetReadDeadline(deadline))
+	}
+	return err
+}
+
+// readPongs returns when the peer closes connection, or neither answers a ping nor reports progress in time.
 func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[ping]) error {
 	minRoundTrip := s.transport.pingTimeouts[s.class]
 	var pong [1]byte
 	for {
 		if _, err := connection.Read(pong[:]); err != nil {
 			return fmt.Errorf("wait for the answer to a ping: %w", err)
+		}
+		if pong[0] != replyPong {
+			if s.class == ClassLive && s.transport.DiscardsLiveBacklog.Load() {
+				continue
+			}
+			if pong[0] == replyPartialFrame {
+				s.transport.reportPartialMessage(s.nodeID, s.class, false)
+			}
+			if err := s.renewDeadlines(connection, outstandingPing.Load() != nil); err != nil {
+				return err
+			}
+			continue
 		}
 		if err := connection.SetReadDeadline(time.Time{}); err != nil {
 			return err

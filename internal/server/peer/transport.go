@@ -62,6 +62,9 @@ type Config struct {
 	// ObserveCaller is set, and ClusterID is not, on a node that has yet to join. It gets the
 	// advertised address of each node that connects, and the connection is refused.
 	ObserveCaller func(address string)
+	// ObservePartialMessage, which is optional, is called repeatedly while one message of ClassLive is
+	// slowly arriving from a node or, if not isInbound, at that node. It may block like Handler.OnMessage.
+	ObservePartialMessage func(nodeID uint64, isInbound bool)
 	// TLS serves both directions. If it is nil, connections are plain TCP.
 	TLS     *tls.Config
 	Handler Handler
@@ -94,6 +97,9 @@ type Transport struct {
 	Counters Counters
 	// TimeoutExtension is a time.Duration that prolongs the timeouts of pings.
 	TimeoutExtension atomic.Int64
+	// DiscardsLiveBacklog makes a ping on ClassLive time out even while the peer reads the messages
+	// ahead of it. It is for a node whose work the others take over sooner than its backlog would arrive.
+	DiscardsLiveBacklog atomic.Bool
 
 	config     Config
 	ctx        context.Context

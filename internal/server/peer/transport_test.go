@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -287,4 +288,48 @@ func TestBulkBytesAreCountedBySender(t *testing.T) {
 	}
 	require.InDelta(t, size, receiver.GetReceivedBulkSize(1), 2*readBufferSize)
 	require.Zero(t, receiver.GetReceivedBulkSize(3))
+}
+
+// slowListener reads at most 8 KiB in 10 ms from each connection.
+type slowListener struct{ net.Listener }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return slowConnection{connection}, err
+}
+
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(buffer[:min(len(buffer), 8<<10)])
+}
+
+func TestMessageThatOutlastsThePingTimeoutArrives(t *testing.T) {
+	t.Parallel()
+	const size = 3 << 20 // at least 3.8 s
+	for _, discardsBacklog := range []bool{false, true} {
+		t.Run(fmt.Sprint("discardsBacklog=", discardsBacklog), func(t *testing.T) {
+			t.Parallel()
+			sender, receiver := startPair(t)
+			var hasInboundReport, hasOutboundReport atomic.Bool
+			sender.config.ObservePartialMessage = func(_ uint64, isInbound bool) { hasOutboundReport.Store(!isInbound) }
+			receiver.config.ObservePartialMessage = func(_ uint64, isInbound bool) { hasInboundReport.Store(isInbound) }
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			receiver.Serve(slowListener{listener})
+			sender.peerAddress.Store(listener.Addr().String())
+			sender.DiscardsLiveBacklog.Store(discardsBacklog)
+
+			require.True(t, sender.Send(2, ClassLive, make(rawMessage, size)))
+			if discardsBacklog {
+				receive(t, sender.unreachable)
+				return
+			}
+			require.Len(t, receive(t, receiver.received[ClassLive]), size)
+			require.Empty(t, sender.unreachable)
+			require.True(t, hasInboundReport.Load())
+			require.True(t, hasOutboundReport.Load())
+		})
+	}
 }

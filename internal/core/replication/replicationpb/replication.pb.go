@@ -165,14 +165,21 @@ type Envelope struct {
 	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// The lowest node that the sender knows to have had an original disk, and that disk. They tell
 	// apart clusters that were created with the same settings. 0 if the sender knows of none.
-	FounderNodeId  uint64           `protobuf:"varint,30,opt,name=founder_node_id,json=founderNodeId,proto3" json:"founder_node_id,omitempty"`
-	FounderDiskId  uint64           `protobuf:"fixed64,31,opt,name=founder_disk_id,json=founderDiskId,proto3" json:"founder_disk_id,omitempty"`
-	RaftMessages   []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Probes         []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
-	ProbeReplies   []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
-	Digests        []*Digest        `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
-	SnapshotChunks []*SnapshotChunk `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks   []*SnapshotAck   `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	FounderNodeId uint64 `protobuf:"varint,30,opt,name=founder_node_id,json=founderNodeId,proto3" json:"founder_node_id,omitempty"`
+	FounderDiskId uint64 `protobuf:"fixed64,31,opt,name=founder_disk_id,json=founderDiskId,proto3" json:"founder_disk_id,omitempty"`
+	// The highest sequence that the sender has received from the receiver, or 0, and the time since its arrival.
+	ReceivedSequence       uint64 `protobuf:"varint,40,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
+	AcknowledgementDelayMs uint32 `protobuf:"varint,41,opt,name=acknowledgement_delay_ms,json=acknowledgementDelayMs,proto3" json:"acknowledgement_delay_ms,omitempty"`
+	// Numbers the envelopes on the bulk connection, whose sequence is 0.
+	BulkSequence uint64 `protobuf:"varint,42,opt,name=bulk_sequence,json=bulkSequence,proto3" json:"bulk_sequence,omitempty"`
+	// The highest bulk_sequence that the sender has received from the receiver, or 0.
+	ReceivedBulkSequence uint64           `protobuf:"varint,43,opt,name=received_bulk_sequence,json=receivedBulkSequence,proto3" json:"received_bulk_sequence,omitempty"`
+	RaftMessages         []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Probes               []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
+	ProbeReplies         []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
+	Digests              []*Digest        `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
+	SnapshotChunks       []*SnapshotChunk `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks         []*SnapshotAck   `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	// Opaque messages of the placement layer.
 	Controls      [][]byte `protobuf:"bytes,14,rep,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -296,6 +303,34 @@ func (x *Envelope) GetFounderNodeId() uint64 {
 func (x *Envelope) GetFounderDiskId() uint64 {
 	if x != nil {
 		return x.FounderDiskId
+	}
+	return 0
+}
+
+func (x *Envelope) GetReceivedSequence() uint64 {
+	if x != nil {
+		return x.ReceivedSequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetAcknowledgementDelayMs() uint32 {
+	if x != nil {
+		return x.AcknowledgementDelayMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetBulkSequence() uint64 {
+	if x != nil {
+		return x.BulkSequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetReceivedBulkSequence() uint64 {
+	if x != nil {
+		return x.ReceivedBulkSequence
 	}
 	return 0
 }
@@ -886,14 +921,15 @@ func (x *Digest) GetHash() uint64 {
 }
 
 type SnapshotChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	TransferId    uint64                 `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	ChunkIndex    uint64                 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	TransferId uint64                 `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	From       uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To         uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The maximum, without data, only tells the receiver that the transfer continues.
+	ChunkIndex    uint64 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	Data          []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,7 +1290,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xa5\a\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xe7\b\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1270,7 +1306,11 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12!\n" +
 	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12&\n" +
 	"\x0ffounder_node_id\x18\x1e \x01(\x04R\rfounderNodeId\x12&\n" +
-	"\x0ffounder_disk_id\x18\x1f \x01(\x06R\rfounderDiskId\x12G\n" +
+	"\x0ffounder_disk_id\x18\x1f \x01(\x06R\rfounderDiskId\x12+\n" +
+	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
+	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +
+	"\rbulk_sequence\x18* \x01(\x04R\fbulkSequence\x124\n" +
+	"\x16received_bulk_sequence\x18+ \x01(\x04R\x14receivedBulkSequence\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +

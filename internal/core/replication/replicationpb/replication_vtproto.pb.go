@@ -50,6 +50,34 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceivedBulkSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBulkSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.BulkSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.AcknowledgementDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgementDelayMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ReceivedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.FounderDiskId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FounderDiskId))
@@ -1148,6 +1176,18 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.FounderDiskId != 0 {
 		n += 10
 	}
+	if m.ReceivedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedSequence))
+	}
+	if m.AcknowledgementDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgementDelayMs))
+	}
+	if m.BulkSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkSequence))
+	}
+	if m.ReceivedBulkSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedBulkSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2014,6 +2054,82 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FounderDiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedSequence", wireType)
+			}
+			m.ReceivedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgementDelayMs", wireType)
+			}
+			m.AcknowledgementDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcknowledgementDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkSequence", wireType)
+			}
+			m.BulkSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBulkSequence", wireType)
+			}
+			m.ReceivedBulkSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedBulkSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ type Cluster struct {
 	MaxDelay                time.Duration
 	// ReadRate is the probability that a write is followed by a read.
 	ReadRate float64
+	// PayloadSize is the number of random bytes in the data of each event.
+	PayloadSize int
 	// EnvelopeCount, ByteCount and TraceHash summarize all envelopes that were sent.
 	EnvelopeCount, ByteCount, TraceHash uint64
 
@@ -69,6 +71,10 @@ type Node struct {
 	DB        *storage.DB
 	// SendDelay is added to the transit time of each envelope from the node.
 	SendDelay time.Duration
+	// ReceiveRate, if not 0, limits the bytes per second of each connection to the node.
+	ReceiveRate int
+	// ReceivedSize counts the bytes that were sent to the node at a limited rate.
+	ReceivedSize int
 	// SyncDelay is the mean duration of a synced write.
 	SyncDelay time.Duration
 	// LoadDelay is added to the mean duration of the next task of a load worker.
@@ -80,6 +86,7 @@ type Node struct {
 
 	cluster     *Cluster
 	disk        *replication.Disk
+	idleTimes   map[connectionKey]time.Duration
 	flushTime   time.Duration
 	pauseEnd    time.Duration
 	leaderships map[uint64]*leadership
@@ -126,7 +133,7 @@ func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 
 // AddNode adds a stopped node with an empty disk.
 func (c *Cluster) AddNode() *Node {
-	node := &Node{ID: uint64(len(c.Nodes) + 1), Engine: kv.NewMemory(), SyncDelay: 2 * time.Millisecond, cluster: c}
+	node := &Node{ID: uint64(len(c.Nodes) + 1), Engine: kv.NewMemory(), SyncDelay: 2 * time.Millisecond, cluster: c, idleTimes: map[connectionKey]time.Duration{}}
 	c.Nodes = append(c.Nodes, node)
 	return node
 }
@@ -200,8 +207,9 @@ func (c *Cluster) sendEnvelope(from uint64, envelope replication.Envelope) {
 	if c.cutLinks[[2]uint64{from, envelope.To}] || c.Random.Float64() < c.LossRate {
 		return
 	}
+	transferDelay := c.GetNode(envelope.To).reserveConnection(from, envelope)
 	for isCopy := true; isCopy; isCopy = c.Random.Float64() < c.DuplicateRate {
-		c.Schedule(500*time.Microsecond+c.GetNode(from).SendDelay+c.DrawDuration(c.MaxDelay), func() {
+		c.Schedule(transferDelay+500*time.Microsecond+c.GetNode(from).SendDelay+c.DrawDuration(c.MaxDelay), func() {
 			receiver := c.GetNode(envelope.To)
 			receiver.schedule(0, func() { require.NoError(c.t, receiver.Host.Receive(receiver.Now(), from, envelope.Data)) })
 		})

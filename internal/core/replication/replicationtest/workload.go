@@ -1,6 +1,7 @@
 package replicationtest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -107,7 +108,7 @@ func (c *Cluster) Write(group uint64) {
 			continue
 		}
 		id := c.Random.Uint64()
-		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "client", ID: fmt.Sprint("term", l.term, ".", l.head.Seq), Type: "test", Data: []byte("{}")})
+		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "client", ID: fmt.Sprint("term", l.term, ".", l.head.Seq), Type: "test", Data: c.drawPayload()})
 		block := eventlog.NewBlock(l.head, record, 1)
 		l.head = block.End
 		command := storage.Command{Term: l.term, Commits: []storage.StoreCommit{{StoreID: StoreID, Commit: eventlog.Commit{Block: block}}}}
@@ -116,6 +117,17 @@ func (c *Cluster) Write(group uint64) {
 		}
 		n.Wake()
 	}
+}
+
+func (c *Cluster) drawPayload() []byte {
+	if c.PayloadSize == 0 {
+		return []byte("{}")
+	}
+	payload := make([]byte, 0, c.PayloadSize+8)
+	for len(payload) < c.PayloadSize {
+		payload = binary.LittleEndian.AppendUint64(payload, c.Random.Uint64())
+	}
+	return payload
 }
 
 // StartWrites calls Write for a random one of groups at each interval, until the result is called.
