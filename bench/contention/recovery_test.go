@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// measureBacklog runs a depot with disturb applied for 10 s. It returns the
-// unresolved events before, at the end, and 20 s after the end of the disturbance.
+// measureBacklog runs a depot with disturb applied for 6 s. It returns the
+// unresolved events before, at the end, and 12 s after the end of the disturbance.
 func measureBacklog(t *testing.T, disturb func(*options)) (before, peak, after int) {
-	const startTime, endTime, duration = 5 * time.Second, 15 * time.Second, 35 * time.Second
+	const startTime, endTime, duration = 4 * time.Second, 10 * time.Second, 22 * time.Second
 	healthy := options{
 		Workload: "../../workloads/depot.json", Settings: "{}", ConflictScope: "store", Duration: duration,
 		FlushInterval: 20 * time.Millisecond, CompressionRatio: 5.2, EventCost: 5 * time.Microsecond,

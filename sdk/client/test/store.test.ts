@@ -92,6 +92,7 @@ describe("commits", () => {
     );
     const log = await readServerLog(storeId, getNode().url);
     expect(log.map((event) => event.data)).toEqual(Array.from({ length: 1200 }, (_, index) => ({ number: index + 1 })));
+    for (const device of devices) await expect.poll(() => device.query((view) => view.get("ticket"))).toBe(1200);
   });
 
   test("a backlog above the limits of one push is confirmed in order", async () => {
