@@ -8,6 +8,8 @@ Status: open
 
 **What changed.** Such writers no longer hold the store against everybody else ([K106](k106-slow-turn-holder-blocks-store.md)). The price is their own wait: five of them now share 44% of the time, and each waits about 40 s instead of 18 s in the sequencer's model. One store cannot both give them 30 s and keep them under half of its time, and the healthy writers were put first.
 
+**Rerun.** In the audit's script `delay:0-rc`, on a loaded machine, the HTTP probe timed out in 1 of 4 rounds. No device's probe took more than 1.4 s. [The probe's earlier changes](loosened-tests-queue.md) were reviewed.
+
 **Not tried.** A degraded node could refuse pushes that need a turn, which would move the writers that know other nodes. It would stop those that know only this one.
 
 **Test.** `TestKnownBugWritersOnADelayedNodeWaitOver30Seconds` is expected to fail.

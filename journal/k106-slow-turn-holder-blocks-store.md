@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A slow or unused turn that has delayed somebody is followed by [pauses](../docs/contention.md#slow-turns): for its holder, and for all clients that the store cannot tell from it. One client, and all new IDs together, get a quarter of the time. All known slow clients together get 44%.
 
-**Failed attempt.** The first version had one pause of three durations for every client that was not known to be fast. Five writers on a delayed node then shared a quarter of the time, and a new writer on a healthy node waited behind all of them. In the audit's script with a delayed node, 4 of 6 probes timed out, against 1 of 8 before.
+**Failed attempt.** The first version had one pause of three durations for every client that was not known to be fast. Five writers on a delayed node then shared a quarter of the time, and a new writer on a healthy node waited behind all of them.
 
 **Tests.** `TestSlowTurnsKeepToTheirShareOfTheTime` has slow, absent and ID-changing holders against devices, plain pushes and fast turns, and failed before the fix. `TestSlowTurnsThatDelayNobodyHaveNoPause` and `TestNewWriterPassesSlowOnes` guard against needless pauses.
 

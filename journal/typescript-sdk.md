@@ -112,7 +112,7 @@ In store scope a commit waits for the whole queue, with its slow links. The Go d
 The first contention test had 8 devices in one process commit a counter without waiting (`number = last + 1`, whole
 store), so that every replay replaces every event. Each answer then changes all versions behind it. With about 800
 events queued the store confirmed about 10 a second, at about 1,000 replays for each. The profile was flat, so the cost is in
-the number of replays. The test now commits batches of 10 and waits for them.
+the number of replays. The test then committed batches of 10 and waited for them, until it was [restored](loosened-tests-queue.md).
 
 ## Other payloads
 

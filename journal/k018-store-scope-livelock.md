@@ -1,0 +1,29 @@
+# K18: in store scope, a depot committed almost nothing while its nodes lacked bandwidth
+
+Status: partly fixed
+
+**Found** by the developers in several fleet runs, and reduced to a script by an independent tester of overload. With each node limited to 20 Mbit/s, `depot.json` committed 0 to 9 events/s in store scope, and about 100 in key scope.
+
+**Cause.** Every device downloads the whole window of the queue before the events at its end can commit. That traffic took the bandwidth that Raft needed. After each election, all devices uploaded their backlogs and downloaded the window again, which caused the next one.
+
+**Fix.** The window [follows what the network and the devices carry](../docs/contention.md#overload). Both SDKs restart a stalled chain with 4 KiB, and a node without a leader sends no large queue to the devices that connect.
+
+**Failed attempt.** The first version took every slow link between nodes for congestion. A constant delay of 300 ms then shrank the window, which could not help.
+
+**Rerun.** The script held: 103 events/s in store scope, and 102 in its control, in key scope.
+
+**Recovery under load.** `depot.json` at 2,000 events/s on real processes, with a disturbance of 20 s. The machine had 32 cores and a load average of 50 to 120. A healthy depot had 1,100 to 3,100 pending events there.
+
+| Disturbance | Pending at the peak | After its end |
+|---|---|---|
+| 20 Mbit/s on each node, two runs | 40,400; 40,500 | 1,800 after 45 s; 4,500 and falling after 75 s, with a generator that lagged by up to 1.2 s |
+| 300 ms of delay on each node | 22,500 | 2,600 after 45 s |
+| The devices' process stopped for 180 of every 200 ms | 43,200 | 1,600 after 45 s |
+
+**Still open.** The backlog grows for as long as a delay or slow devices last, because a store commits at most one window per round. With that delay it committed about 800 events/s, and with those devices about 100. Every writer had an outcome in each run.
+
+A larger window does not end that. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
+
+**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `TestKnownBugBacklogGrowsWhileRoundsAreSlow` is expected to fail.
+
+**Cost.** After a stall or a congested election, the window takes several rounds to regain its size. Devices of earlier releases still upload their whole window after each election.
