@@ -217,10 +217,10 @@ func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
 // or, if not isInbound, at that node. Everything else in that direction waits behind it.
 func (e *Engine) ReportPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
 	e.Relay.ReportPartialMessage(now, nodeID)
+	e.health.RecordPartialMessage(now, nodeID, isInbound)
 	if isInbound {
 		e.Host.ReportPartialEnvelope(now, nodeID)
 		e.Leader.ReportPartialMessage(now, nodeID)
-		e.health.RecordPartialMessage(now, nodeID)
 	}
 }
 

@@ -253,6 +253,11 @@ func TestDetourFollowsACutLink(t *testing.T) {
 				c.exchangePings(900 * ms)
 				require.NotZero(t, sender.monitor.FindDetour(2))
 				c.isCut = nil
+				c.exchangePings(400 * ms)
+				require.Zero(t, sender.monitor.FindDetour(2), "a brief cut leaves no detour")
+				c.isCut = isCut
+				c.exchangePings(900 * ms)
+				c.isCut = nil
 				c.exchangePings(2 * time.Second)
 				require.NotZero(t, sender.monitor.FindDetour(2), "an intermittent link keeps its detour")
 
@@ -403,4 +408,27 @@ func TestDevicesReturnOnlyAfterAFault(t *testing.T) {
 	empty.deviceCount = 0
 	c.run(5 * time.Minute)
 	require.Zero(t, full.monitor.Verdict().SurplusDeviceCount, "after the period")
+}
+
+func TestOneLargeMessageMakesNeitherEndSlowOrCutOff(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startCluster(seed, 3, nil)
+		sender, receiver := c.nodes[0], c.nodes[1]
+		c.nodes[2].monitor = nil
+		c.run(2 * time.Second)
+		// Encoding the message delays one probe, and the later ones wait behind it.
+		sender.sendDelay = 130 * ms
+		for c.arrivalTimes[[2]uint64{1, 2}] < c.now+100*ms {
+			c.run(ms)
+		}
+		sender.sendDelay, c.arrivalTimes[[2]uint64{1, 2}] = 0, c.now+6*time.Second
+		c.run(100 * ms)
+		for range 58 {
+			c.run(100 * ms)
+			sender.monitor.RecordPartialMessage(c.readClock(), receiver.ID, false)
+			receiver.monitor.RecordPartialMessage(c.readClock(), sender.ID, true)
+			require.False(t, sender.monitor.Verdict().AvoidsLeadership, "seed %d", seed)
+			require.Equal(t, health.Healthy, receiver.getState(), "seed %d", seed)
+		}
+	}
 }

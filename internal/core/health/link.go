@@ -16,6 +16,8 @@ const (
 	suspicionDelay = 300 * time.Millisecond
 	// detourHoldTime keeps an intermittent link out of use. Each change of route reorders messages.
 	detourHoldTime = 3 * time.Second
+	// A single cut shorter than minCutDuration ends without that hold, during which the link would depend on a third node.
+	minCutDuration = time.Second
 	// reconnectTime is what a direct link gets after its node was unreachable by any route. A
 	// detour would send that node's catch-up over the links on which all commits depend.
 	reconnectTime = time.Second
@@ -40,17 +42,21 @@ type link struct {
 	requestTime   time.Duration
 	// useTime is the last time that this node sent anything but a probe.
 	useTime time.Duration
+	// Until blockedEndTime, the probes of one direction wait behind one large message.
+	blockedEndTime time.Duration
 
 	// clockOffset is a direct probe's send time minus the time of its arrival. Of the probes
 	// since the last echo it keeps the slowest, because those behind a lost packet arrive together.
-	clockOffset          time.Duration
-	hasOffset, isEchoDue bool
-	roundTrips           roundTripMeter
-	losses               lossMeter
-	gauge                gauge
+	clockOffset time.Duration
+	isEchoDue   bool
+	roundTrips  roundTripMeter
+	losses      lossMeter
+	gauge       gauge
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
 	cutEndTime time.Duration
+	// A complaint before holdEndTime continues the cut from cutStartTime, even if that has ended early.
+	cutStartTime, holdEndTime time.Duration
 	// While hasComplaint, every answer since complaintTime has said so.
 	hasComplaint  bool
 	complaintTime time.Duration
@@ -127,11 +133,15 @@ func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
 }
 
-// RecordPartialMessage notes that more bytes of a large message have arrived over the direct link.
-// The peer's probes wait behind it, so its last report still applies.
-func (m *Monitor) RecordPartialMessage(now time.Time, from uint64) {
-	m.RecordReceive(now, from)
-	if l := m.getLink(from); l.report.GetIsReceiving() {
+// RecordPartialMessage notes that more bytes of a large message have arrived from a node or, if not isInbound, at that
+// node. The sender's probes wait behind it. So its last report still applies, and the last round trip says nothing new.
+func (m *Monitor) RecordPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
+	m.now = m.clock.Advance(now)
+	l := m.getLink(nodeID)
+	if l.blockedEndTime = m.now + suspicionDelay; !isInbound {
+		return
+	}
+	if m.RecordReceive(now, nodeID); l.report.GetIsReceiving() {
 		l.contactTime = m.now
 	}
 }
@@ -151,7 +161,7 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	case via == 0:
 		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
-			l.clockOffset, l.hasOffset, l.isEchoDue = offset, true, true
+			l.clockOffset, l.isEchoDue = offset, true
 		}
 		if probe.GetEchoTimeNs() != 0 {
 			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
@@ -175,7 +185,7 @@ func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
 	case probe.GetIsReceiving():
 		// A link that works for the first time was only connecting. Holding its detour
 		// would make it depend on the next node of a rolling restart.
-		if l.confirmationTime == 0 {
+		if l.confirmationTime == 0 || m.now-l.cutStartTime < minCutDuration {
 			l.cutEndTime = 0
 		}
 		l.confirmationTime, l.hasComplaint = sendTime, false
@@ -186,7 +196,10 @@ func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
 		}
 		// If the other links of this node are slow too, a detour is no better.
 		if m.now < l.cutEndTime || m.now-l.complaintTime >= m.timeoutExtension {
-			l.cutEndTime = m.now + detourHoldTime
+			if m.now >= l.holdEndTime {
+				l.cutStartTime = m.now
+			}
+			l.cutEndTime, l.holdEndTime = m.now+detourHoldTime, m.now+detourHoldTime
 		}
 	}
 }
@@ -241,7 +254,7 @@ func (m *Monitor) sendProbe(now time.Time, l *link, via uint64, isRequest bool) 
 	for resource := range resourceCount {
 		probe.DelaysNs[resource] = int64(m.findLowestDelay(resource, (*gauge).getReportedDelay))
 	}
-	if via == 0 && l.hasOffset && probe.IsReceiving {
+	if via == 0 && l.isEchoDue && probe.IsReceiving {
 		probe.EchoTimeNs, l.isEchoDue = int64(elapsed+l.clockOffset), false
 	}
 	m.config.Node.SendProbe(l.nodeID, via, probe)

@@ -127,7 +127,8 @@ func (m *Monitor) measureDelays() {
 	m.gauges[Network] = m.gauges[Network][:0]
 	for _, neighbor := range m.listReachableNeighbors() {
 		lossDelay := neighbor.losses.takeDelay(m.config.Node.TakeSegmentCounts(neighbor.nodeID))
-		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
+		isOutdated := m.now < neighbor.blockedEndTime && neighbor.roundTrips.pending == 0
+		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && !isOutdated && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
 			neighbor.gauge.setDelay(min(max(excess, lossDelay), maxSilenceTimeout), true)
 			neighbor.gauge.queueDelay = neighbor.roundTrips.recent.getSustained() - neighbor.roundTrips.baseline
 			if neighbor.losses.losslessTickCount == 0 {
