@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -101,6 +102,26 @@ func TestServeWithTLSAndTokensFromVariables(t *testing.T) {
 
 	f.requireFailure("is in use by another process", "", "serve", "--listen", "127.0.0.1:0", "--partition-count", "2")
 	require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, server.Wait())
+}
+
+// The kernel sends SIGHUP to a stopped process whose parent exits, as does a closed terminal.
+func TestServeShutsDownOnHangup(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the node would inherit the ignored SIGHUP")
+	}
+	f := startClientFixture(t, nil)
+	logFile, err := os.Create(filepath.Join(f.directory, "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	server := f.newCommand("serve", "--listen", "127.0.0.1:0", "--partition-count", "2")
+	server.Stderr = logFile
+	require.NoError(t, server.Start())
+	waitUntil(t, func(t *assert.CollectT) {
+		log, _ := os.ReadFile(logFile.Name())
+		assert.Contains(t, string(log), "node started")
+	})
+	require.NoError(t, server.Process.Signal(syscall.SIGHUP))
 	require.NoError(t, server.Wait())
 }
 
