@@ -10,8 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// busyDuration is how long a group counts as busy after a new entry.
-const busyDuration = 250 * time.Millisecond
+const (
+	// busyDuration is how long a group counts as busy after a new entry.
+	busyDuration = 250 * time.Millisecond
+	// Slow peers prolong an election by at most this many times Tuning.PeerTimeout.
+	maxVoteDelayFactor = 4
+)
 
 // election decides when a replica campaigns, and follows the changes of its leader.
 type election struct {
@@ -85,19 +89,23 @@ func HashGroupAndNode(group, nodeID uint64) uint64 {
 func (e *election) postpone() {
 	r := e.replica
 	timeout := 2*r.host.tuning.ElectionStagger<<min(max(e.campaignCount-1, 0), 4) + 3*r.host.measureDiskDelay()
-	timeout += min(e.findLongestRoundTrip()*3/2, r.host.tuning.PeerTimeout)
+	timeout += min(e.estimateVoteDelay(), maxVoteDelayFactor*r.host.tuning.PeerTimeout)
 	e.campaignTime = r.host.scheduleScan(max(e.campaignTime, r.host.now+timeout+r.host.drawJitter(timeout/2)))
 }
 
-// findLongestRoundTrip covers the live voters. A candidate waits a round trip for votes, and a voter as long for the result.
-func (e *election) findLongestRoundTrip() (longest time.Duration) {
+// estimateVoteDelay returns what the other live voters add to an election. A candidate waits a round trip for votes,
+// and a voter as long for the result. The candidate and a majority sync their votes, so faster disks hide a slow one.
+func (e *election) estimateVoteDelay() time.Duration {
 	r := e.replica
+	var roundTrip time.Duration
+	diskDelays := []time.Duration{0}
 	for _, id := range r.members.voters {
 		if p := r.host.peers.get(replicaID(id).nodeID()); p != nil && p.isLive {
-			longest = max(longest, p.link.getRoundTrip())
+			roundTrip, diskDelays = max(roundTrip, p.link.getRoundTrip()), append(diskDelays, p.diskDelay)
 		}
 	}
-	return longest
+	slices.Sort(diskDelays)
+	return roundTrip*3/2 + 3*diskDelays[min(len(r.members.voters)/2, len(diskDelays)-1)]
 }
 
 // postponeAfterVote keeps the replica from disrupting an election in which it takes part.

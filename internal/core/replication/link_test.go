@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -159,4 +160,19 @@ func TestHandoverToADistantNodeTakesOneElection(t *testing.T) {
 	c.Run(3 * time.Second)
 	require.Equal(t, len(groups), distant.Host.LeaderCount())
 	require.Equal(t, expectedCount, countElections(c))
+}
+
+func TestFailoverBesideASlowDiskTakesFewSyncs(t *testing.T) {
+	const syncDelay = 600 * time.Millisecond
+	for seed := range uint64(12) {
+		c, _ := startIdleCluster(t, seed, 1)
+		slow, _ := findFollowers(c, c.FindLeader(0))
+		slow.SyncDelay = syncDelay
+		c.StartWrites(20*time.Millisecond, 0)
+		c.Run(3 * time.Second)
+		c.TakeLongestGap(0)
+		c.FindLeader(0).Crash(false)
+		c.Run(10 * time.Second)
+		require.Less(t, c.TakeLongestGap(0), replication.DefaultPeerTimeout+5*syncDelay, "seed %d", seed)
+	}
 }

@@ -35,6 +35,7 @@ type peer struct {
 	diskOrigin       replicationpb.DiskOrigin
 	isForeign        bool
 	avoidsLeadership bool
+	diskDelay        time.Duration
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
@@ -228,7 +229,7 @@ func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	p.isReceiving, p.receiveTime = true, t.host.now
 	t.host.origin.receiveHeader(p, envelope)
 	p.silentNodes = envelope.SilentNodes
-	p.avoidsLeadership = envelope.AvoidsLeadership
+	p.avoidsLeadership, p.diskDelay = envelope.AvoidsLeadership, time.Duration(envelope.DiskDelayMs)*time.Millisecond
 	if envelope.IsWatching {
 		p.watchedTime = t.host.now + 2*t.host.tuning.PeerTimeout
 	}
@@ -278,7 +279,6 @@ func (t *peerTable) sealEnvelope(p *peer) {
 	envelope.IsReceiving = p.isReceiving
 	envelope.IsWatching = t.isWatching(p)
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
-	// Only nodes of the first release read it, to choose whom to hand over to.
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())
 	data := encodeEnvelope(envelope)
 	p.link.live.recordSend(t.host.now, len(data))
