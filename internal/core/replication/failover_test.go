@@ -216,10 +216,13 @@ func TestIsolatedLeaderStopsAnswering(t *testing.T) {
 }
 
 func TestLaggingFollowerCatchesUpInBoundedMemory(t *testing.T) {
-	for _, test := range []struct{ retainedLogSize, expectedSnapshotCount int }{{1 << 20, 0}, {16 << 10, 1}} {
-		t.Run(fmt.Sprint("retained=", test.retainedLogSize), func(t *testing.T) {
-			// A checkpoint entry at a random time would end the idle period.
-			tuning := replication.Tuning{CacheSize: 8 << 10, RetainedLogSize: test.retainedLogSize, CheckpointInterval: time.Hour}
+	for _, test := range []struct {
+		retainedLogSize, expectedSnapshotCount int
+		// The short intervals put checkpoints into the catch-up and into the idle period. 0 is the default.
+		checkpointInterval time.Duration
+	}{{1 << 20, 0, 0}, {16 << 10, 1, 0}, {1 << 20, 0, time.Second}, {16 << 10, 1, time.Second}, {1 << 20, 0, 30 * time.Second}} {
+		t.Run(fmt.Sprint("retained=", test.retainedLogSize, ",checkpoints=", test.checkpointInterval), func(t *testing.T) {
+			tuning := replication.Tuning{CacheSize: 8 << 10, RetainedLogSize: test.retainedLogSize, CheckpointInterval: test.checkpointInterval}
 			c := startCluster(t, 3, 3, 1, replicationtest.Options{Tuning: tuning})
 			waitForConvergence(t, c, 0)
 			leader := c.FindLeader(0)
@@ -234,7 +237,13 @@ func TestLaggingFollowerCatchesUpInBoundedMemory(t *testing.T) {
 			waitForConvergence(t, c, 0)
 			require.EqualValues(t, test.expectedSnapshotCount, follower.Host.Counters().SnapshotCount)
 
-			c.Run(45 * time.Second)
+			// The idle period starts again at a checkpoint, of which one may follow the last event.
+			lastIndex := getGroupStatus(leader, 0).LastIndex
+			for idleSeconds, isCheckpointed := 0, false; idleSeconds < 45; idleSeconds++ {
+				if c.Run(time.Second); !isCheckpointed && getGroupStatus(leader, 0).LastIndex == lastIndex+1 {
+					idleSeconds, isCheckpointed = 0, true
+				}
+			}
 			for _, n := range c.Nodes {
 				state, err := n.DB.LoadGroup(0)
 				require.NoError(t, err)

@@ -83,12 +83,34 @@ func TestPowerLossOfAllNodesLosesNothing(t *testing.T) {
 // disableExclusion keeps an isolated node a voter, however long the test's load takes.
 func disableExclusion(config *node.Config) { config.Replication.ExclusionDelay = time.Hour }
 
+// runWithLaggingNode calls check while node 3 is isolated and the others commit writes. With the default settings,
+// the node's exclusion is then either complete or at an arbitrary stage. A third run rules it out.
+func runWithLaggingNode(t *testing.T, isInMemory bool, check func(t *testing.T, c *testcluster.Cluster, writes *load, mayBeExcluded bool)) {
+	for _, stage := range []string{"any", "excluded", "voter"} {
+		t.Run(stage, func(t *testing.T) {
+			t.Parallel()
+			options := testcluster.Options{IsInMemory: isInMemory}
+			if stage == "voter" {
+				options.Configure = disableExclusion
+			}
+			c, writes := testcluster.Start(t, options), newLoad()
+			c.Isolate(2)
+			writes.start(t, listNodes(c, 0, 1)...)
+			if stage == "excluded" {
+				waitForExclusion(c, 0)
+			}
+			writes.waitForProgress(c)
+			check(t, c, writes, stage != "voter")
+		})
+	}
+}
+
 func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{IsInMemory: true, Configure: disableExclusion}), newLoad()
-	c.Isolate(2)
-	writes.start(t, listNodes(c, 0, 1)...)
-	writes.waitForProgress(c)
+	runWithLaggingNode(t, true, checkPowerCutBesideLaggingNode)
+}
+
+func checkPowerCutBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes *load, mayBeExcluded bool) {
 	c.CutPower(1)
 	writes.stop()
 	c.Stop(0)
@@ -105,15 +127,22 @@ func TestMajorityOfLaggingAndPowerCutNodesLosesNothing(t *testing.T) {
 
 	code, body := sendRequest(t, http.MethodPost, c.URL(2)+"/v1/admin/nodes/2/assert-disk-current", "")
 	require.Equal(t, http.StatusOK, code, body)
+	if mayBeExcluded {
+		// An excluded replica also has to substitute for node 1, which the command orders until the partitions are available.
+		c.WaitUntil(func(ctx context.Context) error {
+			_, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx)
+			return errors.Join(err, c.Node(2).Status.CheckReadiness(ctx), c.Node(2).Cluster.DescribeCluster(ctx).Nodes[2].Replicas.CheckSettled())
+		})
+	}
 	writes.verify(t, c, 1, 2)
 }
 
 func TestWipedReplicaDoesNotElectLaggingOne(t *testing.T) {
 	t.Parallel()
-	c, writes := testcluster.Start(t, testcluster.Options{Configure: disableExclusion}), newLoad()
-	c.Isolate(2)
-	writes.start(t, listNodes(c, 0, 1)...)
-	writes.waitForProgress(c)
+	runWithLaggingNode(t, false, checkWipeBesideLaggingNode)
+}
+
+func checkWipeBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes *load, _ bool) {
 	writes.stop()
 	c.Stop(1)
 	require.NoError(t, os.RemoveAll(c.DataDirectory(1)))
