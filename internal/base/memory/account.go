@@ -46,6 +46,8 @@ type Use struct {
 	shares  map[string]*share
 	waiting shareHeap
 	buffers map[any]*Buffer
+
+	lastWaiterNumber uint64
 }
 
 // UseStats describes a Use for operators.

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 )
@@ -16,7 +17,9 @@ type share struct {
 type waiter struct {
 	reservation *Reservation
 	size        int
-	granted     chan struct{}
+	// number orders the waiters of a use by their arrival.
+	number  uint64
+	granted chan struct{}
 	// queue is the share that the waiter waits for, and element its entry there.
 	queue   *share
 	element *list.Element
@@ -39,6 +42,8 @@ func (r *Reservation) WaitForSize(ctx context.Context, size int) error {
 	use, added := r.use, &waiter{reservation: r, size: size, granted: make(chan struct{})}
 	use.account.mutex.Lock()
 	r.setSize(0)
+	use.lastWaiterNumber++
+	added.number = use.lastWaiterNumber
 	name, _ := r.findLimitingShare(size)
 	use.addWaiter(name, added)
 	use.account.unlock()
@@ -100,13 +105,14 @@ func (u *Use) grantWaiters() {
 	}
 }
 
-// shareHeap orders the shares with waiters by their size after their next grant.
+// shareHeap orders the shares with waiters by their size after their next grant, and equal ones by their wait.
 type shareHeap []*share
 
 func (h shareHeap) Len() int { return len(h) }
 
 func (h shareHeap) Less(a, b int) bool {
-	return h[a].size+h[a].getFirstWaiter().size < h[b].size+h[b].getFirstWaiter().size
+	first, second := h[a].getFirstWaiter(), h[b].getFirstWaiter()
+	return cmp.Or(cmp.Compare(h[a].size+first.size, h[b].size+second.size), cmp.Compare(first.number, second.number)) < 0
 }
 
 func (h shareHeap) Swap(a, b int) {

@@ -16,8 +16,8 @@ const (
 	typicalCost = 200 * time.Microsecond
 	// minCost covers the fixed costs of a task.
 	minCost = 12 * time.Microsecond
-	// maxActiveCount bounds the tasks that have run for less than stallDuration. An older one is
-	// waiting for a disk or a peer, and those of many unavailable stores would fill the lane.
+	// maxActiveCount bounds the running tasks. If none of them ends for stallDuration, they stop
+	// counting: they wait for a disk or a peer, and many unavailable stores would block the lane.
 	maxActiveCount = 128
 	stallDuration  = 100 * time.Millisecond
 	// MaxStoreActiveCount keeps the reads of an unavailable store from occupying the lane.
@@ -52,11 +52,6 @@ type laneStore struct {
 	element     *list.Element // in lane.eligible, or nil
 }
 
-type laneTask struct {
-	store     *laneStore
-	startTime time.Time
-}
-
 // lane is the queue of background work. Stores get equal shares of the budget by deficit
 // round-robin, and a store's tasks run in order: a short backlog finishes early and a long
 // one keeps its share.
@@ -65,9 +60,11 @@ type lane struct {
 	eligible list.List // of *laneStore that have waiters and are below their limit
 	// debts holds what stores have used beyond typicalCost for each round, while others waited.
 	debts map[string]time.Duration
-	// recentTasks holds the running tasks that count against maxActiveCount, oldest first.
-	recentTasks []laneTask
-	waiterCount int
+	// countedTasks holds the store of each running task that counts against maxActiveCount.
+	countedTasks []*laneStore
+	// progressTime is when such a task last started or ended.
+	progressTime time.Time
+	waiterCount  int
 
 	credit, usedBudget time.Duration
 	// exhaustionTime is the latest admission without credit. creditTime is that of the latest idle credit.
@@ -138,7 +135,9 @@ func (s *Scheduler) Finish(storeID string, cost time.Duration) {
 	l, cost := &s.lane, max(cost, minCost)
 	store := l.stores[storeID]
 	store.activeCount--
-	l.removeRecentTask(store)
+	if index := slices.Index(l.countedTasks, store); index >= 0 {
+		l.countedTasks, l.progressTime = slices.Delete(l.countedTasks, index, index+1), time.Now()
+	}
 	l.credit, l.usedBudget = l.credit+typicalCost-cost, l.usedBudget+cost
 	if l.waiterCount == 0 {
 		clear(l.debts)
@@ -186,22 +185,15 @@ func (l *lane) updateStore(store *laneStore) {
 	}
 }
 
-// removeRecentTask removes the newest task of store, if it has one.
-func (l *lane) removeRecentTask(store *laneStore) {
-	for index, task := range slices.Backward(l.recentTasks) {
-		if task.store == store {
-			l.recentTasks = slices.Delete(l.recentTasks, index, index+1)
-			return
-		}
+// removeStalledTasks keeps tasks that are only slow, or their charges would come too late to stop further ones.
+func (l *lane) removeStalledTasks(now time.Time) {
+	if now.Sub(l.progressTime) >= stallDuration {
+		l.countedTasks = nil
 	}
 }
 
-func (l *lane) removeStalledTasks(now time.Time) {
-	l.recentTasks = slices.DeleteFunc(l.recentTasks, func(task laneTask) bool { return now.Sub(task.startTime) >= stallDuration })
-}
-
 func (l *lane) dispatch() {
-	for l.credit > 0 && len(l.recentTasks) < maxActiveCount && l.eligible.Len() > 0 {
+	for l.credit > 0 && len(l.countedTasks) < maxActiveCount && l.eligible.Len() > 0 {
 		store := l.eligible.Front().Value.(*laneStore)
 		l.eligible.MoveToBack(store.element)
 		if l.debts[store.id] >= typicalCost {
@@ -210,7 +202,7 @@ func (l *lane) dispatch() {
 		}
 		close(store.waiters.Remove(store.waiters.Front()).(chan struct{}))
 		l.waiterCount--
-		l.recentTasks = append(l.recentTasks, laneTask{store, time.Now()})
+		l.countedTasks, l.progressTime = append(l.countedTasks, store), time.Now()
 		store.activeCount++
 		l.credit -= typicalCost
 		l.updateStore(store)
