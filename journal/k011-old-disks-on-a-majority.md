@@ -9,10 +9,12 @@ Status: partly fixed
 - Empty disks on all nodes create no new cluster.
 - Copies from before the last change of the nodes are recognized. Their replicas wait for a newer map and for the nodes that hold the partition in it, so even all former voters together revive no partition that has moved. A partition that has not moved continues from its best replica, as before.
 
-**Rejected.** A counter of starts in that file would recognize more copies, but none that was taken since the node's last start. It would also stop every cluster that is deliberately restored from disk snapshots or emptied for a test. A position for each commit would need a second fsync on another volume.
+The watermark file is such state too, in every cluster. While a partition has two voters, it holds the last applied entry of at most 0.5 s ago. A replica whose log ends earlier counts as lost, so old copies on both voters stop the partition. While it has three, the third replica has all but the last seconds of events.
 
-**Open.** Other copies on a majority, and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
+**Rejected.** Recording that entry with three voters too would stop every cluster that is deliberately restored from disk snapshots. It is also unsafe: with three voters a replica applies entries that it has not synced, so a power loss would look like an old copy. A counter of starts recognizes no copy that was taken since the node's last start. A position for each commit would need a second fsync on another volume.
 
-**Tests.** `TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing` fails without the fix. There is no script.
+**Open.** Copies on a majority without current watermark files, or while the third replica lags but is not excluded yet; copies on all three; and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
 
-**Cost.** If all nodes are restored to copies from before a change of the nodes and keep their peer files, they wait for `assert-disk-current`.
+**Tests.** `TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing`, `TestOldDisksOfBothVotersStopTheGroup` and `TestWatermarkFilesStopAMajorityOfOldDisks` fail without the fixes. There is no script.
+
+**Cost.** If all nodes are restored to copies from before a change of the nodes and keep their peer files, they wait for `assert-disk-current`. Two voters that are both restored on purpose wait for `accept-data-loss`, unless their watermark files are deleted.

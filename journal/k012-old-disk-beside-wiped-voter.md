@@ -11,4 +11,4 @@ Status: partly fixed
 
 **Tests.** `TestOldDiskBesideAWipedFormerVoterRevivesNothing` and `TestOldDiskThatIsKnownToLackNodesRevivesNothing` reproduce it, and fail without the fix. There is no script.
 
-**Cost.** One of two voters that restarts while the other has no data waits for the metadata group or for all nodes. `assert-disk-current` ends the wait.
+**Cost.** One of two voters that restarts while the other has neither data nor [watermarks](k133-restart-waits-for-unrelated-node.md) waits for the metadata group or for all nodes. `assert-disk-current` ends the wait.

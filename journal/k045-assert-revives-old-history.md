@@ -10,12 +10,14 @@ Status: partly fixed
 - If the other voter is intact, it skips only a learner that is silent. That catches an old copy of node 1 while node 3 runs.
 - If the other voter and the learners have all lost their data, the group stops. My first version missed that, because the wiped learner declared itself complete on the word of the two voters.
 
-**What cannot be fixed.** Two cases remain, both while node 3 is silent:
+**Second fix.** Two cases remained, both while node 3 is silent:
 1. Node 1 starts on a copy from before the assertion, and node 2 returns.
 2. Node 2 was running but cut off during the assertion, and node 1 later starts empty.
 
-The assertion cannot write to node 2, and node 1 has forgotten it. So nodes 1 and 2 see exactly what they see in a run without any assertion: both voters restart while the excluded node is down, or one voter's disk is replaced while it is down. R1 promises that they continue there. A fix must either give up R1 or make the command refuse whenever a voter has failed before a readmission, against O15. The command's statement now includes that the missing nodes are stopped, and the manual says that a missing node's disk counts as an old copy until it has caught up.
+The assertion cannot write to node 2, and node 1's disk has forgotten it. So node 1 now records a substitution outside its data directory before it starts one (`replication/watermarks.go`), and awaits node 3 until it knows a later membership.
 
-**Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two remaining cases.
+**Open.** Both cases remain if node 1 loses or rolls back its watermark file with its disk, as in a container. Nodes 1 and 2 then see exactly what they see in a run without any assertion, in which R1 promises that they continue. The command's statement includes that the missing nodes are stopped, which excludes the second case.
 
-**Cost.** With one node excluded and down, a voter that restarts while the other has an empty disk waits for the excluded node, or for `accept-data-loss --gone`. It used to continue. If both voters restart together on their disks, they wait 1 s for the excluded node. A missing node that runs 0.2.0 does not apply the rule.
+**Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two cases without watermarks, and `TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory` their fix. The simulator now also rolls back disks after an assertion.
+
+**Cost.** With one node excluded and down, a voter that restarts while the other has an empty disk and no watermark file waits for the excluded node, or for `accept-data-loss --gone`. It used to continue. If both voters restart together on their disks, they wait 1 s for the excluded node. A missing node that runs 0.2.0 does not apply the rule.

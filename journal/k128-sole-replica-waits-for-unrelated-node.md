@@ -10,6 +10,7 @@ Status: open
 **Options.**
 - Accept the answers of a majority of the nodes. Their maps may be as old as the disk.
 - Trust a marker of a clean shutdown. A copy has it too.
+- Trust the node's own [watermark file](k133-restart-waits-for-unrelated-node.md). A snapshot of the whole machine has it too, so one restored node could lose events again.
 - Let a partition with fewer than three voters move only after a majority of all nodes has stored the map, and then await only a majority. That is safe and removes the wait, but needs a new acknowledgement from every node, and majorities that overlap while nodes join. It was not tried.
 
 **Test.** `repro/tools/sole-replica-waits-for-unrelated-node` shows it. With `assert-disk-current` added after the restart, the store accepts the push.

@@ -45,6 +45,7 @@ type Config struct {
 	DB              *storage.DB
 	Sequencer       sequencer.Config
 	Tuning          replication.Tuning
+	Watermarks      replication.Watermarks
 	Logger          *slog.Logger
 	// Memory and ObserveCommit are optional; see leader.Config.
 	Memory        *memory.Account
@@ -125,7 +126,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if current == nil || current.Version < config.Placement.Version {
 		current = config.Placement
 	}
-	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning}
+	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning, Watermarks: config.Watermarks}
 	if config.Placement.IsInitial() {
 		hostConfig.InitialGroups = config.Placement.ListGroups(config.NodeID)
 		for _, node := range config.Placement.Nodes() {

@@ -137,7 +137,9 @@ func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
 		return nil
 	}
 	// The lost voter and the learners may have continued without the other voter, unless that has run throughout.
-	if state := g.replicas[g.voters[1-slices.Index(g.voters, lost[0])]].State; state != replication.StateComparing && state != replication.StateStopped {
+	// The lost voter's watermarks may show that they have even so.
+	state := g.replicas[g.voters[1-slices.Index(g.voters, lost[0])]].State
+	if state != replication.StateComparing && state != replication.StateStopped && (g.replicas[lost[0]].MembershipIndex <= 1 || !g.awaitsAnyOf(g.learners)) {
 		return nil
 	}
 	return mergeIDs(lost, g.learners)

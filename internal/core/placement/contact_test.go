@@ -90,6 +90,29 @@ func TestOldDiskBesideAWipedFormerVoterRevivesNothing(t *testing.T) {
 	c.requireNoRevival(c.moveAwayFromTwoVoters(func() {}))
 }
 
+func TestWatermarksOfAWipedFormerVoterConfirmNoOldDisk(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 4, partitionCount: 1}, 2)
+	disks := c.moveAwayFromTwoVoters(c.StoreWatermarks)
+	c.StoreWatermarks()
+	c.requireNoRevival(disks)
+}
+
+func TestWatermarksLetTwoVotersRestartWithoutTheOtherNodes(t *testing.T) {
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 5, partitionCount: 1}, 2)
+	c.commitEvent()
+	c.StoreWatermarks()
+	voters := slices.Clone(c.getControllerMap().Replicas(0))
+	for _, n := range c.Nodes {
+		n.Crash(true)
+	}
+	c.GetNode(voters[0]).Engine = kv.NewMemory()
+	for _, nodeID := range voters {
+		c.GetNode(nodeID).Start()
+	}
+	c.Run(10 * time.Second)
+	c.commitEvent()
+}
+
 func TestOldDiskThatIsKnownToLackNodesRevivesNothing(t *testing.T) {
 	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 2, partitionCount: 1}, 2)
 	disks := c.moveAwayFromTwoVoters(func() { c.joinNodes(2) })

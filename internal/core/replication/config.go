@@ -27,6 +27,8 @@ type Config struct {
 	InitialGroups []Group
 	// InitialNodes lists the nodes that created the cluster if this node is one of them, and is nil otherwise.
 	InitialNodes []uint64
+	// Watermarks is the last result of Host.CollectWatermarks, from any earlier start, or zero.
+	Watermarks Watermarks
 	// Logger may be nil.
 	Logger *slog.Logger
 	Tuning Tuning

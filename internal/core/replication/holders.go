@@ -30,7 +30,7 @@ func (c *recovery) needsHolders() bool {
 	}
 	return len(members.voters) <= 2 && !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
 		state := c.getDataState(nodeID)
-		return nodeID != r.host.nodeID && state != dataLost && state != dataUndecided
+		return nodeID != r.host.nodeID && ((state != dataLost && state != dataUndecided) || c.hasConfirmedMembership(nodeID))
 	})
 }
 

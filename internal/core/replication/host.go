@@ -112,10 +112,11 @@ type Host struct {
 	findPossibleHolders HolderLookup
 	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.
-	remnants map[uint64]*remnant
-	peers    peerTable
-	origin   diskOrigin
-	lossLog  lossLog
+	remnants   map[uint64]*remnant
+	peers      peerTable
+	origin     diskOrigin
+	lossLog    lossLog
+	watermarks watermarkTable
 
 	taskQueues       taskQueues
 	disk             diskHealth
@@ -151,6 +152,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
 	h.origin.host, h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h, h
 	h.restoreGroups(stored, config.InitialGroups)
+	h.restoreWatermarks(config.Watermarks)
 	return h, nil
 }
 

@@ -79,7 +79,7 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 		// The removed node may have been the last one to know that the group has moved.
 		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
 	}
-	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedSubstitutes(), c.listPossibleHolders())
+	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedSubstitutes(), c.listSubstitutedLearners(), c.listPossibleHolders())
 	slices.Sort(nodeIDs)
 	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
 		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
@@ -130,7 +130,7 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedSubstitutes(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
+	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedSubstitutes(), c.listSubstitutedLearners(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
@@ -188,7 +188,8 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 		r.process()
 	}
 	reply := h.describeGroup(probe.Group)
-	reply.Nonce = probe.Nonce
+	mark := h.getWatermark(probe.Group)
+	reply.Nonce, reply.MembershipWatermark, reply.SubstitutionWatermark = probe.Nonce, mark.MembershipIndex, mark.SubstitutionIndex
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}

@@ -61,6 +61,7 @@ func (h *Host) StartSubstitution(order Substitution) error {
 	if r == nil || r.leaderID != 0 || r.reset != nil || r.dataState != dataComplete || !r.members.hasVoter(r.id) || !r.canSubstitute(order.Nodes) {
 		return fmt.Errorf("substitute the nodes %v in group %d on node %d: %w", order.Nodes, order.Group, h.nodeID, ErrStaleOrder)
 	}
+	h.PrepareSubstitutions(order)
 	peerIDs := slices.DeleteFunc(slices.Clone(order.Nodes), func(nodeID uint64) bool { return nodeID == h.nodeID })
 	r.substitution = &substitution{replica: r, peerIDs: peerIDs, grants: map[uint64]grant{}}
 	r.election.schedule()
@@ -229,15 +230,16 @@ func (c *recovery) listPossibleSubstitutes() (nodeIDs []uint64, otherVoter uint6
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(voters, nodeID) }), voters[1-slices.Index(voters, r.host.nodeID)]
 }
 
-// listAwaitedSubstitutes returns the learners whose answers rule 5 still needs. An intact other voter would
-// know of a substitution, so a silent learner is then skipped: the group must survive its failure.
+// listAwaitedSubstitutes returns the learners whose answers rule 5 still needs. The other voter would know of a
+// substitution if it is intact or has its watermarks, so a silent learner is then skipped: the group must survive its failure.
 func (c *recovery) listAwaitedSubstitutes() []uint64 {
 	h := c.replica.host
 	nodeIDs, otherVoter := c.listPossibleSubstitutes()
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
 		isSilent := !h.peers.getPeer(nodeID).isLive &&
 			(h.now >= c.startTime+h.tuning.PeerTimeout || slices.Contains(h.peers.getPeer(otherVoter).silentNodes, nodeID))
-		return !c.isComparing || c.answers[nodeID] != nil || h.peers.isRemovedAndSilent(nodeID) || (isSilent && (c.isIntact(otherVoter) || planted.IsActive(planted.SkipSubstitute)))
+		return !c.isComparing || c.answers[nodeID] != nil || h.peers.isRemovedAndSilent(nodeID) ||
+			(isSilent && (c.isIntact(otherVoter) || c.hasConfirmedMembership(otherVoter) || planted.IsActive(planted.SkipSubstitute)))
 	})
 }
 
@@ -253,7 +255,7 @@ func (c *recovery) findSubstitutes(states ...replicationpb.DataState) []uint64 {
 	}
 	_, otherVoter := c.listPossibleSubstitutes()
 	nodeIDs := slices.Sorted(slices.Values(append(learners, otherVoter)))
-	if otherVoter == 0 || slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) }) {
+	if otherVoter == 0 || c.hasConfirmedMembership(otherVoter) || slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) }) {
 		return nil
 	}
 	return nodeIDs

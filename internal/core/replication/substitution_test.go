@@ -215,18 +215,33 @@ func TestLearnerSubstitutesAmongFiveReplicas(t *testing.T) {
 	require.True(t, slices.Contains(getGroupStatus(c.FindLeader(0), 0).Voters, 5))
 }
 
-// In both cases, nodes 1 and 2 are in a state that they also reach without an assertion, and in which they must continue.
+// Without watermarks, nodes 1 and 2 are in a state that they also reach without an assertion, and in which they must continue.
 func TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent(t *testing.T) {
 	knownbug.ExpectFailure(t, "K45")
+	requireNoRevivalWithoutTheLearner(t, func(*replicationtest.Cluster) {})
+}
+
+func TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory(t *testing.T) {
+	requireNoRevivalWithoutTheLearner(t, (*replicationtest.Cluster).StoreWatermarks)
+}
+
+// requireNoRevivalWithoutTheLearner calls afterAssertion before node 1 forgets the assertion.
+func requireNoRevivalWithoutTheLearner(t *testing.T, afterAssertion func(*replicationtest.Cluster)) {
+	requireNoRevival := func(t *testing.T, c *replicationtest.Cluster) {
+		c.Run(time.Minute)
+		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+		c.GetNode(3).Start()
+		waitForConvergence(t, c, 0)
+	}
 	t.Run("beside a copy from before the assertion", func(t *testing.T) {
 		c := failVoterBeforeReadmission(t, 1)
 		backup := c.GetNode(1).Engine.Clone()
 		assertUntilResumed(t, c)
+		afterAssertion(c)
 		c.GetNode(3).Crash(true)
 		restartWithDisk(c.GetNode(1), backup)
 		c.GetNode(2).Start()
-		c.Run(time.Minute)
-		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+		requireNoRevival(t, c)
 	})
 	t.Run("after it was only cut off", func(t *testing.T) {
 		c := excludeThirdNode(t, 1)
@@ -235,12 +250,12 @@ func TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent(t *tes
 		c.GetNode(3).Start()
 		c.Run(5 * time.Second)
 		assertDisksWithout(t, c, cutOff)
+		afterAssertion(c)
 		c.Run(exclusionTime)
 		commitEvents(t, c)
 		c.GetNode(3).Crash(true)
 		restartWithDisk(c.GetNode(1), kv.NewMemory())
 		c.HealLinks()
-		c.Run(time.Minute)
-		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+		requireNoRevival(t, c)
 	})
 }

@@ -37,8 +37,10 @@ type node struct {
 	// seeds holds the nodes that its settings name.
 	seeds          []*node
 	engine, backup *kv.Memory
-	diskDelay      time.Duration
-	network        networkInterface
+	// watermarks is on another volume, and so outlives engine.
+	watermarks replication.Watermarks
+	diskDelay  time.Duration
+	network    networkInterface
 	// hasLostData is set from the loss of synced data until the node has recovered.
 	hasLostData bool
 	// isBeingRemoved counts as a loss too, because the controller also removes a node that is only down.
@@ -111,10 +113,16 @@ func (n *nodeProcess) openEngine(member startup.Member) (err error) {
 	config.Counters = &n.counters
 	n.state, err = engine.New(n.readClock(), engine.Config{
 		NodeID: member.NodeID, Seed: w.random.Uint64(), Placement: member.Placement, RebuildDelay: w.scenario.rebuildDelay,
-		DB: n.db, Sequencer: config, Tuning: w.scenario.replication,
+		DB: n.db, Sequencer: config, Tuning: w.scenario.replication, Watermarks: n.node.watermarks,
 		Logger: slog.New(logHandler{world: w, name: n.name}), Memory: memory.NewAccount(w.scenario.memorySize),
 	})
 	return err
+}
+
+func (n *nodeProcess) storeWatermarks() {
+	if current := n.state.Host.CollectWatermarks(); current != nil {
+		n.node.watermarks = *current
+	}
 }
 
 func (n *node) isDamage(err error) bool { return n.wasDamaged && errors.Is(err, eventlog.ErrCorrupt) }
@@ -224,6 +232,7 @@ func (n *nodeProcess) scheduleMaintenance() {
 		} else {
 			n.handleDiskError(err)
 		}
+		n.storeWatermarks()
 		n.scheduleMaintenance()
 	})
 }

@@ -54,7 +54,8 @@ func (w *world) runAssertion(via *node) {
 			continue
 		}
 		running.state.Manager.AssertDiskIsCurrent()
-		if outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
+		running.state.Host.PrepareSubstitutions(plan.Substitutions[running.id]...)
+		if running.storeWatermarks(); outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
 			w.cover("operator: learner substituted for a voter")
 		}
 		running.requestFlush()

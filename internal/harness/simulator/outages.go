@@ -85,7 +85,9 @@ func (w *world) assertAndDisturb(remaining, excluded *node) {
 // loseDiskAfterAssertion offers the returning voters a majority with an empty disk.
 func (w *world) loseDiskAfterAssertion(target, isolated *node) {
 	if !w.isCalm && w.hasSubstitutedVoter() && w.loseDisk(target, kv.NewMemory()) {
-		w.cover("operator: disk lost after an assertion")
+		if w.cover("operator: disk lost after an assertion"); w.drawChance(0.8) {
+			target.watermarks = replication.Watermarks{}
+		}
 		w.isolateNode(isolated, w.drawDuration(0, 8*time.Second))
 	}
 }
@@ -94,7 +96,7 @@ func (w *world) isEveryDiskCurrent() bool {
 	return !slices.ContainsFunc(w.nodes, func(current *node) bool { return !w.mayLoseData(current) })
 }
 
-// hasSubstitutedVoter reports whether a node's disk is from before an assertion, and so the one old copy that the fault model allows.
+// hasSubstitutedVoter reports whether a node's disk is from before an assertion. Its peer then needs the learner to recover from a loss.
 func (w *world) hasSubstitutedVoter() bool {
 	w.substitutedNodes = slices.DeleteFunc(w.substitutedNodes, func(substituted *node) bool { return substituted.findUnsettledGroup() == "" })
 	return len(w.substitutedNodes) > 0

@@ -35,13 +35,14 @@ type Node struct {
 	Recovery    *Recovery
 	Maintenance *Maintenance
 
-	memory    *memory.Account
-	disk      *disk
-	loop      *loop
-	calls     *peerCalls
-	clients   *clientServer
-	transport *peer.Transport
-	closeOnce func() error
+	memory     *memory.Account
+	disk       *disk
+	loop       *loop
+	calls      *peerCalls
+	watermarks *watermarkFile
+	clients    *clientServer
+	transport  *peer.Transport
+	closeOnce  func() error
 }
 
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
@@ -93,7 +94,8 @@ func (n *Node) createComponents() (err error) {
 	n.Membership = newMembership(env, n.loop, n.disk)
 	n.loop.observeMembership = n.Membership.applyOutput
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
-	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership)
+	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
+	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
 	n.Status = &StatusReporter{
 		environment: env, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}
@@ -119,7 +121,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.observeReset,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
-		Tuning: config.Replication, Logger: n.logger, Memory: n.memory,
+		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
 		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
@@ -153,6 +155,7 @@ func (n *Node) startGoroutines() {
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(n.Membership.storePlacements)
 	n.goroutines.Go(n.Membership.checkSeeds)
+	n.goroutines.Go(n.watermarks.storePeriodically)
 	if listener := n.Membership.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)
 	}

@@ -56,12 +56,15 @@ type Recovery struct {
 	substitute  procedure[[]replication.Substitution, int]
 }
 
-func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership) *Recovery {
+func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership, watermarks *watermarkFile) *Recovery {
 	r := &Recovery{environment: env, loop: loop, membership: membership}
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
 	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return r.AssertDiskIsCurrent(ctx) })
 	r.substitute = registerProcedure(calls, "start_substitutions", func(ctx context.Context, orders []replication.Substitution) (int, error) {
+		if err := watermarks.storeWatermarks(ctx, orders...); err != nil {
+			return 0, err
+		}
 		return runOnLoop(ctx, loop, func(time.Time) int { return outage.StartSubstitutions(loop.engine.Host, orders) })
 	})
 	return r

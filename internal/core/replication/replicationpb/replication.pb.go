@@ -748,8 +748,12 @@ type ProbeReply struct {
 	IsReset bool `protobuf:"varint,10,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// From a node that has no data and is not meant to: the nodes that its map assigns the group to.
 	SuccessorNodes []uint64 `protobuf:"varint,11,rep,packed,name=successor_nodes,json=successorNodes,proto3" json:"successor_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's watermarks, which may have outlived its disk: the index of the newest membership
+	// that it has known, or 0 if it cannot tell, and the end of its log at its last substitution.
+	MembershipWatermark   uint64 `protobuf:"varint,12,opt,name=membership_watermark,json=membershipWatermark,proto3" json:"membership_watermark,omitempty"`
+	SubstitutionWatermark uint64 `protobuf:"varint,13,opt,name=substitution_watermark,json=substitutionWatermark,proto3" json:"substitution_watermark,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -857,6 +861,20 @@ func (x *ProbeReply) GetSuccessorNodes() []uint64 {
 		return x.SuccessorNodes
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetMembershipWatermark() uint64 {
+	if x != nil {
+		return x.MembershipWatermark
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetSubstitutionWatermark() uint64 {
+	if x != nil {
+		return x.SubstitutionWatermark
+	}
+	return 0
 }
 
 // Digest is the hash of a replica's stores at a checkpoint entry.
@@ -1350,7 +1368,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xab\x03\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\x95\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1368,7 +1386,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"data_state\x18\t \x01(\x0e2 .lineal.replication.v1.DataStateR\tdataState\x12\x19\n" +
 	"\bis_reset\x18\n" +
 	" \x01(\bR\aisReset\x12'\n" +
-	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\"H\n" +
+	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x121\n" +
+	"\x14membership_watermark\x18\f \x01(\x04R\x13membershipWatermark\x125\n" +
+	"\x16substitution_watermark\x18\r \x01(\x04R\x15substitutionWatermark\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

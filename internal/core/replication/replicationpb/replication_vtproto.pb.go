@@ -607,6 +607,16 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubstitutionWatermark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubstitutionWatermark))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.MembershipWatermark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipWatermark))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.SuccessorNodes) > 0 {
 		var pksize2 int
 		for _, num := range m.SuccessorNodes {
@@ -1364,6 +1374,12 @@ func (m *ProbeReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MembershipWatermark != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipWatermark))
+	}
+	if m.SubstitutionWatermark != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubstitutionWatermark))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3359,6 +3375,44 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorNodes", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipWatermark", wireType)
+			}
+			m.MembershipWatermark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubstitutionWatermark", wireType)
+			}
+			m.SubstitutionWatermark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubstitutionWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

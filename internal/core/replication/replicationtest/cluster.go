@@ -69,6 +69,8 @@ type Node struct {
 	Extension Extension
 	Engine    *kv.Memory
 	DB        *storage.DB
+	// Watermarks outlives Engine, but only StoreWatermarks updates it.
+	Watermarks replication.Watermarks
 	// SendDelay is added to the transit time of each envelope from the node.
 	SendDelay time.Duration
 	// ReceiveRate, if not 0, limits the bytes per second of each connection to the node.
@@ -228,7 +230,7 @@ func (n *Node) Start() {
 	n.disk = replication.NewDisk(n.DB)
 	stored, err := n.disk.Load()
 	require.NoError(c.t, err)
-	config := replication.Config{NodeID: n.ID, Seed: c.Random.Uint64(), InitialGroups: c.options.ListInitialGroups(n.ID), Tuning: c.options.Tuning}
+	config := replication.Config{NodeID: n.ID, Seed: c.Random.Uint64(), InitialGroups: c.options.ListInitialGroups(n.ID), Tuning: c.options.Tuning, Watermarks: n.Watermarks}
 	if len(config.InitialGroups) > 0 {
 		config.InitialNodes = c.initialNodes
 	}
@@ -239,6 +241,18 @@ func (n *Node) Start() {
 		n.Extension = c.options.CreateExtension(n)
 	}
 	n.Wake()
+}
+
+// StoreWatermarks updates Node.Watermarks on the running nodes.
+func (c *Cluster) StoreWatermarks() {
+	for _, n := range c.Nodes {
+		if n.Host == nil {
+			continue
+		}
+		if current := n.Host.CollectWatermarks(); current != nil {
+			n.Watermarks = *current
+		}
+	}
 }
 
 // Crash stops the node and discards a random suffix of its unsynced writes.

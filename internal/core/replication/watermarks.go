@@ -1,0 +1,137 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+)
+
+// A node stores its Watermarks outside its data directory, so they may outlive a lost or restored disk. They
+// matter while a group has two voters, because each is then the other's only record of the group's progress.
+// Missing watermarks have no effect, and outdated ones are no worse than an old copy of the disk.
+//
+//  1. A replica whose log ends before its AppliedIndex is an old copy, and counts as lost.
+//  2. A replica that has started a substitution awaits the learners until it knows a later membership.
+//  3. A replica that has lost its data still confirms to the other voter that the group has neither
+//     moved nor substituted that voter, if it had known no later membership and started no substitution.
+
+// Watermark holds the highest log indexes that a node has known of one group.
+type Watermark struct {
+	// MembershipIndex is that of the newest membership. It is 0 until the replica has been current.
+	MembershipIndex uint64 `json:"membership,omitempty"`
+	// AppliedIndex is 0 unless the replica is one of two voters. Only then is every applied entry synced locally.
+	AppliedIndex uint64 `json:"applied,omitempty"`
+	// SubstitutionIndex is the end of the log at the start of the last substitution.
+	SubstitutionIndex uint64 `json:"substitution,omitempty"`
+}
+
+// Watermarks holds a node's Watermark of each group.
+type Watermarks struct {
+	// Founder tells them from those of an earlier cluster with the same settings.
+	Founder FounderDisk          `json:"founder,omitzero"`
+	Groups  map[uint64]Watermark `json:"groups"`
+}
+
+// watermarkTable holds the Watermarks of a Host.
+type watermarkTable struct {
+	Watermarks
+	isChanged bool
+}
+
+// restoreWatermarks applies rule 1.
+func (h *Host) restoreWatermarks(stored Watermarks) {
+	h.watermarks.Founder, h.watermarks.Groups = stored.Founder, map[uint64]Watermark{}
+	maps.Copy(h.watermarks.Groups, stored.Groups)
+	oldCount := 0
+	for _, r := range h.replicas.values {
+		if r.dataState == dataComplete && r.log.last.Index < h.getWatermark(r.group).AppliedIndex {
+			r.dataState = dataLost
+			oldCount++
+		}
+	}
+	if oldCount > 0 {
+		h.logger.Warn("the data directory is older than the watermark file, so its replicas count as lost until they have caught up", "replica_count", oldCount)
+	}
+}
+
+func (h *Host) getWatermark(group uint64) Watermark {
+	if h.watermarks.Founder.Contradicts(h.origin.next.getFounder(h.nodeID)) {
+		return Watermark{}
+	}
+	return h.watermarks.Groups[group]
+}
+
+func (h *Host) setWatermark(group uint64, mark Watermark) {
+	t := &h.watermarks
+	if mark == h.getWatermark(group) {
+		return
+	}
+	founder := h.origin.next.getFounder(h.nodeID)
+	if t.Founder.Contradicts(founder) {
+		t.Watermarks = Watermarks{Groups: map[uint64]Watermark{}}
+	}
+	t.Founder, t.Groups[group], t.isChanged = t.Founder.merge(founder), mark, true
+}
+
+// CollectWatermarks returns the current watermarks, or nil if they have not changed since the previous call.
+// The caller stores them for Config.Watermarks, and deletes the previous ones if it cannot.
+func (h *Host) CollectWatermarks() *Watermarks {
+	for _, r := range h.replicas.values {
+		r.updateWatermark()
+	}
+	for group, known := range h.remnants {
+		if mark := h.getWatermark(group); mark.MembershipIndex > 0 && h.replicas.get(group) == nil {
+			mark.MembershipIndex, mark.AppliedIndex = max(mark.MembershipIndex, known.members.entry.Index), 0
+			h.setWatermark(group, mark)
+		}
+	}
+	if !h.watermarks.isChanged {
+		return nil
+	}
+	h.watermarks.isChanged = false
+	return &Watermarks{h.watermarks.Founder, maps.Clone(h.watermarks.Groups)}
+}
+
+func (r *replica) updateWatermark() {
+	mark, newest := r.host.getWatermark(r.group), r.getNewestMembership()
+	switch {
+	case mark == Watermark{} && len(newest.voters) < 2:
+	case r.leaderID != 0 && r.dataState == dataComplete && r.isCaughtUp():
+		// The indexes may decrease, after an operator has restored the whole cluster.
+		mark.MembershipIndex, mark.AppliedIndex = newest.entry.Index, 0
+		if len(r.members.voters) == 2 && r.members.hasVoter(r.id) {
+			mark.AppliedIndex = r.applied.Index
+		}
+	case mark.MembershipIndex > 0:
+		mark.MembershipIndex = max(mark.MembershipIndex, newest.entry.Index)
+	}
+	r.host.setWatermark(r.group, mark)
+}
+
+// PrepareSubstitutions raises the watermarks for orders. The caller stores them before it starts the orders.
+func (h *Host) PrepareSubstitutions(orders ...Substitution) {
+	for _, order := range orders {
+		if r := h.replicas.get(order.Group); r != nil {
+			mark := h.getWatermark(r.group)
+			mark.SubstitutionIndex = max(mark.SubstitutionIndex, r.log.last.Index)
+			h.setWatermark(r.group, mark)
+		}
+	}
+}
+
+// listSubstitutedLearners returns the nodes that rule 2 awaits. A true assertion may skip them on an intact disk.
+func (c *recovery) listSubstitutedLearners() []uint64 {
+	r := c.replica
+	newest := r.getNewestMembership()
+	if !c.isComparing || len(newest.voters) != 2 || !newest.hasVoter(r.id) || newest.entry.Index > r.host.getWatermark(r.group).SubstitutionIndex {
+		return nil
+	}
+	return listNodes(slices.Concat(newest.learners, r.listPendingMembers()))
+}
+
+// hasConfirmedMembership reports whether the answer of nodeID satisfies rule 3. The replica's log may
+// have uncommitted entries beyond a substitution, so only a committed index shows that it is past one.
+func (c *recovery) hasConfirmedMembership(nodeID uint64) bool {
+	answer, committedIndex := c.answers[nodeID], c.replica.getNewestMembership().entry.Index
+	return answer.GetMembershipWatermark() > 0 && answer.GetMembershipWatermark() <= max(committedIndex, c.replica.log.last.Index) &&
+		answer.GetSubstitutionWatermark() < committedIndex
+}

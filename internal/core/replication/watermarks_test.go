@@ -1,0 +1,125 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/replication/replicationtest"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// requireRecoveryOfBothVoters restarts nodes 1 and 2 together, node 1 on disk.
+func requireRecoveryOfBothVoters(t *testing.T, c *replicationtest.Cluster, disk *kv.Memory) {
+	c.GetNode(2).Crash(true)
+	restartWithDisk(c.GetNode(1), disk)
+	c.GetNode(2).Start()
+	c.Run(5 * time.Second)
+	require.True(t, c.FindLeader(0) != nil, "no leader: %+v, %+v", getGroupStatus(c.GetNode(1), 0), getGroupStatus(c.GetNode(2), 0))
+	commitEvents(t, c)
+}
+
+func TestVotersRestartTogetherWithoutTheExcludedNode(t *testing.T) {
+	t.Run("on an empty disk, with watermarks from before the exclusion", func(t *testing.T) {
+		c, _ := startIdleCluster(t, 1, 1)
+		c.StoreWatermarks()
+		c.GetNode(3).Crash(true)
+		c.Run(exclusionTime)
+		commitEvents(t, c)
+		requireRecoveryOfBothVoters(t, c, kv.NewMemory())
+	})
+	t.Run("on an old disk", func(t *testing.T) {
+		c := excludeThirdNode(t, 1)
+		backup := c.GetNode(1).Engine.Clone()
+		commitEvents(t, c)
+		c.StoreWatermarks()
+		requireRecoveryOfBothVoters(t, c, backup)
+	})
+	t.Run("after a substitution", func(t *testing.T) {
+		c := failVoterBeforeReadmission(t, 1)
+		assertUntilResumed(t, c)
+		c.GetNode(2).Start()
+		c.Run(5 * time.Second)
+		c.GetNode(3).Crash(true)
+		c.Run(exclusionTime)
+		commitEvents(t, c)
+		c.StoreWatermarks()
+		requireRecoveryOfBothVoters(t, c, kv.NewMemory())
+	})
+}
+
+func TestKnownBugVotersWithoutWatermarksRestartTogether(t *testing.T) {
+	knownbug.ExpectFailure(t, "K133")
+	requireRecoveryOfBothVoters(t, excludeThirdNode(t, 1), kv.NewMemory())
+}
+
+func TestVoterContinuesBesideAWipedVoterAndAnEmptyLearner(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	c.StoreWatermarks()
+	c.GetNode(1).Crash(true)
+	c.GetNode(2).Crash(true)
+	c.GetNode(1).Engine, c.GetNode(3).Engine = kv.NewMemory(), kv.NewMemory()
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	waitForConvergence(t, c, 0)
+}
+
+func TestOldDisksOfBothVotersStopTheGroup(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	commitEvents(t, c)
+	backups := []*kv.Memory{c.GetNode(1).Engine.Clone(), c.GetNode(2).Engine.Clone()}
+	c.GetNode(3).Crash(true)
+	c.Run(exclusionTime)
+	commitEvents(t, c)
+	c.StoreWatermarks()
+	c.GetNode(1).Crash(true)
+	c.GetNode(2).Crash(true)
+	disks := []*kv.Memory{c.GetNode(1).Engine, c.GetNode(2).Engine}
+	c.GetNode(1).Engine, c.GetNode(2).Engine = backups[0], backups[1]
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	for range 2 {
+		c.Run(30 * time.Second)
+		require.True(t, c.FindLeader(0) == nil, "a replica without the acknowledged events leads")
+		require.Equal(t, []uint64{1, 2}, getGroupStatus(c.GetNode(3), 0).LostNodes)
+		c.StoreWatermarks()
+		restartNode(c.GetNode(1))
+	}
+	restartWithDisk(c.GetNode(1), disks[0])
+	restartWithDisk(c.GetNode(2), disks[1])
+	waitForConvergence(t, c, 0)
+}
+
+func TestPowerLossLeavesNoDiskBehindItsWatermarks(t *testing.T) {
+	for seed := range uint64(30) {
+		c := excludeThirdNode(t, seed)
+		c.GetNode(1).SyncDelay = 20 * time.Millisecond
+		stopWrites := c.StartWrites(time.Millisecond, 0)
+		c.Run(c.DrawDuration(100 * time.Millisecond))
+		stopWrites()
+		c.StoreWatermarks()
+		for _, n := range c.Nodes[:2] {
+			n.Crash(false)
+			n.Start()
+			require.False(t, getGroupStatus(n, 0).HasLostData, "seed %d, node %d", seed, n.ID)
+		}
+	}
+}
+
+func TestWatermarksOfAnEarlierClusterHaveNoEffect(t *testing.T) {
+	earlier := excludeThirdNode(t, 1)
+	earlier.StoreWatermarks()
+	c, _ := startIdleCluster(t, 2, 1)
+	for index, n := range c.Nodes {
+		n.Crash(true)
+		n.Watermarks = earlier.Nodes[index].Watermarks
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	waitForConvergence(t, c, 0)
+}
