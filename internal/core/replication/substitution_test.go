@@ -125,6 +125,20 @@ func TestDiskLossDuringAnAssertionLosesNothing(t *testing.T) {
 	}
 }
 
+func TestLearnerThatLosesPowerKeepsItsPromotionWithTheEndOfItsExclusion(t *testing.T) {
+	for seed := range uint64(100) {
+		c := failVoterDuringExclusion(t, seed)
+		learner := c.GetNode(3)
+		assertDisks(t, c)
+		stepUntil(t, c, func() bool { return getGroupStatus(learner, 0).JointVoters != nil })
+		c.Run(time.Duration(seed) * 200 * time.Microsecond)
+		restartNode(learner)
+		restartWithDisk(c.GetNode(1), kv.NewMemory())
+		c.GetNode(2).Start()
+		waitForConvergence(t, c, 0)
+	}
+}
+
 func TestAssertionCanBeRepeatedAfterARestart(t *testing.T) {
 	for _, restartedID := range []uint64{1, 3} {
 		interruptAssertion(t, func(t *testing.T, c *replicationtest.Cluster) {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type writeItem struct {
 	update     storage.RaftUpdate
 	shouldSync bool
 	responses  []*raftpb.Message
+	// blockedApply, if not nil, waits for the write.
+	blockedApply *applyItem
 	// Set by Disk.Run: the values of an installed metadata snapshot, and damage that prevented the write.
 	values []storage.Value
 	damage error
@@ -78,6 +81,8 @@ type applyItem struct {
 	// An item that needs the disk is deferred once, and waits while isLoading.
 	wasDeferred, isLoading bool
 	isOnlyCopy             bool
+	// blockingWriteCount counts the unfinished writes that have the item as blockedApply.
+	blockingWriteCount int
 	// Set by Disk.Run.
 	missing         []storage.MissingState
 	values          []storage.Value
@@ -150,16 +155,24 @@ func (q *taskQueues) queueApplies(r *replica, entries []*raftpb.Entry) {
 	if len(r.pendingApplies) == 0 {
 		q.applyingReplicas = append(q.applyingReplicas, r)
 	}
+	var firstItem *applyItem
+	hasLaterChange := false
 	for _, entry := range entries {
 		if count := len(r.pendingApplies); count == 0 || !r.pendingApplies[count-1].canGrow() {
 			r.pendingApplies = append(r.pendingApplies, &applyItem{replica: r, group: r.group})
 		}
 		item := r.pendingApplies[len(r.pendingApplies)-1]
-		item.entries = append(item.entries, entry)
+		item.entries, firstItem = append(item.entries, entry), cmp.Or(firstItem, item)
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			item.confState = r.reconfiguration.applyChange(entry)
+			item.confState, hasLaterChange = r.reconfiguration.applyChange(entry), item != firstItem
 		}
 		r.members.entry = getEntryID(entry)
+	}
+	// A substitution commits the learner's promotion with earlier entries. If a power loss kept only
+	// those, the learner would hold a commit that the silent voter lacks, and could not be elected.
+	if hasLaterChange && r.isHardStateDirty && !r.isClosed {
+		firstItem.blockingWriteCount++
+		q.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group}, shouldSync: true, blockedApply: firstItem})
 	}
 }
 
@@ -236,7 +249,7 @@ func (q *taskQueues) isApplying(r *replica) bool {
 func (q *taskQueues) startApplyTask() {
 	task := &Task{Worker: ApplyWorker}
 	q.applyingReplicas = slices.DeleteFunc(q.applyingReplicas, func(r *replica) bool {
-		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
+		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading && r.pendingApplies[0].blockingWriteCount == 0 {
 			r.pendingApplies[0].isOnlyCopy = r.isOnlyVoter() || r.reset != nil
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
@@ -285,7 +298,9 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 
 func (q *taskQueues) completeWrite(write *writeItem) {
 	r := write.replica
-	r.pendingWriteCount--
+	if r.pendingWriteCount--; write.blockedApply != nil {
+		write.blockedApply.blockingWriteCount--
+	}
 	if write.isBarrier() {
 		if q.barrierCounts[r.group]--; q.barrierCounts[r.group] == 0 {
 			delete(q.barrierCounts, r.group)
