@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
@@ -29,6 +31,8 @@ const (
 	// A call outlasts its timeout, up to maxCallDuration, while its peer sends minCallProgressSize bytes in each such period.
 	minCallProgressSize = 32 << 10
 	maxCallDuration     = time.Minute
+	// An argument beyond unreservedArgumentSize, such as a part of a view snapshot, counts as received and as decoded.
+	unreservedArgumentSize, argumentCopyCount = 16 << 10, 2
 )
 
 // callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
@@ -92,12 +96,15 @@ type peerCalls struct {
 	serveBlocks func(*peerwire.ReadBlocks, *peerwire.Reply) error
 	procedures  map[string]func(ctx context.Context, argument []byte) ([]byte, error)
 	servedCalls errgroup.Group
+	// argumentMemory is that of the served calls, by caller.
+	argumentMemory *memory.Use
 }
 
-func newPeerCalls(env *environment, replicas *replicaReader) *peerCalls {
+func newPeerCalls(env *environment, replicas *replicaReader, account *memory.Account) *peerCalls {
 	c := &peerCalls{
 		environment: env, callTable: callTable{callees: map[uint64]*callee{}}, serveBlocks: replicas.serveBlocks,
-		procedures: map[string]func(context.Context, []byte) ([]byte, error){backupPageProcedure: replicas.serveBackupPage},
+		procedures:     map[string]func(context.Context, []byte) ([]byte, error){backupPageProcedure: replicas.serveBackupPage},
+		argumentMemory: account.AddUse("peer_calls", 0.5),
 	}
 	c.servedCalls.SetLimit(maxServedCallCount)
 	return c
@@ -154,9 +161,14 @@ func receiveReply(
 	}
 }
 
-// acceptCall serves call in the background. It waits while maxServedCallCount calls run.
+// acceptCall serves call in the background. It waits while maxServedCallCount calls run, or memory is short.
 func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
+	reservation := c.argumentMemory.NewReservation(strconv.FormatUint(from, 10))
+	if size := len(call.GetProcedure().GetArgument()); size > unreservedArgumentSize && reservation.WaitForSize(c.ctx, argumentCopyCount*size) != nil {
+		return // The node is stopping.
+	}
 	c.servedCalls.Go(func() error {
+		defer reservation.Release()
 		c.serveCall(from, call)
 		return nil
 	})

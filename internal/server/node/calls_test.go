@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
 )
 
@@ -24,4 +27,29 @@ func TestCallOutlastsItsTimeoutOnlyWhileDataArrives(t *testing.T) {
 			assert.Equal(t, expected == transferDuration, reply != nil)
 		})
 	}
+}
+
+func TestServedCallsWaitForMemory(t *testing.T) {
+	const accountSize, argumentSize = 128 << 20, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		calls := newPeerCalls(&environment{ctx: ctx}, nil, memory.NewAccount(accountSize))
+		var runningCount atomic.Int64
+		calls.procedures["write"] = func(context.Context, []byte) ([]byte, error) {
+			runningCount.Add(1)
+			<-ctx.Done()
+			runtime.Goexit() // There is no transport for a reply.
+			return nil, nil
+		}
+		go func() {
+			call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "write", Argument: make([]byte, argumentSize)}}}
+			for count := 0; count < maxServedCallCount && ctx.Err() == nil; count++ {
+				calls.acceptCall(2, call)
+			}
+		}()
+		synctest.Wait()
+		assert.Positive(t, runningCount.Load())
+		assert.Less(t, runningCount.Load()*argumentSize, int64(accountSize/4))
+		cancel()
+	})
 }

@@ -83,7 +83,7 @@ func (n *Node) createComponents() (err error) {
 	n.disk.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
 	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
 	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
-	n.calls = newPeerCalls(env, replicas)
+	n.calls = newPeerCalls(env, replicas, n.memory)
 	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
 	marks := &eventMarks{environment: env, backend: n.Backend, listMarks: registerProcedure(n.calls, "list_marks", replicas.listMarks)}
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 )
@@ -20,7 +21,7 @@ func newJudgedEnvironment(t *testing.T, verdict health.Verdict) *environment {
 }
 
 func TestBlockReadsSkipASilentReplica(t *testing.T) {
-	require.Equal(t, []uint64{2}, newPeerCalls(newJudgedEnvironment(t, health.Verdict{SilentPeers: []uint64{3}}), nil).listRemoteReplicas(0))
+	require.Equal(t, []uint64{2}, newPeerCalls(newJudgedEnvironment(t, health.Verdict{SilentPeers: []uint64{3}}), nil, memory.NewAccount(0)).listRemoteReplicas(0))
 }
 
 func TestLateAnswersAreNoOutage(t *testing.T) {
