@@ -182,8 +182,6 @@ func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) 
 		MemoryBudget: 256 << 20, Logger: slog.New(slog.NewTextHandler(newLogWriter(c.t), nil)).With("node", index+1),
 	}
 	config.Replication.CreationDelay = time.Millisecond
-	// Tests that run side by side can starve one node of processors.
-	config.MinOutlierDelay = time.Minute
 	if started.memory != nil {
 		config.FileSystem = started.memory
 	}
