@@ -18,6 +18,6 @@ The assertion cannot write to node 2, and node 1's disk has forgotten it. So nod
 
 **Open.** Both cases remain if node 1 loses or rolls back its watermark file with its disk, as in a container. Nodes 1 and 2 then see exactly what they see in a run without any assertion, in which R1 promises that they continue. The command's statement includes that the missing nodes are stopped, which excludes the second case.
 
-**Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two cases without watermarks, and `TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory` their fix. The simulator now also rolls back disks after an assertion.
+**Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two cases without watermarks, and `TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory` their fix. The simulator now also rolls back disks after an assertion, on nodes that have their watermarks. Without that condition, one of 20,000 seeds met the open case.
 
 **Cost.** With one node excluded and down, a voter that restarts while the other has an empty disk and no watermark file waits for the excluded node, or for `accept-data-loss --gone`. It used to continue. If both voters restart together on their disks, they wait 1 s for the excluded node. A missing node that runs 0.2.0 does not apply the rule.

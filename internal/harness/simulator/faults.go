@@ -213,7 +213,7 @@ func (w *world) replaceDisk(target *node, replacement *kv.Memory) bool {
 
 func (w *world) rollBackDisk() bool {
 	target := w.drawNode()
-	return target.backup != nil && w.loseDisk(target, target.backup.Clone())
+	return target.backup != nil && w.mayRollBackDisk(target) && w.loseDisk(target, target.backup.Clone())
 }
 
 // loseDiskBesideLaggingReplica lets two replicas commit, and then offers a majority
@@ -229,7 +229,7 @@ func (w *world) loseDiskBesideLaggingReplica() bool {
 	replacement, duration := drawItem(&w.scheduler, kv.NewMemory(), forgetful.engine.Crash(0)), w.drawDuration(200*time.Millisecond, 2*time.Second)
 	w.isolateNode(lagging, duration)
 	w.schedule(nil, duration, func() {
-		if !w.isCalm && w.loseDisk(forgetful, replacement) {
+		if !w.isCalm && w.mayRollBackDisk(forgetful) && w.loseDisk(forgetful, replacement) {
 			w.isolateNode(complete, 2*w.scenario.maxFaultDuration)
 		}
 	})

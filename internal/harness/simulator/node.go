@@ -38,9 +38,10 @@ type node struct {
 	seeds          []*node
 	engine, backup *kv.Memory
 	// watermarks is on another volume, and so outlives engine.
-	watermarks replication.Watermarks
-	diskDelay  time.Duration
-	network    networkInterface
+	watermarks        replication.Watermarks
+	hasLostWatermarks bool
+	diskDelay         time.Duration
+	network           networkInterface
 	// hasLostData is set from the loss of synced data until the node has recovered.
 	hasLostData bool
 	// isBeingRemoved counts as a loss too, because the controller also removes a node that is only down.

@@ -86,7 +86,7 @@ func (w *world) assertAndDisturb(remaining, excluded *node) {
 func (w *world) loseDiskAfterAssertion(target, isolated *node) {
 	if !w.isCalm && w.hasSubstitutedVoter() && w.loseDisk(target, kv.NewMemory()) {
 		if w.cover("operator: disk lost after an assertion"); w.drawChance(0.8) {
-			target.watermarks = replication.Watermarks{}
+			target.watermarks, target.hasLostWatermarks = replication.Watermarks{}, true
 		}
 		w.isolateNode(isolated, w.drawDuration(0, 8*time.Second))
 	}
@@ -94,6 +94,11 @@ func (w *world) loseDiskAfterAssertion(target, isolated *node) {
 
 func (w *world) isEveryDiskCurrent() bool {
 	return !slices.ContainsFunc(w.nodes, func(current *node) bool { return !w.mayLoseData(current) })
+}
+
+// mayRollBackDisk is false while a substituted voter's disk would be a second old copy, which only watermarks expose.
+func (w *world) mayRollBackDisk(target *node) bool {
+	return !target.hasLostWatermarks || !w.hasSubstitutedVoter()
 }
 
 // hasSubstitutedVoter reports whether a node's disk is from before an assertion. Its peer then needs the learner to recover from a loss.
