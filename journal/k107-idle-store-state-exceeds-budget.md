@@ -14,6 +14,6 @@ Two things that the first version got wrong, both found by reading:
 
 **Tests.** `TestIdleStateFitsItsReservation` compares the heap with the reservation for many stores, many client IDs and long pushes. `TestReleaseOfIdleStateChangesNoAnswer` sends the same random pushes to a leader that discards state and to one that does not. `testdata/idle_state` has the state that must stay.
 
-**Rerun.** The script held: a peak of 212 MiB after 180,096 stores, against 459 MiB after 115,742 before. RERUN107
+**Rerun.** The script held: a peak of 212 MiB after 180,096 stores, against 459 MiB after 115,742 before. A second run had 213 MiB, the control 158 MiB, and 20,000 pushes of 100 events 205 MiB. With 5,000 devices that each wrote to their own store, the node peaked at 191 MiB.
 
 **Cost.** Beyond the share, a store's first push after a pause needs two reads, and the leader forgets its clients' round trips and penalties. An idle node with 2 GiB keeps about 35,000 such stores, by arithmetic.
