@@ -7,7 +7,7 @@ Status: open
 | Three nodes on one core | Confirmed events/s in each 10 s | Longest time without an outcome |
 |---|---|---|
 | 850 devices, offered up to 20,000 events/s | 13,700 to 24,100; the backlog drained within 10 s | Up to 34 of a store's 100 devices had none in a period of 10 s |
-| Beside six busy loops, 1,350 devices, offered 10,000 | 4,400 to 12,700; drained within 30 s | 75 s, and 34 to 65 s in four shorter runs |
+| Beside six busy loops, 1,350 devices, offered 10,000 | 4,400 to 12,700; drained within 30 s | 75 s, and 34 to 73 s in five shorter runs |
 | The same with version 0.2.0, two shorter runs | 4,200 to 12,500 | 13 s after 30 s of overload, and 32 s after 50 s |
 
 So the total rate did not collapse, and the backlog drained when the load fell. But single devices starve, and the store with 100 devices fell from about 1,000 to 18 events/s. **Version 0.2.0 did better in both of its runs.** The noise allows no attribution to a commit; the comparison needs a quiet machine.
@@ -15,7 +15,7 @@ So the total rate did not collapse, and the backlog drained when the load fell. 
 **What was seen.** Commits took 0.7 to 2.4 s on average, and some stores confirmed nothing for 10 s or more. A starved device was connected and had no error, while its store's other devices committed. Nothing refuses pushes for their delay: the queues are bounded by bytes, which this load does not reach. The timeout of an offer is at most 8 s.
 
 **Failed attempts.**
-- The guess was that the devices of a lagging node count as slow beside those of the leader's node. A threshold of 4 s while the links between the nodes are slow gave waits of 18 and 21 s in two runs. Versions that derived it from the timeout extension gave 60 to 96 s in four, no better than the simultaneous runs without it. It was not kept.
+- The guess was that the devices of a lagging node count as slow beside those of the leader's node. A threshold of 4 s while the links between the nodes are slow gave waits of 18 and 21 s in two runs. Versions that derived it from the timeout extension gave 60 to 96 s in four, against 60 and 65 s in two simultaneous runs without it. It was not kept.
 - The guess was that the congestion window shrinks although the processors, not the links, are short. Without the signal of slow links, a device still waited for 55 s.
 
 **Next.** Refuse new pushes while commits take seconds, so that the admitted ones finish within the offers' timeouts.
