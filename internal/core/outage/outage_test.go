@@ -81,9 +81,29 @@ func TestLossIsNotAcceptedWhileASilentNodeMayHaveACopy(t *testing.T) {
 }
 
 func TestDamagedNodeIsRebuiltOnlyFromIntactVoters(t *testing.T) {
-	require.NoError(t, buildSurvey(t, reports{2: describeLog(9, 1, 2)}).CheckRebuild(1, []uint64{0}))
-	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, []uint64{0}), "on node 3")
-	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, []uint64{0}), "on node 3")
+	require.NoError(t, buildSurvey(t, reports{2: describeLog(9, 1, 2)}).CheckRebuild(1, nil, []uint64{0}))
+	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
+	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
+}
+
+func TestRebuildLeavesEveryPartitionAnIntactMajority(t *testing.T) {
+	leader, leaderOfFive := describeLog(9, 1, 2, 3), describeLog(9, 1, 2, 3, 4, 5)
+	leader.Leader, leaderOfFive.Leader = 2, 2
+	keepsReplica, losesReplica := &outage.Salvage{}, &outage.Salvage{LostGroups: []uint64{0}}
+	for name, test := range map[string]struct {
+		replicas           reports
+		salvage            *outage.Salvage
+		isApprovalExpected bool
+	}{
+		"all replicas, beside an incomplete one": {reports{2: leader, 3: missing}, nil, false},
+		"the replica, beside an incomplete one":  {reports{2: leader, 3: missing}, losesReplica, false},
+		"other replicas only":                    {reports{2: leader, 3: missing}, keepsReplica, true},
+		"other replicas, beside a silent voter":  {reports{2: leader}, keepsReplica, false},
+		"the replica, beside three intact ones":  {reports{2: leaderOfFive, 3: leaderOfFive, 4: leaderOfFive}, losesReplica, true},
+	} {
+		err := buildSurvey(t, test.replicas).CheckRebuild(1, test.salvage, nil)
+		require.Equal(t, test.isApprovalExpected, err == nil, "%s: %v", name, err)
+	}
 }
 
 func TestEmptyReplicaCountsAsLostOnlyInAGroupThatHasExisted(t *testing.T) {

@@ -90,22 +90,36 @@ func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 
 func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
 
-// CheckRebuild returns nil if the other nodes hold every event that damagedID holds. That is so
-// for a partition that commits without it, or whose other voters are all intact. Otherwise an
-// empty disk would turn damage that may be repairable into a loss.
-func (s *Survey) CheckRebuild(damagedID uint64, leaderlessPartitions []uint64) error {
-	for _, partition := range leaderlessPartitions {
+// Salvage describes a rebuild that keeps every replica of the node except those of LostGroups.
+type Salvage struct {
+	LostGroups []uint64 `json:"lost_groups"`
+}
+
+// CheckRebuild returns nil if damagedID may replace its database. Without salvage, it gives up all its replicas.
+//
+// A partition that loses its replica needs all other voters intact, or a leader and an intact majority.
+// Otherwise the rebuild would stop it, or turn damage that may be repairable into a loss. For a partition that
+// keeps its replica, those voters need only answer, since the replica compares its state with theirs after the restart.
+func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPartitions []uint64) error {
+	for partition := range uint64(s.Map.PartitionCount()) {
 		g := s.describeGroup(partition)
 		if !slices.Contains(g.members, damagedID) {
 			continue
 		}
+		isKept := salvage != nil && !slices.Contains(salvage.LostGroups, partition)
 		if slices.Equal(g.voters, []uint64{damagedID}) {
 			return fmt.Errorf("partition %d has no other replica", partition)
 		}
-		for _, nodeID := range g.voters {
-			if nodeID != damagedID && (!s.hasAnswered(nodeID) || !isIntact(g.replicas[nodeID])) {
-				return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, nodeID)
-			}
+		otherVoters := filterIDs(g.voters, func(nodeID uint64) bool { return nodeID != damagedID })
+		unfitVoters := filterIDs(otherVoters, func(nodeID uint64) bool {
+			return !s.hasAnswered(nodeID) || (!isKept && !isIntact(g.replicas[nodeID]))
+		})
+		switch {
+		case len(unfitVoters) == 0:
+		case slices.Contains(leaderlessPartitions, partition):
+			return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, unfitVoters[0])
+		case 2*(len(otherVoters)-len(unfitVoters)) <= len(g.voters):
+			return fmt.Errorf("partition %d would have no majority, because its replica on node %d is unreachable or incomplete", partition, unfitVoters[0])
 		}
 	}
 	return nil

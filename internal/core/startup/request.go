@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -34,6 +35,8 @@ type Request struct {
 	Node      placement.Node `json:"node"`
 	// SeedAddresses is set for KindIdentify.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
+	// Salvage is set for a KindRebuild that keeps some replicas. Version 0.2.0 ignores it.
+	Salvage *outage.Salvage `json:"salvage,omitempty"`
 }
 
 // joinResponse has either a Refusal, which no retry changes, or a Member.

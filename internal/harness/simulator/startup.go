@@ -110,7 +110,7 @@ func (n *nodeProcess) answerStartRequest(request startup.Request, answer func(re
 		answer(nil, err)
 	case request.Kind == startup.KindRebuild:
 		survey, leaderlessPartitions := n.surveyCluster()
-		answer(nil, survey.CheckRebuild(senderID, leaderlessPartitions))
+		answer(nil, survey.CheckRebuild(senderID, request.Salvage, leaderlessPartitions))
 	default:
 		n.submitChange(placement.Request{Action: placement.ActionJoin, Node: request.Node}, func(result placement.Result) {
 			answer(startup.EncodeJoinResponse(result))

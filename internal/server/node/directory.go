@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/scheduler"
@@ -29,6 +31,8 @@ const (
 	damageMarkerName = "DAMAGED"
 	// quarantineName is the last database that was replaced for damage.
 	quarantineName = "db.damaged"
+	// salvageName is the copy of the intact groups that replaces a damaged database.
+	salvageName = "db.salvage"
 )
 
 // ErrRestartNeeded means that the node found damage that a new process can repair. This one
@@ -89,42 +93,58 @@ type disk struct {
 	db        *storage.DB
 }
 
-// open opens or creates the database. A damaged one is replaced by an empty
-// one if requestRebuild confirms that the other nodes can refill it.
-func (d *disk) open(requestRebuild func() error) (startup.Stored, error) {
+// open opens or creates the database. A damaged one is replaced by a copy of its intact groups,
+// or else by an empty one, if requestRebuild confirms that the other nodes can refill that.
+func (d *disk) open(ctx context.Context, requestRebuild func(*outage.Salvage) error) (startup.Stored, error) {
+	var (
+		salvage *outage.Salvage
+		err     error
+	)
 	damage := d.directory.readDamageMarker()
 	if damage == nil {
-		stored, err := d.openDatabase()
-		if !errors.Is(err, eventlog.ErrCorrupt) {
+		var stored startup.Stored
+		if stored, err = d.openDatabase(); !errors.Is(err, eventlog.ErrCorrupt) {
 			return stored, err
 		}
-		closeErr := d.close()
-		d.pebble, d.db, damage = nil, nil, err
-		if errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
-			return startup.Stored{}, d.directory.writeDamageMarker(damage)
+		damage = err
+	} else if d.directory.isSalvagePlanned(damage) {
+		if salvage, err = d.copyIntactGroups(ctx); err != nil {
+			d.logger.Error("cannot keep the intact replicas", "directory", d.config.DataDirectory, "error", err)
 		}
 	}
+	closeErr := d.close()
+	if d.pebble, d.db = nil, nil; errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {
+		return startup.Stored{}, d.directory.writeDamageMarker(cmp.Or(err, closeErr)) // It has no salvageNote, so the copy is not repeated.
+	}
 	d.logger.Error("the data directory is damaged", "directory", d.config.DataDirectory, "error", damage)
-	if err := requestRebuild(); err != nil {
+	if err := requestRebuild(salvage); err != nil {
 		// A read error may pass, so the next start tries the database again.
-		err = errors.Join(err, d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)))
+		err = errors.Join(err, d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)), d.directory.removeSalvage())
 		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			d.config.DataDirectory, damage, err)
 	}
 	if err := d.directory.quarantineDatabase(); err != nil {
 		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", d.config.DataDirectory, err)
 	}
+	if err := d.directory.installSalvage(salvage); err != nil {
+		return startup.Stored{}, fmt.Errorf("replace the damaged database in %s: %w", d.config.DataDirectory, err)
+	}
 	d.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", d.directory.getPath(quarantineName))
 	return d.openDatabase()
 }
 
-func (d *disk) openDatabase() (stored startup.Stored, err error) {
+func (d *disk) openEngine(name string) (*pebblekv.Pebble, error) {
 	config := &d.config
-	d.pebble, err = pebblekv.Open(d.directory.getPath(databaseName), pebblekv.Options{
+	return pebblekv.Open(d.directory.getPath(name), pebblekv.Options{
 		Logger: d.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
 		PauseCompaction: func(workDuration time.Duration) { d.scheduler.Charge(d.ctx, scheduler.Compaction, workDuration) },
 	})
+}
+
+func (d *disk) openDatabase() (stored startup.Stored, err error) {
+	config := &d.config
+	d.pebble, err = d.openEngine(databaseName)
 	if errors.Is(err, syscall.EAGAIN) {
 		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
 	}

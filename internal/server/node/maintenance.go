@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -36,12 +38,13 @@ type Maintenance struct {
 	disk       *disk
 	leadership *Leadership
 	// canRebuild reports whether a damaged database may be replaced now.
-	canRebuild func() bool
+	canRebuild func(*outage.Salvage) bool
 }
 
 func (m *Maintenance) start() {
 	m.goroutines.Go(m.maintainStorage)
 	m.goroutines.Go(m.monitorDisk)
+	m.goroutines.Go(m.monitorDamage)
 	m.goroutines.Go(m.runScrubber)
 }
 
@@ -69,8 +72,23 @@ func (m *Maintenance) maintainStorage() {
 	}
 }
 
-// monitorDisk stops the node when its disk fails or a damaged file can be replaced. It
-// moves leaderships away before the disk is full, so that the stop causes no election.
+// monitorDamage stops the node once a damaged file can be replaced.
+func (m *Maintenance) monitorDamage() {
+	findSalvage := sync.OnceValue(m.disk.findSalvage)
+	for m.sleep(diskCheckInterval) {
+		damage := m.disk.pebble.Damage()
+		if damage == nil || !m.canRebuild(findSalvage()) {
+			continue
+		}
+		if findSalvage() != nil {
+			damage = fmt.Errorf("%w; %s", damage, salvageNote)
+		}
+		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, damage))
+	}
+}
+
+// monitorDisk stops the node when its disk fails. It moves leaderships away
+// before the disk is full, so that the stop causes no election.
 func (m *Maintenance) monitorDisk() {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
@@ -82,9 +100,6 @@ func (m *Maintenance) monitorDisk() {
 			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.pebble.Err()))
 			return
 		case <-ticker.C:
-		}
-		if damage := m.disk.pebble.Damage(); damage != nil && m.canRebuild() {
-			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, damage))
 		}
 		usage, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory)
 		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; m.leadership.isDiskFull.Swap(isFull) != isFull {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
@@ -66,10 +67,12 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 		return initial == nil || (record.ClusterID == initial.ClusterID && record.NodeID == config.NodeID)
 	})
 	settings.HasGrown = initial != nil && m.peerRecord != nil
-	stored, err := m.disk.open(func() error {
+	stored, err := m.disk.open(ctx, func(salvage *outage.Salvage) error {
 		ctx, cancel := context.WithTimeout(ctx, config.StartTimeout)
 		defer cancel()
-		_, err := m.askCluster(ctx, settings.BuildRebuildRequest(initial))
+		request := settings.BuildRebuildRequest(initial)
+		request.Salvage = salvage
+		_, err := m.askCluster(ctx, request)
 		return err
 	})
 	if err != nil {

@@ -244,15 +244,15 @@ func (c *ClusterInspector) markUnknownPartitions(status *ClusterStatus, livePeer
 }
 
 // checkRebuild returns nil if the other nodes hold every event that damagedID holds.
-func (c *ClusterInspector) checkRebuild(others ClusterStatus, damagedID uint64) error {
-	return others.buildSurvey(c.placement.Load()).CheckRebuild(damagedID, others.UnavailablePartitions)
+func (c *ClusterInspector) checkRebuild(others ClusterStatus, damagedID uint64, salvage *outage.Salvage) error {
+	return others.buildSurvey(c.placement.Load()).CheckRebuild(damagedID, salvage, others.UnavailablePartitions)
 }
 
 // canRebuild reports whether this running node should replace its database now. Until
 // then it serves what is intact. Of several damaged nodes, the lowest ID goes first.
-func (c *ClusterInspector) canRebuild() bool {
+func (c *ClusterInspector) canRebuild(salvage *outage.Salvage) bool {
 	others := c.describeClusterWithout(c.ctx, c.config.NodeID)
-	return c.checkRebuild(others, c.config.NodeID) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
+	return c.checkRebuild(others, c.config.NodeID, salvage) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
 		return other.NodeID < c.config.NodeID && other.Status != nil && other.Disk.Damage != ""
 	})
 }

@@ -104,7 +104,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return nil, err
 	}
 	if request.Kind == startup.KindRebuild {
-		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID)
+		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage)
 	}
 	h.membership.hasJoinRequest.Store(true)
 	result, err := h.membership.submitRequest(ctx, placement.ActionJoin, request.Node)

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -115,14 +114,7 @@ func TestReadErrorOfARunningNodeIsRepairedFromPeers(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(c.DataDirectory(1), "db", "*.sst"))
 	require.NoError(t, err)
 	files.paths.Store(&paths)
-	c.WaitUntil(func(ctx context.Context) error {
-		select {
-		case <-c.Node(1).Done():
-			return nil
-		default:
-			return errors.Join(errors.New("node 2 still runs"), c.Node(1).Maintenance.VerifyReplicas(ctx))
-		}
-	})
+	waitUntilStopped(c, 1)
 	require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
 	c.Restart(1)
 	c.WaitUntilReady()

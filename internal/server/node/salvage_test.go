@@ -1,0 +1,117 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node"
+)
+
+// buildRandomText returns at least size characters, which compression leaves as literals.
+func buildRandomText(size int) string {
+	var text strings.Builder
+	for text.Len() < size {
+		text.WriteString(rand.Text())
+	}
+	return text.String()
+}
+
+// flipPayloadBit damages the block of a stopped node that holds the middle of payload.
+func flipPayloadBit(t *testing.T, directory, payload string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "db", "*.sst"))
+	require.NoError(t, err)
+	isFound := false
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for start := len(payload) / 2; start < len(payload)/2+256; start += 16 {
+			if offset := bytes.Index(data, []byte(payload[start:start+16])); offset >= 0 {
+				data[offset], isFound = data[offset]^1, true
+				require.NoError(t, os.WriteFile(path, data, 0o600))
+				break
+			}
+		}
+	}
+	require.True(t, isFound, "no table holds the payload")
+}
+
+func waitUntilStopped(c *testcluster.Cluster, index int) {
+	c.WaitUntil(func(ctx context.Context) error {
+		select {
+		case <-c.Node(index).Done():
+			return nil
+		default:
+			return errors.Join(fmt.Errorf("node %d still runs", index+1), c.Node(index).Maintenance.VerifyReplicas(ctx))
+		}
+	})
+}
+
+func TestRepairOfAFileKeepsTheReplicasThatAreDamagedOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	const partitionCount, firstDamaged, secondDamaged = 8, 2, 5
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: partitionCount})
+	storeIDs, payloads := map[uint64]string{}, map[uint64]string{}
+	for index := 0; len(storeIDs) < partitionCount; index++ {
+		storeID := fmt.Sprint("store-", index)
+		storeIDs[c.Node(0).Cluster.DescribeStore(t.Context(), storeID).Partition] = storeID
+	}
+	for partition, storeID := range storeIDs {
+		payloads[partition] = buildRandomText(100 << 10)
+		record := eventlog.NewRecord(&eventlog.Event{ClientID: "writer", ID: "first", Type: "note", Data: []byte(`"` + payloads[partition] + `"`)})
+		c.WaitUntil(func(ctx context.Context) error {
+			result, err := c.Node(0).Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: record.Bytes})()
+			if err == nil && result.Status != sequencer.AppendCommitted && result.Status != sequencer.AppendDuplicate {
+				return fmt.Errorf("append has status %d: %s", result.Status, result.Message)
+			}
+			return err
+		})
+		readAgreedLog(t, c, storeID, 0, 1, 2)
+	}
+	// A restart writes the events to tables.
+	for _, index := range []int{1, 2} {
+		c.Restart(index)
+		c.WaitUntilReady()
+	}
+	c.Stop(1)
+	c.Stop(2)
+	flipPayloadBit(t, c.DataDirectory(1), payloads[firstDamaged])
+	flipPayloadBit(t, c.DataDirectory(2), payloads[secondDamaged])
+	c.Restart(1)
+	c.Restart(2)
+	require.ErrorIs(t, c.Node(1).Maintenance.VerifyReplicas(t.Context()), eventlog.ErrCorrupt)
+	waitUntilStopped(c, 1)
+	require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
+
+	// No peer can refill node 2, so it has only what the repair has kept.
+	c.Cut(0, 1)
+	c.Cut(2, 1)
+	c.Restart(1)
+	require.DirExists(t, filepath.Join(c.DataDirectory(1), "db.damaged"))
+	kept, err := c.Node(1).Status.DescribeReplica(t.Context(), storeIDs[secondDamaged])
+	require.NoError(t, err)
+	require.EqualValues(t, 1, kept.HeadSeq)
+	_, err = c.Node(1).Status.DescribeReplica(t.Context(), storeIDs[firstDamaged])
+	require.ErrorIs(t, err, backend.ErrNoReplica, "an initial replica would not count as lost")
+
+	c.Heal()
+	waitUntilStopped(c, 2)
+	require.ErrorIs(t, c.TryStop(2), node.ErrRestartNeeded)
+	c.Restart(2)
+	c.WaitUntilReady()
+	for _, storeID := range storeIDs {
+		require.Equal(t, []string{"first"}, readAgreedLog(t, c, storeID, 0, 1, 2))
+	}
+}
