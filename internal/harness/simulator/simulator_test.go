@@ -161,7 +161,10 @@ func TestHandoverDoesNotDelayAnIsolatedLeadersReportOfStaleness(t *testing.T) {
 	event := eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: "uncommitted", Type: typeNote, Data: []byte("1")})
 	leader.submit(peerwire.NewAppendRequest(store.id, sequencer.AppendRequest{Records: event.Bytes}), func(*peerwire.Response, error) {})
 	w.runFor(400 * time.Millisecond)
+	// Only a node that must not lead starts a handover to a peer whose acknowledgements are this late.
+	leader.state.Host.SetAvoidLeadership(true)
 	require.NoError(t, leader.state.Host.TransferLeadership(store.partition, 0))
+	leader.state.Host.SetAvoidLeadership(false)
 	require.False(t, subscribed.input.IsStale)
 	w.runFor(2500 * time.Millisecond)
 	require.True(t, subscribed.input.IsStale)
