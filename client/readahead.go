@@ -46,7 +46,8 @@ func decompressBlocks(messages []*wire.ServerMessage) {
 	for _, message := range messages {
 		if body, isBlock := message.GetBody().(*wire.ServerMessage_Block); isBlock && !body.Block.GetEncoding().IsStream() && totalSize < eventlog.MaxPlainSize {
 			if block, err := body.Block.Decode().Decompress(); err == nil {
-				body.Block, totalSize = wire.EncodeBlock(block), totalSize+block.PlainSize
+				body.Block.Encoding, body.Block.Data = wire.Encoding_ENCODING_UNSPECIFIED, block.Data
+				totalSize += block.PlainSize
 			}
 		}
 	}

@@ -96,8 +96,12 @@ func (g group) appendVersions(messages []*wire.Version) []*wire.Version {
 
 // holdIncompleteGroup takes the records that lead from the cursor to end. If they end inside a group
 // of this device, it keeps that part until the next block, and returns the others and their end.
-func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cursor) ([]eventlog.Record, eventlog.Cursor) {
+// If isPartial, they may end inside any device's group, so it keeps them all.
+func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cursor, isPartial bool) ([]eventlog.Record, eventlog.Cursor) {
 	completeCount := len(records)
+	if isPartial {
+		completeCount = 0
+	}
 	for completeCount > 0 && m.hasSuccessor(&records[completeCount-1].Event) {
 		completeCount--
 	}

@@ -14,7 +14,7 @@ import (
 func (m *Machine) NewHello(token string) *wire.Hello {
 	return &wire.Hello{
 		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: m.cursor.Seq, CursorHash: m.cursor.Hash, Token: token,
-		StructureVersion: structure.Version,
+		StructureVersion: structure.Version, AcceptsPartialBlocks: true,
 	}
 }
 

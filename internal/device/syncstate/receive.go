@@ -33,7 +33,7 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		if err != nil {
 			return err
 		}
-		return m.receiveBlock(block)
+		return m.receiveBlock(block, body.Block.GetIsPartial())
 	case *wire.ServerMessage_Frame:
 		return m.receiveFrame(body.Frame)
 	case *wire.ServerMessage_Offer:
@@ -65,7 +65,7 @@ func NewServerError(failure *wire.Error) error {
 	return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl()}
 }
 
-func (m *Machine) receiveBlock(block eventlog.Block) error {
+func (m *Machine) receiveBlock(block eventlog.Block, isPartial bool) error {
 	m.connection.queue, m.connection.waitStartTime = tentative.Queue{}, time.Time{}
 	held := m.connection.incompleteGroup
 	if received := advanceOverRecords(m.cursor, held); block.End.Seq > received.Seq {
@@ -74,7 +74,7 @@ func (m *Machine) receiveBlock(block eventlog.Block) error {
 			return err
 		}
 		m.connection.overlap = nil
-		records, end := m.holdIncompleteGroup(decoding.Concatenate(held, records), block.End)
+		records, end := m.holdIncompleteGroup(decoding.Concatenate(held, records), block.End, isPartial)
 		if err := m.applyConfirmed(decoding.Concatenate(m.effects.Confirmed, records), end); err != nil {
 			return err
 		}

@@ -80,6 +80,7 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 		block := eventlog.NewBlock(s.getCursor(c.getNumber("from")), joinRecords(records), len(records))
 		block.End.Hash ^= c.getNumber("damaged")
 		message.Body = &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}
+		message.GetBlock().IsPartial = c.getNumber("partial") != 0
 	case "welcome":
 		message.Body = &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{HeadSeq: headSeq}}
 	case "heartbeat":

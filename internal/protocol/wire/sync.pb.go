@@ -760,8 +760,10 @@ type Hello struct {
 	// The highest version of the structured encoding that the device decodes, or 0.
 	StructureVersion uint32           `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
 	Order            *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Lets the node send Block.is_partial.
+	AcceptsPartialBlocks bool `protobuf:"varint,21,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -862,6 +864,13 @@ func (x *Hello) GetOrder() *ConnectionOrder {
 		return x.Order
 	}
 	return nil
+}
+
+func (x *Hello) GetAcceptsPartialBlocks() bool {
+	if x != nil {
+		return x.AcceptsPartialBlocks
+	}
+	return false
 }
 
 // Orders the connections of a running device, so that a delayed push of an earlier
@@ -1544,8 +1553,10 @@ type Block struct {
 	Data      []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	// As in Frame.
 	StructuredSize uint32 `protobuf:"varint,10,opt,name=structured_size,json=structuredSize,proto3" json:"structured_size,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame.
+	IsPartial     bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -1632,6 +1643,13 @@ func (x *Block) GetStructuredSize() uint32 {
 		return x.StructuredSize
 	}
 	return 0
+}
+
+func (x *Block) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 // An encoded Update.
@@ -2600,7 +2618,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xed\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa3\x03\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2614,7 +2632,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\x12+\n" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\x120\n" +
-	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"J\n" +
+	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\x124\n" +
+	"\x16accepts_partial_blocks\x18\x15 \x01(\bR\x14acceptsPartialBlocks\"J\n" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
@@ -2657,7 +2676,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\x84\x02\n" +
+	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\xa3\x02\n" +
 	"\x05Block\x12\x1b\n" +
 	"\tstart_seq\x18\x01 \x01(\x04R\bstartSeq\x12\x1d\n" +
 	"\n" +
@@ -2669,7 +2688,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"plain_size\x18\x06 \x01(\rR\tplainSize\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
 	"\x0fstructured_size\x18\n" +
-	" \x01(\rR\x0estructuredSize\"\x94\x01\n" +
+	" \x01(\rR\x0estructuredSize\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\v \x01(\bR\tisPartial\"\x94\x01\n" +
 	"\x05Frame\x12/\n" +
 	"\bencoding\x18\x01 \x01(\x0e2\x13.lineal.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,10 +28,6 @@ const (
 	// The allowance for such blocks, in bytes per second and bytes, keeps an import in the lane.
 	urgentRate      = 1 << 20
 	urgentBurstSize = 2 << 20
-
-	// A block of more than minSplitSize bytes is sent in parts if it may take longer than maxBlockDuration.
-	minSplitSize     = 2 * eventlog.TargetBlockSize
-	maxBlockDuration = 2 * time.Second
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -128,13 +123,14 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 			}
 		}
 		var prefix []byte
-		block, isPart := u.limitBlock(block, cursor)
-		data := u.transcodeBlock(block, cursor.Seq, headSeq)
-		if data == nil {
-			if !isPart {
-				block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
-			}
-			prefix, data = delivery.EncodeBlock(block)
+		block, isPart, isPartial := u.limitBlock(block, cursor)
+		data := u.transcodeBlock(block, cursor.Seq, headSeq, isPartial)
+		switch {
+		case data != nil:
+		case isPart:
+			data = appendBlock(nil, wire.EncodeBlock(block.Compress()), isPartial)
+		default:
+			prefix, data = delivery.EncodeBlock(c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block))
 		}
 		u.mutex.Lock()
 		u.window.RecordSend(time.Now(), block.End.Seq, len(data))
@@ -143,26 +139,6 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 		c.gateway.metrics.catchUpBytes.Add(float64(len(data)))
 		cursor = block.End
 	}
-}
-
-// limitBlock returns the part of a large block that follows cursor and fits the link. A device
-// keeps nothing of an incomplete message, so every timeout or disconnect would start it again.
-func (u *catchUp) limitBlock(block eventlog.Block, cursor eventlog.Cursor) (_ eventlog.Block, isPart bool) {
-	u.mutex.Lock()
-	linkSize := int(u.window.GetRate() * maxBlockDuration.Seconds())
-	u.mutex.Unlock()
-	if len(block.Data) <= max(minSplitSize, linkSize) {
-		return block, false
-	}
-	// The device reports a damaged block.
-	if rest, err := block.SliceAfter(cursor.Seq); err == nil {
-		for part := range rest.Split(max(eventlog.TargetBlockSize, linkSize)) {
-			// The socket may retain the part, which must not retain the whole block.
-			part.Data = slices.Clone(part.Data)
-			return part, true
-		}
-	}
-	return block, false
 }
 
 // waitForCapacity keeps at most one block of a connection in this process.

@@ -59,9 +59,10 @@ type connection struct {
 	backlogEndSeq uint64
 	move          moveState
 	// isSteerable means that the device may be redirected.
-	isSteerable      bool
-	device           deviceState
-	acceptsStructure bool
+	isSteerable          bool
+	device               deviceState
+	acceptsStructure     bool
+	acceptsPartialBlocks bool
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error

@@ -87,6 +87,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		c.order = &wire.ConnectionOrder{InstanceId: hello.GetOrder().GetInstanceId(), Number: hello.GetOrder().GetNumber()}
 	}
 	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
+	c.acceptsPartialBlocks = hello.GetAcceptsPartialBlocks()
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
 		return err

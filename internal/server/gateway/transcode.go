@@ -8,7 +8,6 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 // A structured stream halves a backlog, but costs 2 µs per event for one connection, where a
@@ -41,7 +40,7 @@ func newTranscoder(account *memory.Account) *transcoder {
 
 // transcodeBlock returns an envelope with the events of block after afterSeq, in the
 // connection's own structured stream. It returns nil if block should be sent as it is.
-func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64) []byte {
+func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64, isPartial bool) []byte {
 	c, t := u.connection, u.connection.gateway.transcoder
 	u.mutex.Lock()
 	linkRate := u.window.GetRate()
@@ -72,7 +71,7 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64)
 		if message == nil {
 			message = wire.EncodeBlock(part.Compress())
 		}
-		envelope = delivery.AppendMessage(envelope, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: message}})
+		envelope = appendBlock(envelope, message, isPartial)
 	}
 	if !t.streams.ReserveTables(u.stream) {
 		u.releaseStream()

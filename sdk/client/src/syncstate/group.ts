@@ -74,13 +74,14 @@ export function replayGroup(
   return results;
 }
 
-/** Splits batch before a group of this device whose last event it lacks. */
+/** Splits batch before a group of this device whose last event it lacks. If isPartial, all of it is incomplete. */
 export function splitIncompleteGroup(
   batch: RecordBatch,
   pending: PendingList,
+  isPartial: boolean,
 ): [complete: RecordBatch, incomplete: RecordBatch | undefined] {
   const { start, end, records } = batch;
-  const completeCount = records.findLastIndex((record) => !pending.hasSuccessor(record)) + 1;
+  const completeCount = isPartial ? 0 : records.findLastIndex((record) => !pending.hasSuccessor(record)) + 1;
   if (completeCount === records.length) return [batch, undefined];
   const complete = sliceBatch(batch, start, start.seq + completeCount);
   return [complete, { start: complete.end, end, records: records.slice(completeCount) }];

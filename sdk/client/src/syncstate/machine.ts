@@ -102,7 +102,7 @@ interface ConnectionState {
   waitStartTime: number | undefined;
   /** Set while it waits for the base of a pending event. */
   baseWait?: { checkTime: number; missCount: number } | undefined;
-  /** The first events of an atomic group of this device, until the next block completes it. */
+  /** The first events of an atomic group of this device, or of partial blocks, until a block completes them. */
   incompleteGroup?: RecordBatch | undefined;
 }
 
@@ -229,6 +229,7 @@ export class Machine {
       acceptsRedirect: false,
       report: undefined,
       acceptsMove: false,
+      acceptsPartialBlocks: true,
       structureVersion: STRUCTURE_VERSION,
       order: undefined,
     };
@@ -313,7 +314,7 @@ export class Machine {
       const { end, records } = decodeBlock(block, held.end, bytes);
       connection.queue.isOverlapping = false;
       const batch = { start: this.cursor, end, records: [...held.records, ...records] };
-      const [complete, incomplete] = splitIncompleteGroup(batch, this.#pending);
+      const [complete, incomplete] = splitIncompleteGroup(batch, this.#pending, block.isPartial);
       connection.incompleteGroup = undefined;
       this.#raiseHead(end.seq);
       this.#applyConfirmed(complete);

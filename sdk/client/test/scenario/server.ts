@@ -84,9 +84,10 @@ export class ScriptedServer {
         const data = joinRecords(this.log.slice(command.getNumber("from"), command.getNumber("to")));
         const start = { startSeq: get("from"), startHash: getHashAt(get("from")) };
         const end = { endSeq: get("to"), endHash: getHashAt(get("to")) ^ get("damaged") };
+        const isPartial = get("partial") !== 0n;
         return {
           $case: "block",
-          value: { ...start, ...end, encoding: 0, structuredSize: 0, plainSize: data.length, data },
+          value: { ...start, ...end, encoding: 0, structuredSize: 0, plainSize: data.length, data, isPartial },
         };
       }
       case "welcome":

@@ -153,7 +153,11 @@ export interface Hello {
     | undefined;
   /** The highest version of the structured encoding that the device decodes, or 0. */
   structureVersion: number;
-  order: ConnectionOrder | undefined;
+  order:
+    | ConnectionOrder
+    | undefined;
+  /** Lets the node send Block.is_partial. */
+  acceptsPartialBlocks: boolean;
 }
 
 /**
@@ -265,6 +269,8 @@ export interface Block {
   data: Uint8Array;
   /** As in Frame. */
   structuredSize: number;
+  /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
+  isPartial: boolean;
 }
 
 /** An encoded Update. */
@@ -583,6 +589,9 @@ export const Hello: MessageFns<Hello> = {
     if (message.order !== undefined) {
       ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
     }
+    if (message.acceptsPartialBlocks !== false) {
+      writer.uint32(168).bool(message.acceptsPartialBlocks);
+    }
     return writer;
   },
 };
@@ -808,6 +817,9 @@ export const Block: MessageFns<Block> = {
     }
     if (message.structuredSize !== 0) {
       writer.uint32(80).uint32(message.structuredSize);
+    }
+    if (message.isPartial !== false) {
+      writer.uint32(88).bool(message.isPartial);
     }
     return writer;
   },

@@ -153,7 +153,11 @@ export interface Hello {
     | undefined;
   /** The highest version of the structured encoding that the device decodes, or 0. */
   structureVersion: number;
-  order: ConnectionOrder | undefined;
+  order:
+    | ConnectionOrder
+    | undefined;
+  /** Lets the node send Block.is_partial. */
+  acceptsPartialBlocks: boolean;
 }
 
 /**
@@ -265,6 +269,8 @@ export interface Block {
   data: Uint8Array;
   /** As in Frame. */
   structuredSize: number;
+  /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
+  isPartial: boolean;
 }
 
 /** An encoded Update. */
@@ -803,6 +809,7 @@ function createBaseHello(): Hello {
     report: undefined,
     structureVersion: 0,
     order: undefined,
+    acceptsPartialBlocks: false,
   };
 }
 
@@ -898,6 +905,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.order = ConnectionOrder.decode(reader, reader.uint32());
+            continue;
+          }
+          case 21: {
+            if (tag !== 168) {
+              break;
+            }
+
+            message.acceptsPartialBlocks = reader.bool();
             continue;
           }
         }
@@ -1520,6 +1535,7 @@ function createBaseBlock(): Block {
     plainSize: 0,
     data: new Uint8Array(0),
     structuredSize: 0,
+    isPartial: false,
   };
 }
 
@@ -1599,6 +1615,14 @@ export const Block: MessageFns<Block> = {
             }
 
             message.structuredSize = reader.uint32();
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.isPartial = reader.bool();
             continue;
           }
         }
