@@ -65,7 +65,8 @@ func (t *turnTable) recordRejection(scope eventlog.Scope) {
 
 // chargeTurn follows the use or the expiry of a turn, and starts a pause if it was slow.
 func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
-	duration := now.Sub(ended.startTime)
+	// A stall of this node beyond the deadline is not the holder's fault.
+	duration := deadline.Earliest(now, ended.deadline).Sub(ended.startTime)
 	usage, isMissed := &ended.link.turnUsage, !now.Before(ended.deadline)
 	rank := usage.rank
 	switch {
@@ -75,19 +76,24 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	case !isMissed || rank != rankNew || ended.link.missCount > 1:
 		usage.rank = rankSlow
 	}
-	if t.findDelayedScopes(ended, duration); !ended.delayed.hasAny {
+	t.findDelayedDevices(ended)
+	// Clients that use their turns within the default timeout keep the order of arrival among themselves.
+	keepsOrder := !ended.delayed.hasAny && rank == rankSlow && !isMissed && duration <= defaultTurnTimeout
+	if t.findDelayedTurns(ended, duration); !ended.delayed.hasAny {
 		return
 	}
-	usage.pauseEndTime = now.Add(pauseFactor * duration)
-	// A turn within a pause does not count towards it.
+	if usage.pauseEndTime = now.Add(pauseFactor * duration); keepsOrder {
+		return
+	}
+	// A turn within a pause does not count towards it. Only the limit keeps concurrent turns from adding up.
 	startTime := now
 	for _, pause := range t.pauses {
-		if ended.wasExempt && pause.rank == rankSlow && pause.endTime.After(startTime) {
+		if ended.wasExempt && pause.rank == rankSlow && pause.endTime.After(startTime) && pause.scopes.blocks(ended.position.scope) {
 			startTime = pause.endTime
 		}
 	}
 	sharedPause := scaleDuration(duration, slowRankPauseFactor)
-	t.pauses = append(t.pauses, turnPause{ended.delayed, startTime.Add(sharedPause), rankSlow})
+	t.pauses = append(t.pauses, turnPause{ended.delayed, deadline.Earliest(startTime.Add(sharedPause), usage.pauseEndTime), rankSlow})
 	if rank == rankNew {
 		t.pauses = append(t.pauses, turnPause{ended.delayed, usage.pauseEndTime, rankNew})
 	} else if ended.wasExempt {
@@ -96,26 +102,32 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	}
 }
 
-// findDelayedScopes adds the scopes of the writers that still wait for the turn to ended.delayed.
-func (t *turnTable) findDelayedScopes(ended *turn, duration time.Duration) {
-	recordIfBlocked := func(scope eventlog.Scope) {
-		if ended.scopes.blocks(scope) {
-			ended.recordDelay(scope)
-		}
+// recordDelayIfBlocked notes a writer with scope that still waits, if it does so for the turn.
+func (t *turn) recordDelayIfBlocked(scope eventlog.Scope) {
+	if t.scopes.blocks(scope) {
+		t.recordDelay(scope)
 	}
+}
+
+// findDelayedDevices adds the scopes of the chains that still wait for the turn to ended.delayed.
+func (t *turnTable) findDelayedDevices(ended *turn) {
 	for _, queued := range t.queue.items {
 		if queued.turn == nil && !queued.isProposed {
-			recordIfBlocked(queued.scope)
+			ended.recordDelayIfBlocked(queued.scope)
 		}
 	}
 	for _, c := range t.queue.waiting {
 		if c.queuedCount < len(c.items) {
-			recordIfBlocked(c.items[c.queuedCount].scope)
+			ended.recordDelayIfBlocked(c.items[c.queuedCount].scope)
 		}
 	}
+}
+
+// findDelayedTurns does the same for the turns of fast clients.
+func (t *turnTable) findDelayedTurns(ended *turn, duration time.Duration) {
 	for _, next := range t.waiting {
 		if next.link.turnUsage.rank == rankFast && duration >= minSlowAmongTurns {
-			recordIfBlocked(next.position.scope)
+			ended.recordDelayIfBlocked(next.position.scope)
 		}
 	}
 }

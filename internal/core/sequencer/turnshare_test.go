@@ -205,3 +205,57 @@ func TestKnownBugWritersOnADelayedNodeWaitOver30Seconds(t *testing.T) {
 		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 	}
 }
+
+func TestPausesOfConcurrentTurnsDoNotAddUp(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	var writers []turnWriter
+	for index := range 24 {
+		writers = append(writers, turnWriter{name: fmt.Sprint("writer", index), scope: fmt.Sprint(":k", index/2), replayDuration: 700 * time.Millisecond, changesID: index%2 == 0})
+	}
+	for step := range 600 {
+		for index := range writers {
+			writers[index].advance(t, s)
+			if index%2 == 0 && step%10 == 0 {
+				s.runLine(t, fmt.Sprintf("append client=plain base=%d events=(e%d.%d%s)", s.head.Seq, index, step, writers[index].scope))
+			}
+		}
+		for _, waiting := range s.sequencer.turns.waiting {
+			require.Less(t, s.now.Sub(waiting.requestTime), 10*time.Second)
+		}
+		s.runLine(t, "sleep ms=50")
+	}
+}
+
+func TestStallOfTheLeaderDoesNotLengthenAPause(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	s.runLine(t, "append client=holder events=(e) wait")
+	s.runLine(t, "append client=plain base=1 events=(e)")
+	s.now = s.now.Add(time.Minute)
+	s.runLine(t, "confirm")
+	s.runLine(t, "append client=office events=(e) wait")
+	require.Contains(t, s.runLine(t, "sleep ms=3000"), "queue [office/turn]")
+}
+
+func TestNearAndDistantWritersKeepTheOrderOfArrival(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	writers := make([]turnWriter, 10)
+	for index := range writers {
+		writers[index] = turnWriter{name: fmt.Sprint("writer", index), replayDuration: time.Duration(100+index%2*700) * time.Millisecond}
+	}
+	// The first rounds have the pauses of new clients.
+	const warmUpStepCount = 3000
+	for step := range 2 * warmUpStepCount {
+		for index := range writers {
+			writers[index].advance(t, s)
+		}
+		for _, waiting := range s.sequencer.turns.waiting {
+			for _, queued := range s.sequencer.turns.queued {
+				require.True(t, step < warmUpStepCount || !queued.requestTime.After(waiting.requestTime), "%s passed %s", queued.link.clientID, waiting.link.clientID)
+			}
+		}
+		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+	}
+}
