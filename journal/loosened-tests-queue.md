@@ -6,3 +6,18 @@
 | 68e60cb, 9ac52d1 | All probes read their backlog before the fault, and in full pages. | Restored in every script but `delay:0-rc`; twelve scripts of `-faults network` passed. In that one, the earlier test was wrong: it timed 46 to 92 small pages over the client's own round trip of up to 0.9 s, which no server can shorten. Its probe keeps the 30 s, and still shows [K22](k022-http-writers-on-a-delayed-node.md). |
 | 8883756 | A slow link could wait for 9 s in a backlog of old events, not 4 s. | Restored: `TestSlowLinkWaitsForBacklogWithinBound` expects 4 s again, and the system was changed. The earlier test also required that a slow event which is 10 s older than all others waits those 4 s. It now enters at once, so the test makes all events that old. |
 | d330c49 | Eight TypeScript devices committed `last + 1` in batches of 10, and waited for each, after [a collapse](typescript-sdk.md#a-workload-that-collapses). | Restored beside it, as "devices that commit last + 1 without waiting all make progress", with the earlier workload and assertions. It passed in 5.6 s on a loaded machine. |
+
+## Independent review
+
+A model that wrote none of these changes compared them with 0ceb210.
+
+| Test | Verdict |
+|---|---|
+| `TestSlowLinkWaitsForBacklogWithinBound` | Its bound is stricter, but it had lost a rule: every test of the package passed without `maxBacklogWait`. A fourth case, in which only the slow event is 3 s old, restores that. |
+| `TestTurnIsValidAfterALongWait` | As strict. It still fails if a sweep discards the link of a waiting turn. Its request may now be passed by later ones, which is the fix of K23. |
+| `queue_test.go` in 0e40542 | As strict: the literal is the whole-store scope that the removed helper returned. |
+| `stalled_upload.txt`, `timers.txt` | The first is new. The second only gained the expected `wait` field. |
+| The audit's `prepare` (264fafc) | Stricter, by reading: one script reads its backlog beforehand instead of all. |
+| The four decisions above | Agreed. The restored counter test has the workload of before d330c49. The healing remains a loosening, and should end with K20. |
+
+The new tests of K23, K58, K70, K71, K106, K108, K109 and K140 each failed with their fix taken out.

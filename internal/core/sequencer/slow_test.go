@@ -39,10 +39,11 @@ func TestFaultyDeviceGetsBoundedShare(t *testing.T) {
 }
 
 func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
-	for _, test := range []struct{ backlogDuration, eventAge, expectedWait time.Duration }{
-		{2 * time.Second, 0, 2 * time.Second},
-		{time.Hour, 0, backlogWait},
-		{time.Hour, 10 * time.Second, backlogWait},
+	for _, test := range []struct{ backlogDuration, eventAge, slowEventAge, expectedWait time.Duration }{
+		{2 * time.Second, 0, 0, 2 * time.Second},
+		{time.Hour, 0, 0, backlogWait},
+		{time.Hour, 10 * time.Second, 10 * time.Second, backlogWait},
+		{time.Hour, 0, 3 * time.Second, backlogWait - 3*time.Second},
 	} {
 		s := newTestStore()
 		s.runLine(t, "configure window-size=1")
@@ -57,6 +58,7 @@ func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
 		for _, pushed := range s.sequencer.chains.unproposed {
 			pushed.pushTime = start.Add(-test.eventAge)
 		}
+		slow.items[0].pushTime = start.Add(-test.slowEventAge)
 		for step := 1; slow.queuedCount == 0 && s.now.Sub(start) < time.Minute; step++ {
 			s.runLine(t, "sleep ms=20")
 			name := []string{"b", "a"}[step%2]
