@@ -142,7 +142,7 @@ func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number
 // endChain discards the unproposed items of c. The chain stays in t.byOrigin, so
 // that its pipelined pushes are ignored.
 func (t *chainTable) endChain(c *chain) {
-	if c.isEnded = true; len(c.items) > 0 && !c.isAppend {
+	if c.isEnded = true; len(c.items) > 0 {
 		c.link.interruptedWait = c.getWaitProgress()
 	}
 	t.queue.dequeueItems(c, 0)
@@ -232,7 +232,7 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 	}
 	items = t.adoptItems(c, items)
 	pushTime := c.activeTime
-	if len(c.items) == 0 && len(items) > 0 && !c.isAppend {
+	if len(c.items) == 0 && len(items) > 0 {
 		pushTime = t.resumeWait(c, items[0])
 	}
 	c.items = slices.Grow(c.items, len(items))

@@ -49,7 +49,7 @@ func (t *chainTable) acceptReportedWait(now time.Time, l *link, push *wire.Push)
 func (t *chainTable) resumeWait(c *chain, first *item) time.Time {
 	progress, reportedWait := c.link.interruptedWait, c.reportedWait
 	c.reportedWait = 0
-	if earlier := t.unproposed[first.record.Key()]; earlier != nil && !earlier.chain.isAppend {
+	if earlier := t.unproposed[first.record.Key()]; earlier != nil {
 		progress = earlier.chain.getWaitProgress()
 	}
 	if c.link.interruptedWait = (waitProgress{}); progress.eventID != first.record.ID {

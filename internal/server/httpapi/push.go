@@ -50,7 +50,11 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	if size > eventlog.MaxPushSize {
 		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
 	}
-	if retryAfter := s.config.Gateway.AdmitPush(current.storeID, push.ClientID, len(push.Events), size); retryAfter > 0 {
+	admitPush := s.config.Gateway.AdmitPush
+	if push.Turn != "" {
+		admitPush = s.config.Gateway.AdmitTurnPush
+	}
+	if retryAfter := admitPush(current.storeID, push.ClientID, len(push.Events), size); retryAfter > 0 {
 		return &apiwire.Error{
 			Status: http.StatusTooManyRequests, Code: wire.CodeRateLimited, RetryAfter: retryAfter,
 			Message: fmt.Sprintf("client %q or store %q exceeds its push rate", push.ClientID, current.storeID),
@@ -105,7 +109,9 @@ func readPush(request *http.Request, reservation *memory.Reservation) (apiwire.P
 }
 
 func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, size int) {
-	pending = &pendingPush{storeID: storeID, request: sequencer.AppendRequest{BaseSeq: push.BaseSeq, WaitForTurn: push.WaitForTurn, Turn: push.Turn}}
+	// An independent push never gets a turn, but waits in the queue for as long. The flag lifts the backend's timeout.
+	request := sequencer.AppendRequest{BaseSeq: push.BaseSeq, WaitForTurn: push.WaitForTurn || isIndependent(push), Turn: push.Turn}
+	pending = &pendingPush{storeID: storeID, request: request}
 	for index := range push.Events {
 		record := eventlog.NewRecord(&push.Events[index])
 		pending.records = append(pending.records, record.Bytes)

@@ -10,6 +10,10 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
+func isIndependent(push *apiwire.Push) bool {
+	return !slices.ContainsFunc(push.Events, func(event eventlog.Event) bool { return !event.ConflictKeys.IsEmpty() })
+}
+
 // limitPushWait returns the context within which push must get its results.
 func (s *Server) limitPushWait(ctx context.Context, storeID string, push *apiwire.Push) (context.Context, context.CancelFunc) {
 	size := 0
@@ -20,7 +24,7 @@ func (s *Server) limitPushWait(ctx context.Context, storeID string, push *apiwir
 	switch {
 	case push.WaitForTurn:
 		return context.WithTimeout(ctx, apiwire.MaxTurnWait)
-	case slices.ContainsFunc(push.Events, func(event eventlog.Event) bool { return !event.ConflictKeys.IsEmpty() }):
+	case !isIndependent(push):
 		return context.WithTimeout(ctx, timeout)
 	}
 	return s.limitQueueWait(ctx, storeID, timeout)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 const independentPush = `{"client_id":"sensor","base_seq":0,"events":[{"id":"s","type":"t","data":0,"conflict_keys":[]}]}`
@@ -43,4 +44,17 @@ func TestIndependentPushDoesNotOutwaitALostMajority(t *testing.T) {
 	startTime := time.Now()
 	f.requireError(f.send(http.MethodPost, eventsPath, independentPush), http.StatusServiceUnavailable, wire.CodeUnavailable)
 	require.Less(t, time.Since(startTime), apiwire.MaxTurnWait/4)
+}
+
+func TestTurnHolderPassesTheRateLimitOfItsStore(t *testing.T) {
+	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	events := generateEvents(8)
+	events[0].ConflictKeys = nil
+	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "holder", WaitForTurn: true, Events: events})
+	rejection, isRejection := errors.AsType[*apiwire.Error](err)
+	require.True(t, isRejection, err)
+	body := `{"client_id":"holder","base_seq":1,"turn":"` + rejection.Turn + `","events":[{"id":"h","type":"t","data":0}]}`
+	pushed := f.send(http.MethodPost, eventsPath, body)
+	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
 }
