@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
@@ -89,6 +90,12 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 			return err
 		}
 		results, err := c.pushEvents(ctx, client, headSeq, events)
+		for apiwire.HasCode(err, wire.CodeEventRefused) {
+			if err := replaceRefusedID(state, addedCount+duplicateCount, events, err); err != nil {
+				return err
+			}
+			results, err = c.pushEvents(ctx, client, headSeq, events)
+		}
 		if err != nil {
 			return err
 		}
@@ -103,6 +110,20 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 			}
 		}
 	}
+	return nil
+}
+
+// replaceRefusedID returns refusal unless it names the generated ID of an interrupted push. events[0] is line firstIndex.
+func replaceRefusedID(state *pushstate.State, firstIndex int, events []eventlog.Event, refusal error) error {
+	response, _ := errors.AsType[*apiwire.Error](refusal)
+	index := slices.IndexFunc(events, func(event eventlog.Event) bool { return event.ID == response.ID })
+	if index < 0 {
+		return refusal
+	}
+	if isReplaced, err := state.ReplaceRefusedID(firstIndex + index); err != nil || !isReplaced {
+		return cmp.Or(err, refusal)
+	}
+	events[index].ID = state.GetID(firstIndex + index).String()
 	return nil
 }
 

@@ -92,6 +92,9 @@ func (c *pushCommand) pushLines(ctx context.Context, client *apiclient.Client, l
 		StoreID: c.Store, URLs: c.Client.URL, Lines: described, Path: getRegularFilePath(c.File), IsFromFlags: c.Type != "",
 		HasAnyEvent: func(clientID string, ids []string) (bool, error) {
 			outcomes, err := client.FindOutcomes(ctx, c.Store, head, apiwire.OutcomeRequest{ClientID: clientID, IDs: ids})
+			if apiwire.HasCode(err, apiwire.CodeNotFound) {
+				return true, nil // A node of 0.1.0 cannot tell, and a rerun is likelier than another cluster.
+			}
 			return len(outcomes) > 0, err
 		},
 	})

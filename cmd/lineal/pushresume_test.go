@@ -120,3 +120,40 @@ func TestRerunResumesAfterAnUnrelatedPush(t *testing.T) {
 	f.mustRun(reported+tick, "push", "file")
 	f.requireStored("file", stored+reported+corrected+reported+tick)
 }
+
+func TestPushWithAnEqualLastLineKeepsTheSavedIDs(t *testing.T) {
+	f := startClientFixture(t, nil)
+	const lastLine = `{"type":"upload_finished","data":null}` + "\n"
+	first, other := formatAnonymousLines(1, 1024)+lastLine, `{"type":"t","data":5000}`+"\n"+lastLine
+	f.startStalledPush(2, first, "crew")(os.Kill)
+	f.mustRun(other, "push", "crew")
+	f.mustRun(first, "push", "crew")
+	f.requireStored("crew", first+other)
+}
+
+func TestRerunWithTheRightReplacesRefusedIDs(t *testing.T) {
+	t.Parallel()
+	f := startRightsFixture(t, t.TempDir())
+	narrowToken, fullToken := f.mintToken("--right=write", "--event-type=t"), f.mintToken("--right=write")
+	lines := formatAnonymousLines(1, 1030) + strings.Repeat(`{"type":"approved","data":1}`+"\n", 3) + formatAnonymousLines(1031, 1032)
+	for range 2 {
+		f.requireFailure("event_refused", lines, "push", "crew", "--token", narrowToken)
+	}
+	f.mustRun(lines, "push", "crew", "--token", fullToken)
+	require.Equal(t, listPayloads(lines), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
+}
+
+func TestRerunResumesOnANodeWithoutOutcomes(t *testing.T) {
+	f := startClientFixture(t, nil)
+	target, err := url.Parse(f.URL(0))
+	require.NoError(t, err)
+	oldNode := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target)
+		request.Out.URL.Path = strings.Replace(request.Out.URL.Path, "/outcomes", "/unknown", 1)
+	}})
+	t.Cleanup(oldNode.Close)
+	lines := formatAnonymousLines(1, 1030)
+	f.startStalledPush(2, lines, "crew")(os.Kill)
+	f.mustRun(lines, "push", "crew", "--url", oldNode.URL)
+	f.requireStored("crew", lines)
+}

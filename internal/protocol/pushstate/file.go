@@ -52,10 +52,10 @@ func (p progress) encode() []byte {
 type header struct {
 	// URLs holds digests, because a URL may contain a password.
 	URLs []Digest `json:"urls"`
-	// Path is that of the input file, until another push of that file succeeds.
+	// Path is that of the input file.
 	Path string `json:"path"`
-	// IsPathReused is true from then on.
-	IsPathReused bool `json:"is_path_reused"`
+	// IsContinued is true once a probable rerun has succeeded: a push of that file, or of most of the lines.
+	IsContinued bool `json:"is_continued"`
 	// IsSuperseded is true once a later push to a store of this name has succeeded.
 	IsSuperseded bool `json:"is_superseded"`
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,9 +72,10 @@ type State struct {
 	push              Push
 	directory, prefix string
 	own               stateFile
-	// isReplacedByPath has the files that existed at Begin, except those that are known to be of another cluster.
-	// It is true for those whose work this push completes.
-	isReplacedByPath map[string]bool
+	// overlapsByPath has the files that existed at Begin, except those that are known to be of another cluster.
+	overlapsByPath map[string]overlap
+	// isTaken has the IDs that came from interrupted pushes.
+	isTaken map[ID]bool
 	// lock keeps other pushes from taking the IDs. It and handle are nil if there are none.
 	lock   *filelock.Lock
 	handle *os.File
@@ -159,6 +161,21 @@ func (s *State) writeProgress() error {
 	return err
 }
 
+// ReplaceRefusedID draws and stores another ID for a line whose ID the store has refused for good. It
+// reports false unless that ID came from an interrupted push, whose token may have had fewer rights.
+func (s *State) ReplaceRefusedID(lineIndex int) (isReplaced bool, err error) {
+	id := &s.own.entries[lineIndex].id
+	if !s.isTaken[*id] {
+		return false, nil
+	}
+	rand.Read(id[:])
+	// The file ends with the entries, and each entry with its ID.
+	if _, err = s.handle.Seek(-int64((len(s.own.entries)-1-lineIndex)*entrySize+len(id)), io.SeekEnd); err == nil {
+		_, err = s.handle.Write(id[:])
+	}
+	return true, cmp.Or(err, s.handle.Sync())
+}
+
 // ExitWithSuccess follows the last result, and returns only on an error. It gives up the IDs as late as
 // possible: a kill between that and the exit looks like a failure to the user, and like a success to the rerun.
 func (s *State) ExitWithSuccess() error {
@@ -170,7 +187,7 @@ func (s *State) ExitWithSuccess() error {
 }
 
 func (s *State) complete(overwriteAndExit func(*os.File, []byte)) error {
-	if len(s.isReplacedByPath) > 0 {
+	if len(s.overlapsByPath) > 0 {
 		if err := s.updateInterrupted(s.supersedeFiles); err != nil {
 			return err
 		}
@@ -190,14 +207,13 @@ func (s *State) complete(overwriteAndExit func(*os.File, []byte)) error {
 
 func (s *State) supersedeFiles(interrupted []*stateFile) (err error) {
 	for _, file := range interrupted {
-		isReplaced, isEarlier := s.isReplacedByPath[file.path]
+		shared, isEarlier := s.overlapsByPath[file.path]
 		if !isEarlier {
 			continue
 		}
-		if file.header.IsSuperseded = true; s.push.Path != "" && file.header.Path == s.push.Path {
-			file.header.Path, file.header.IsPathReused = "", true
-		}
-		if isReplaced {
+		file.header.IsSuperseded = true
+		file.header.IsContinued = file.header.IsContinued || shared.isSameFile || (shared.sharedUnfinishedCount > 0 && shared.hasMostLines())
+		if shared.isRemainder() {
 			file.entries = nil
 		}
 		if saveError := file.save(); !errors.Is(saveError, fs.ErrNotExist) {

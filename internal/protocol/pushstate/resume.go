@@ -27,53 +27,39 @@ func (s *State) takeIDs(files []*stateFile) (changed []*stateFile, err error) {
 			indexesByDigest[line.digest] = append(indexesByDigest[line.digest], index)
 		}
 	}
-	s.isReplacedByPath = map[string]bool{}
-	isTaken := map[ID]bool{}
+	s.overlapsByPath, s.isTaken = map[string]overlap{}, map[ID]bool{}
 	for _, file := range files {
-		s.isReplacedByPath[file.path] = false
-		reported := file.entries[:min(file.progress.FinishedCount, uint64(len(file.entries)))]
-		unfinished := file.entries[len(reported):]
-		sharedCount := countSharedLines(unfinished, lineCounts)
-		// After another success, or as flags, the reported events alone are new events and no rerun.
-		isSameFile := s.push.Path != "" && s.push.Path == file.header.Path
-		// A correction of the unfinished lines keeps all others. One equal event is no evidence of that.
-		isCorrection := !file.header.IsPathReused && len(reported) > 1 && len(s.push.Lines) > len(reported) &&
-			countSharedLines(reported, lineCounts) == len(reported)
-		if sharedCount == 0 && !isSameFile && !isCorrection && (file.header.IsSuperseded || s.push.IsFromFlags) {
+		s.overlapsByPath[file.path] = measureOverlap(s.push, lineCounts, file)
+	}
+	// A rerun that took the ID of another push would leave its own unused, and that push might not find it.
+	slices.SortStableFunc(files, func(a, b *stateFile) int {
+		return s.overlapsByPath[a.path].countDifferences() - s.overlapsByPath[b.path].countDifferences()
+	})
+	for _, file := range files {
+		if !s.overlapsByPath[file.path].resumes(file.header) {
 			continue
 		}
-		matches, hasCopies := findMatches(file, indexesByDigest, isTaken)
+		matches, hasCopies := findMatches(file, indexesByDigest, s.isTaken)
 		if isSameCluster, err := s.isSameCluster(file, matches); err != nil {
 			return nil, LookupError{fmt.Errorf("look for the events of an interrupted push: %w", err)}
 		} else if !isSameCluster {
 			if len(matches) > 0 {
-				delete(s.isReplacedByPath, file.path)
+				delete(s.overlapsByPath, file.path)
+			} else {
+				s.overlapsByPath[file.path] = overlap{isSameFile: s.overlapsByPath[file.path].isSameFile}
 			}
 			continue
 		}
 		for _, pair := range matches {
 			source := &file.entries[pair.entryIndex]
-			s.own.entries[pair.lineIndex].id, isTaken[source.id] = source.id, true
+			s.own.entries[pair.lineIndex].id, s.isTaken[source.id] = source.id, true
 			source.id, indexesByDigest[source.digest] = ID{}, indexesByDigest[source.digest][1:]
 		}
-		s.isReplacedByPath[file.path] = 2*sharedCount > len(unfinished)
 		if len(matches) > 0 || hasCopies {
 			changed = append(changed, file)
 		}
 	}
 	return changed, nil
-}
-
-// countSharedLines counts each line for at most one of entries.
-func countSharedLines(entries []entry, lineCounts map[Digest]int) (sharedCount int) {
-	usedCounts := map[Digest]int{}
-	for _, current := range entries {
-		if usedCounts[current.digest] < lineCounts[current.digest] {
-			usedCounts[current.digest]++
-			sharedCount++
-		}
-	}
-	return sharedCount
 }
 
 // findMatches pairs equal events in their order, because a push commits a prefix of its events.

@@ -1,0 +1,28 @@
+# K154: an unrelated `push` deleted the saved IDs of a failed one
+
+Status: fixed
+
+An independent tester of the operator's tools found it. The fix of [K94](k094-push-discards-new-event.md) caused it, and no release had it. A push stored 1,024 lines and failed on its last one. Another file with the same last line was pushed. The unchanged rerun stored the 1,024 again.
+
+## Cause
+A success with most of the unfinished lines deleted all saved IDs. That was a guess, and could not be undone.
+
+## Fix
+The two possible mistakes differ. If an unrelated push takes an ID, the rerun draws another, and the store ends with each line of each input once. If it deletes an ID, the line is stored twice. So a push with a line of its own no longer deletes anything. Its success only raises the evidence that a later push needs, and the unchanged input always has enough. A push takes IDs from the most similar interrupted one first. All these rules are now in `internal/protocol/pushstate/overlap.go`.
+
+## Rejected
+No rule without history was found that satisfies K94 and [K135](k135-push-rerun-after-other-success.md): the same input is a rerun after one success, and new after another.
+- Never deleting: after the rest of a file was pushed, the whole file would count as a rerun, which is K94.
+- Requiring most lines of every rerun: heavily edited input would be stored twice.
+
+## Limits
+Equal events have no identity, so these sequences stay ambiguous. Lines with IDs avoid them.
+- An unrelated push consists only of most of the unfinished lines, at least two. It counts as the rerun.
+- An unrelated push takes the ID of an equal event, and the failed push is never run again. The store has one such event, not two.
+- It takes the ID, fails too, and is rerun without that line. The first push's rerun can then store the event again. The property test found this, and leaves it out: its corrections change no line that two jobs share.
+
+## Test
+`TestPushWithAnEqualLastLineKeepsTheSavedIDs` in `cmd/lineal` and `TestEachLineOfInterleavedPushesIsStoredOnce` in `pushstate` failed without the fix. The second runs 30 seeds of failed, corrected, unrelated and repeated pushes; 1,500 passed once. The tester's script and those of K2, K73, K93 and K94 hold, with and without their triggers.
+
+## Cost
+The file of a push whose rerun deleted or changed lines can stay for 30 days.
