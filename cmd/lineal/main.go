@@ -52,6 +52,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	parser := newParser(ctx)
+	parser.FatalIfErrorf(checkEncoding(os.Args[1:], os.Environ()))
 	command, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(command.Run())

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
@@ -72,8 +74,13 @@ func (e *exchange) readJSON(maxSize, maxListSize int, value any) error {
 	if err := reserveBuffer(&e.requestMemory, meter.EstimateDecodedSize()); err != nil {
 		return err
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), value); err != nil {
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	if err := json.Unmarshal(body, value); err != nil {
 		return fmt.Errorf("decode the request body (%.512s): %w", err.Error(), eventlog.ErrInvalid)
+	}
+	// encoding/json replaces what is not Unicode, which makes distinct IDs equal.
+	if !jsontext.Value(body).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return fmt.Errorf("the request body has an unpaired surrogate or is not UTF-8: %w", eventlog.ErrInvalid)
 	}
 	return nil
 }

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -22,8 +20,6 @@ const (
 	// AdminPrefix is the path of the endpoints that need the cluster's admin right.
 	AdminPrefix   = "/v1/admin/"
 	profilePrefix = "/debug/pprof/"
-
-	maxAdminBodySize = 64 << 10
 )
 
 // AssertionResult answers an assertion that a disk is current.
@@ -47,7 +43,7 @@ type adminAPI struct {
 func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, handle func(*http.Request) (any, error)) {
-		mux.HandleFunc(method+" "+AdminPrefix+path, func(response http.ResponseWriter, request *http.Request) {
+		mux.Handle(method+" "+AdminPrefix+path, refuseParameters(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if result, err := handle(request); errors.Is(err, placement.ErrInvalid) {
 				httpapi.WriteError(response, &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: err.Error()})
 			} else if err != nil {
@@ -55,7 +51,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 			} else {
 				httpapi.WriteJSON(response, result)
 			}
-		})
+		})))
 	}
 	route(http.MethodGet, "node", func(request *http.Request) (any, error) { return a.status.DescribeNode(request.Context()) })
 	route(http.MethodGet, "cluster", func(request *http.Request) (any, error) { return a.cluster.DescribeCluster(request.Context()), nil })
@@ -67,24 +63,26 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	})
 	route(http.MethodPost, "nodes", a.serveNodeAddition)
 	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
-		route(http.MethodPost, "nodes/{node}/"+string(action), func(request *http.Request) (any, error) {
+		route(http.MethodPost, "nodes/{node}/"+string(action), refuseFields(func(request *http.Request) (any, error) {
 			nodeID, err := a.findRequestedNode(request)
 			if err != nil {
 				return nil, err
 			}
 			return a.membership.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
-		})
+		}))
 	}
-	route(http.MethodPost, "nodes/{node}/assert-disk-current", a.serveDiskAssertion)
-	route(http.MethodPost, "assert-disk-current", func(request *http.Request) (any, error) { return a.recovery.AssertDisksAreCurrent(request.Context()) })
+	route(http.MethodPost, "nodes/{node}/assert-disk-current", refuseFields(a.serveDiskAssertion))
+	route(http.MethodPost, "assert-disk-current", refuseFields(func(request *http.Request) (any, error) {
+		return a.recovery.AssertDisksAreCurrent(request.Context())
+	}))
 	route(http.MethodPost, "accept-data-loss", a.serveLossAcceptance)
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
 	route(http.MethodGet, "backup", a.serveBackupSource)
-	mux.Handle("POST "+backupwire.PagePath, stores.NewBackupHandler(a.backend.ReadBackupPage))
-	mux.Handle("POST "+backupwire.RestorePath, stores.NewRestoreHandler(httpapi.RestoreTarget{
+	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
+	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
 		DeleteStore: a.backend.DeleteStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
-	}))
+	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
 	})
@@ -106,8 +104,8 @@ func (a adminAPI) serveStoreStatus(request *http.Request) (any, error) {
 
 func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
 	var added placement.Node
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&added); err != nil {
-		return nil, fmt.Errorf("decode the node (%w): %w", err, eventlog.ErrInvalid)
+	if err := decodeAdminBody(request, &added); err != nil {
+		return nil, err
 	}
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
@@ -135,16 +133,16 @@ func (a adminAPI) serveDiskAssertion(request *http.Request) (any, error) {
 
 func (a adminAPI) serveLossAcceptance(request *http.Request) (any, error) {
 	var decoded LossRequest
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&decoded); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("decode the request (%w): %w", err, eventlog.ErrInvalid)
+	if err := decodeAdminBody(request, &decoded); err != nil {
+		return nil, err
 	}
 	return a.recovery.AcceptDataLoss(request.Context(), decoded)
 }
 
 func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
 	var mark EventMark
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&mark); err != nil {
-		return nil, fmt.Errorf("decode the mark (%w): %w", err, eventlog.ErrInvalid)
+	if err := decodeAdminBody(request, &mark); err != nil {
+		return nil, err
 	}
 	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
 		return nil, err

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -18,8 +15,8 @@ type StoreDeletion struct {
 
 func (a adminAPI) serveStoreDeletion(request *http.Request) (any, error) {
 	var deletion StoreDeletion
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxAdminBodySize)).Decode(&deletion); err != nil {
-		return nil, fmt.Errorf("decode the deletion (%w): %w", err, eventlog.ErrInvalid)
+	if err := decodeAdminBody(request, &deletion); err != nil {
+		return nil, err
 	}
 	if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
 		return nil, err

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/httpapi"
+)
+
+const maxAdminBodySize = 64 << 10
+
+// refuseParameters keeps a guessed option, such as dry_run, from being ignored.
+func refuseParameters(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if _, err := apiwire.ParseQuery(request.URL.RawQuery, nil); err != nil {
+			httpapi.WriteError(response, err)
+		} else {
+			next.ServeHTTP(response, request)
+		}
+	})
+}
+
+// decodeAdminBody takes an empty body for an empty object. Unlike encoding/json, it refuses
+// unknown and repeated fields, text after the object, and strings that are not UTF-8.
+func decodeAdminBody(request *http.Request, result any) error {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxAdminBodySize+1))
+	if len(body) > maxAdminBodySize {
+		return fmt.Errorf("the request body exceeds %d bytes: %w", maxAdminBodySize, eventlog.ErrTooLarge)
+	}
+	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		err = json.Unmarshal(body, result, json.RejectUnknownMembers(true))
+	}
+	if err != nil {
+		return fmt.Errorf("decode the request body (%w): %w", err, eventlog.ErrInvalid)
+	}
+	return nil
+}
+
+// refuseFields is for an endpoint that takes no body.
+func refuseFields(handle func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+	return func(request *http.Request) (any, error) {
+		if err := decodeAdminBody(request, &struct{}{}); err != nil {
+			return nil, err
+		}
+		return handle(request)
+	}
+}
