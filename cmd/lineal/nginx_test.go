@@ -77,6 +77,10 @@ func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
 	f.writeFile("events.jsonl", lines.String())
 	f.mustRun("", "import", "depot", "events.jsonl", "--url", url)
 
+	f.mustRun(formatLines(1, 2), "push", "../../../../x", "--url", url)
+	f.mustRun("", "status", "../../../../x", "--url", url)
+	require.Equal(t, listPayloads(formatLines(1, 2)), listPayloads(f.mustRun("", "export", "../../../../x", "--url", url)))
+
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/v1/stores/depot/stream?after_seq=%d", url, importedCount-1), nil)
 	require.NoError(t, err)
 	request.Header.Set("Origin", url)

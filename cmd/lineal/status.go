@@ -29,7 +29,7 @@ type statusCommand struct {
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	if c.Store != "" {
-		return printStatus(ctx, c, "stores/"+apiclient.EscapeStoreID(c.Store), printStoreDetails)
+		return printStatus(ctx, c, apiclient.FormatPathWithStore("stores/", c.Store, ""), printStoreDetails)
 	}
 	return printStatus(ctx, c, "cluster", printClusterStatus)
 }

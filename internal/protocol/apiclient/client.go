@@ -80,15 +80,31 @@ func New(config Config) (*Client, error) {
 
 // FormatStorePath returns the URL path of a store's resource, such as "events".
 func FormatStorePath(storeID, resource string) string {
-	return "/v1/stores/" + EscapeStoreID(storeID) + "/" + resource
+	return FormatPathWithStore("/v1/stores/", storeID, "/"+resource)
 }
 
-// EscapeStoreID returns storeID as one segment of a URL path.
-func EscapeStoreID(storeID string) string {
-	if storeID == "." || storeID == ".." {
-		return strings.ReplaceAll(storeID, ".", "%2E")
+// FormatPathWithStore returns a URL path with storeID as the segment between prefix and suffix. It may have a query string.
+func FormatPathWithStore(prefix, storeID, suffix string) string {
+	switch {
+	case storeID == "." || storeID == "..":
+		return prefix + strings.ReplaceAll(storeID, ".", "%2E") + suffix
+	case strings.Count(storeID, "..") > 1:
+		// nginx decodes the path, and refuses it if its ".." segments leave the root.
+		return appendParameters(prefix+"-"+suffix, url.Values{"store_id": {storeID}})
+	default:
+		return prefix + url.PathEscape(storeID) + suffix
 	}
-	return url.PathEscape(storeID)
+}
+
+func appendParameters(path string, parameters url.Values) string {
+	switch {
+	case len(parameters) == 0:
+		return path
+	case strings.Contains(path, "?"):
+		return path + "&" + parameters.Encode()
+	default:
+		return path + "?" + parameters.Encode()
+	}
 }
 
 // call describes one HTTP request.
@@ -144,10 +160,14 @@ func (c *Client) fetchJSON(ctx context.Context, request call, result any) error 
 
 // send returns a successful response, or an *apiwire.Error for an error status.
 func (a *attempt) send(ctx context.Context, request call) (*http.Response, error) {
-	address := a.baseURL + request.path
-	if len(request.parameters) > 0 {
-		address += "?" + request.parameters.Encode()
+	if a.sendHedged != nil && request.holdDuration == 0 {
+		return a.sendHedged(ctx, a, request)
 	}
+	return a.sendOnce(ctx, request)
+}
+
+func (a *attempt) sendOnce(ctx context.Context, request call) (*http.Response, error) {
+	address := a.baseURL + appendParameters(request.path, request.parameters)
 	ctx, watchdog := startWatchdog(ctx, a.config.SilenceTimeout+request.holdDuration)
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, address, nil)
 	if err != nil {

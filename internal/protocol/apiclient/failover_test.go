@@ -58,3 +58,14 @@ func TestReadPassesASilentNodeBehindALoadBalancer(t *testing.T) {
 	})
 	require.NoError(t, client.ReadMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
 }
+
+func TestAnyRequestIsHedgedAfterASilentAttemptOnOneAddress(t *testing.T) {
+	var requestCount atomic.Int64
+	client := newTestClient(t, Config{SilenceTimeout: 2 * time.Second, RetryTimeout: 4 * time.Second}, func(response http.ResponseWriter, request *http.Request) {
+		if _, _ = io.Copy(io.Discard, request.Body); requestCount.Add(1) <= 2 {
+			<-request.Context().Done()
+		}
+		response.Header().Set("Content-Type", "test/message")
+	})
+	require.NoError(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
+}

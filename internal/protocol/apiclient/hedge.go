@@ -36,7 +36,7 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 		ctx, cancel := context.WithCancel(ctx)
 		cancels = append(cancels, cancel)
 		go func() {
-			response, err := current.send(ctx, request)
+			response, err := current.sendOnce(ctx, request)
 			select {
 			case answers <- answer{index, current.baseURL, response, time.Since(startTime), err}:
 			case <-isDone:
@@ -74,7 +74,9 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 				return received.response, nil
 			}
 			refusal, isResponse := errors.AsType[*apiwire.Error](received.err)
-			if failureCount++; failureCount == len(cancels) || isResponse && !refusal.IsTemporary() {
+			// Waiting for the silence of the repetitions too would exceed Config.RetryTimeout.
+			_, isSilent := errors.AsType[silenceError](received.err)
+			if failureCount++; failureCount == len(cancels) || isSilent || isResponse && !refusal.IsTemporary() {
 				return nil, received.err
 			}
 		}

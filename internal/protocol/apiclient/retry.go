@@ -34,6 +34,8 @@ type attempt struct {
 	hasSeenNodeHeader *atomic.Bool
 	baseURL           string
 	token             string
+	// sendHedged, if not nil, sends the requests.
+	sendHedged func(context.Context, *attempt, call) (*http.Response, error)
 	// hasProgressed restarts the backoff and the retry timeout.
 	hasProgressed bool
 }
@@ -51,10 +53,15 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	var firstFailureTime time.Time
 	var failureCount, untrustedCount int
 	var refusal tokenRefusal
+	var hasTimedOut bool
 	successCount := c.successCount.Load()
 	for {
 		urlIndex := c.urlIndex.Load()
 		current := &attempt{config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
+		// A single address may be a load balancer, which can choose the silent node again.
+		if hasTimedOut && len(c.config.URLs) == 1 {
+			current.sendHedged = c.sendHedged
+		}
 		err := current.run(ctx, refusal, operation)
 		if err == nil {
 			c.successCount.Add(1)
@@ -67,6 +74,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			return ctx.Err()
 		}
 		_, isSilent := errors.AsType[silenceError](err)
+		hasTimedOut = hasTimedOut || isSilent
 		// Behind a load balancer, a silent node gets some attempts of an operation while the others succeed.
 		if latestCount := c.successCount.Load(); isSilent && latestCount != successCount {
 			successCount, current.hasProgressed = latestCount, true

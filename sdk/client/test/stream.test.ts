@@ -33,7 +33,7 @@ async function openSyncedDevice(storeId: string, retainedSize: number) {
   return store;
 }
 
-test.each(["/", ".", ".."])("a reader addresses the store %s", async (storeId) => {
+test.each(["/", ".", "..", "../../../x"])("a reader addresses the store %s", async (storeId) => {
   const response = await fetch(`${getNode().url}/v1/stores/-/events?store_id=${storeId}`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },

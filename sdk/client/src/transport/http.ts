@@ -141,8 +141,8 @@ export class HttpClient {
     requiredHeader?: string,
   ): Promise<HttpResponse> {
     const { storeId, urls, server } = this.endpoint;
-    // fetch would remove these path segments.
-    const isDotSegment = storeId === "." || storeId === "..";
+    // fetch would remove the first two path segments. nginx refuses ".." segments that leave the root.
+    const isDotSegment = storeId === "." || storeId === ".." || storeId.split("..").length > 2;
     const storeParameters = isDotSegment ? [["store_id", storeId] as const] : [];
     const storePath = `/v1/stores/${isDotSegment ? "-" : encodeURIComponent(storeId)}/`;
     const [path, subject] = resource.startsWith("/")
