@@ -24,7 +24,7 @@ The first version compared only the original keys inside an atomic commit. Seed 
 
 ## What remains
 
-A Go reducer whose result is the same for the three values and differs for the real one, as with `Seq%10 == 3`, is not noticed if its events have keys. `TestKnownBugReducerThatReactsToParticularSeqs` shows it. An exact fix needs `Seq` behind a method, which breaks every Go app, or the last row above. In both SDKs, the same three values decide whether an event with keys fails by its own `seq`.
+A Go reducer whose result is the same for the three values and differs for the real one, as with `Seq%10 == 3`, is not noticed if its events have keys. `TestKnownBugReducerThatReactsToParticularSeqs` shows it. An exact fix needs `Seq` behind a method, which breaks every Go app, or the last row above. In both SDKs, the same values decide whether an event with keys fails by its own `seq`. [K152](k152-event-commits-below-predicted-seq.md) has added a fourth, the lowest possible one.
 
 ## Tests
 

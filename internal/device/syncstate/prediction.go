@@ -26,7 +26,7 @@ const (
 // distantSeq exceeds every real Seq, and is a multiple of 1 to 22, of 65,536 and of a million.
 const distantSeq = 1 << 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19
 
-// spareAccessCount is added to the limit of view accesses for distantSeq.
+// spareAccessCount is added to the limit of view accesses for distantSeq and the lowest Seq.
 const spareAccessCount = 256
 
 // IsPredictedView reports whether view belongs to a replay for the server, where Event.Seq is a prediction.
@@ -44,31 +44,35 @@ func withSeq(event *eventlog.Event, seq uint64) *eventlog.Event {
 	return &numbered
 }
 
-// probeSeq is target.reduce that also compares the result with those for two other values
-// of Seq, because Go cannot observe the read of a field.
+// probeSeq is target.reduce that also compares the result with those for other values of Seq, because
+// Go cannot observe the read of a field. The lowest is that of an event that passes all unconfirmed ones.
 func (m *Machine) probeSeq(target *layer, event *eventlog.Event) (seqUse, error) {
 	start := target.getNextWrite()
 	var (
-		writes [3][]keyvalue.Entry
-		errs   [3]error
+		writes [4][]keyvalue.Entry
+		errs   [4]error
 	)
-	for index, seq := range [...]uint64{event.Seq + 1, distantSeq, event.Seq} {
+	seqs, maxAccessCount := slices.Compact([]uint64{event.Seq + 1, distantSeq, m.cursor.Seq + 1, event.Seq}), 0
+	for index, seq := range seqs {
 		target.rollBack(start)
-		if seq == distantSeq {
-			// A loop up to Seq would never end. It counts as a failure, which widens the version.
-			target.maxAccessCount = 2*target.accessCount + spareAccessCount
+		if seq != event.Seq {
+			// A loop up to Seq might never end. It counts as a failure, which widens the version.
+			target.maxAccessCount = maxAccessCount
 		}
 		target.accessCount = 0
 		errs[index] = target.reduce(m.config.Reduce, withSeq(event, seq))
-		target.maxAccessCount = 0
+		if target.maxAccessCount = 0; index == 0 {
+			maxAccessCount = 2*target.accessCount + spareAccessCount
+		}
 		writes[index] = target.listWrites(start)
 	}
-	use, err := seqIgnored, errs[2]
-	for index := range 2 {
+	lastIndex := len(seqs) - 1
+	use, err := seqIgnored, errs[lastIndex]
+	for index := range lastIndex {
 		if (errs[index] == nil) != (err == nil) {
 			return seqAffectsFailure, err
 		}
-		if !slices.EqualFunc(writes[index], writes[2], func(a, b keyvalue.Entry) bool { return a.Key == b.Key && areValuesEqual(a.Value, b.Value) }) {
+		if !slices.EqualFunc(writes[index], writes[lastIndex], func(a, b keyvalue.Entry) bool { return a.Key == b.Key && areValuesEqual(a.Value, b.Value) }) {
 			use = seqAffectsWrites
 		}
 	}

@@ -31,7 +31,8 @@ func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Even
 		transaction.Set(key, []byte(event.ClientID))
 	case event.Type == "release":
 		transaction.Delete(key)
-	case event.Type == "fail" || (event.Type == "strict" && isSet) || (event.Type == "early" && event.Seq > 8):
+	case event.Type == "fail" || (event.Type == "strict" && isSet) || (event.Type == "early" && event.Seq > 8) ||
+		(event.Type == "late" && event.Seq > 0 && event.Seq < 3):
 		return errConstraint
 	}
 	return nil

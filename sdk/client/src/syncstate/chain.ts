@@ -439,7 +439,7 @@ export class Chain {
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
     const { app, scratch } = this.#context;
-    const results = replayGroup(app, scratch.beginStep(), group, scratch.predictSeq());
+    const results = replayGroup(app, scratch.beginStep(), group, scratch.createPrediction());
     // A group stays widened in its chain, because the server never narrows a scope.
     const needsWidening = ({ pending: { original, sent }, version }: ReplayResult) =>
       version.isWidened ||

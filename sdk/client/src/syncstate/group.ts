@@ -28,13 +28,13 @@ export function readGroup(events: readonly PendingEvent[], startIndex: number): 
 
 /**
  * Replays group on target. If any event is dropped or refused, all are, and target stays unchanged.
- * firstSeq is the predicted seq of the first event. A version is widened if such a seq can have affected the result.
+ * first predicts the seq of the first event. A version is widened if such a seq can have affected the result.
  */
 export function replayGroup(
   app: AppFunctions,
   target: Layer,
   group: readonly PendingEvent[],
-  firstSeq?: number,
+  first?: Prediction,
 ): ReplayResult[] {
   const startWrite = target.nextWrite;
   let isWidened = false;
@@ -49,7 +49,7 @@ export function replayGroup(
   const results: ReplayResult[] = [];
   let size = 0;
   for (const pending of group) {
-    const prediction = firstSeq === undefined ? undefined : new Prediction(firstSeq + results.length);
+    const prediction = first && new Prediction(first.seq + results.length, first.minSeq);
     const version = replayEvent(app, target, pending.original, prediction);
     const dependsOnSeq = (earlier: ReplayResult) =>
       earlier.prediction?.wasRead &&

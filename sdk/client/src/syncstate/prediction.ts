@@ -9,7 +9,7 @@ import type { Layer } from "./layer.js";
 
 /** Exceeds every real seq, and is a multiple of 1 to 22, of 65,536 and of a million. */
 const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
-/** Is added to the limit of view accesses for DISTANT_SEQ. */
+/** Is added to the limit of view accesses for DISTANT_SEQ and the lowest seq. */
 const SPARE_ACCESS_COUNT = 256;
 
 /** The seq that one unconfirmed event is to get. */
@@ -17,7 +17,11 @@ export class Prediction {
   /** Whether the reducer has read seq. */
   wasRead = false;
 
-  constructor(readonly seq: number) {}
+  /** minSeq is the seq of an event that passes all unconfirmed ones. */
+  constructor(
+    readonly seq: number,
+    readonly minSeq = seq,
+  ) {}
 
   /** Returns the event of record, with this seq. */
   createEvent(record: LogRecord): LogEvent {
@@ -38,27 +42,30 @@ export class Prediction {
   }
 }
 
-/** Reports whether the reducer's result on record differs from isFailure for a later seq. It leaves target unchanged. */
+/** Reports whether the reducer's result on record differs from isFailure for another seq. It leaves target unchanged. */
 export function doesSeqAffectFailure(
   reducer: Reducer | undefined,
   target: Layer,
   record: LogRecord,
-  seq: number,
+  { seq, minSeq }: Prediction,
   isFailure: boolean,
 ): boolean {
   const startWrite = target.nextWrite;
-  return [seq + 1, DISTANT_SEQ].some((laterSeq) => {
-    // A loop up to seq would never end. It counts as a failure, which widens the version.
-    if (laterSeq === DISTANT_SEQ) target.maxAccessCount = 2 * target.accessCount + SPARE_ACCESS_COUNT;
+  let maxAccessCount = Infinity;
+  return [seq + 1, DISTANT_SEQ, minSeq].some((otherSeq) => {
+    if (otherSeq === seq) return false;
+    // A loop up to seq might never end. It counts as a failure, which widens the version.
+    target.maxAccessCount = maxAccessCount;
     target.accessCount = 0;
     try {
-      target.reduce(reducer, record, new Prediction(laterSeq));
+      target.reduce(reducer, record, new Prediction(otherSeq));
       target.rollBack(startWrite);
       return isFailure;
     } catch {
       return !isFailure;
     } finally {
       target.maxAccessCount = Infinity;
+      if (maxAccessCount === Infinity) maxAccessCount = 2 * target.accessCount + SPARE_ACCESS_COUNT;
     }
   });
 }

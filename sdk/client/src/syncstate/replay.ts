@@ -37,7 +37,7 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
   const hasKeys = original.conflictKeys !== null && ![original.conflictKeys, record.conflictKeys].every(isScopeEmpty);
   if (!prediction?.wasRead || !hasKeys) return version;
   target.rollBack(startWrite);
-  const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction.seq, version.drop !== undefined);
+  const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction, version.drop !== undefined);
   if (!version.drop) target.reduce(app.reduce, record, prediction);
   return { ...version, isWidened };
 }

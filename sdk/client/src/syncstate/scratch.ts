@@ -3,7 +3,7 @@ import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, type Scope } from "../eventlog/scope.js";
 import { Layer } from "./layer.js";
 import type { PendingEvent } from "./pending.js";
-import type { Prediction } from "./prediction.js";
+import { Prediction } from "./prediction.js";
 
 /** One applied version. */
 interface Step {
@@ -73,6 +73,10 @@ export class ScratchView {
   /** Returns the seq of the next step's event. */
   predictSeq(): number {
     return (this.#steps[this.#nextIndex - 1]?.seq ?? this.#baseSeq) + 1;
+  }
+
+  createPrediction(): Prediction {
+    return new Prediction(this.predictSeq(), this.#baseSeq + 1);
   }
 
   endStep(record: LogRecord, isReplayed: boolean, prediction?: Prediction, endWrite = this.#layer.nextWrite): void {
