@@ -41,10 +41,15 @@ func (t *sqliteTransaction) adoptClientID(state, initial *storedState) {
 		t.execute(`UPDATE device SET client_id = ?`, state.clientID)
 		t.saveProperty(identityProperty, state.origin)
 	}
-	// A copy of the file may have kept the random ID, or replaced it with another.
+}
+
+// markCopyableEvents marks the pending events that a copy of the file, which has kept the random ID
+// or replaced it with another, may push too. A recovery snapshot does not say which client ID an event had.
+func markCopyableEvents(state *storedState) {
 	for index := range state.Pending {
-		pending := &state.Pending[index]
-		hasRandomID := pending.Event.ClientID == state.origin.FormerClientID || (!state.origin.IsChosen && randomIDPattern.MatchString(state.clientID))
+		pending, formerID := &state.Pending[index], state.origin.FormerClientID
+		hasRandomID := (formerID != "" && (pending.Event.ClientID == formerID || pending.BaseSeq == nil)) ||
+			(!state.origin.IsChosen && randomIDPattern.MatchString(state.clientID))
 		pending.MayHaveOtherClientID = hasRandomID && generatedEventIDPattern.MatchString(pending.Event.ID)
 	}
 }

@@ -83,3 +83,20 @@ func TestReopenedDevicePushesEventsWithoutConflictsDuringCatchUp(t *testing.T) {
 	openStore(t, f.proxyURLs, original)
 	waitForSeq(t, f.writer, 4)
 }
+
+func TestRecoveryFindsTheEventsThatACopyHasPushed(t *testing.T) {
+	for _, clientID := range []string{"", "phone"} {
+		t.Run(clientID, func(t *testing.T) {
+			server := client.Server{URLs: startCluster(t).URLs()}
+			original, copied := commitAndCopy(t, nil)
+			checkConvergence(t, server, openStore(t, server.URLs, copied))
+			original.ClientID = clientID
+			old := openStore(t, server.URLs, original)
+			checkConvergence(t, server, old)
+			for _, storage := range []client.Storage{client.SQLite(newPath(t)), client.InMemory()} {
+				recovered := openStore(t, server.URLs, client.Options{ClientID: old.ClientID(), Storage: storage, Start: old.RecoverySnapshot()})
+				require.Len(t, checkConvergence(t, server, recovered), 3)
+			}
+		})
+	}
+}

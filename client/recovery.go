@@ -59,7 +59,6 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 		start = s.retained.batches[0].start
 	}
 	snapshot := &Snapshot{Recovery: &Recovery{
-		History:  s.machine.DescribeHistory(start, s.retained.decodeAll(), s.own.discarded),
 		GroupIDs: map[string]string{}, FormerClientID: s.formerClientID, RandomClientID: s.randomClientID,
 	}}
 	snapshot.View = make(map[string][]byte, len(s.initialView))
@@ -76,10 +75,13 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 			snapshot.Recovery.GroupIDs[event.ID] = groupID
 		}
 	}
+	var lastOwnID string
 	for _, own := range s.own.events {
 		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
 		addEvent(record.Event, own.GroupID)
+		lastOwnID = record.ID
 	}
+	snapshot.Recovery.History = s.machine.DescribeHistory(start, s.retained.decodeAll(), lastOwnID, s.own.discarded)
 	snapshot.Recovery.ConfirmedCount = len(snapshot.Pending)
 	for _, receipt := range s.pending {
 		addEvent(receipt.record.Event, receipt.metadata.GroupID)

@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/examples/jobs"
 	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
@@ -138,4 +140,46 @@ func TestKnownBugMigratedStorageKeepsAMixedCaseClientID(t *testing.T) {
 		require.NoError(t, store.Close())
 	}
 	require.ErrorIs(t, err, client.ErrInvalid)
+}
+
+func TestLateCommitWaitsForTheEventsThatItsViewHad(t *testing.T) {
+	urls := startCluster(t).URLs()
+	for _, ownCount := range []int{0, 1} {
+		// The second store stands for the restored one.
+		oldID, restoredID := fmt.Sprint("old-", ownCount), fmt.Sprint("restored-", ownCount)
+		office := openStore(t, urls, client.Options{StoreID: oldID})
+		old := openStore(t, urls, client.Options{StoreID: oldID})
+		for range ownCount {
+			confirm(t, old, newNotes(1)...)
+		}
+		waitForSeq(t, old, confirm(t, office, newClaim(1, "office")).Seq)
+		old.GoOffline()
+		var kinds []client.OutcomeKind
+		options := client.Options{
+			StoreID: restoredID, ClientID: old.ClientID(), Storage: client.SQLite(newPath(t)), Start: old.RecoverySnapshot(),
+			OnOutcome: func(outcome client.Outcome) { kinds = append(kinds, outcome.Kind) },
+			Reduce:    reduce,
+			Rebase: func(view client.View, event *client.Event) client.Decision {
+				if event.Type == "completion" && jobs.GetOwner(view, 1) == "" {
+					return client.Drop("the job is not claimed")
+				}
+				return client.Keep()
+			},
+		}
+		recovered := openStore(t, urls, options)
+		confirm(t, recovered, newNotes(1)...)
+		require.NoError(t, recovered.Close())
+
+		commit(t, old, newEvent("completion", 1))
+		options.Start = old.RecoverySnapshot()
+		recovered = openStore(t, urls, options)
+		status := waitForStatus(t, recovered, func(status client.Status) bool {
+			return status.State == client.StateRecovering || status.PendingCount == 0
+		})
+		require.Equal(t, client.StateRecovering, status.State)
+		openStore(t, urls, client.Options{StoreID: restoredID, ClientID: office.ClientID(), Start: office.RecoverySnapshot()})
+		require.NoError(t, recovered.WaitUntilSynced(newContext(t)))
+		require.NoError(t, recovered.Close())
+		require.Equal(t, slices.Repeat([]client.OutcomeKind{client.Confirmed}, ownCount+2), kinds)
+	}
 }

@@ -116,6 +116,7 @@ func openStore(options Options) (*Store, error) {
 			return nil, errors.Join(err, database.close())
 		}
 	}
+	markCopyableEvents(state)
 	start := options.Start
 	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)

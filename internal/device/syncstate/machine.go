@@ -117,7 +117,7 @@ func (m *Machine) send(message *wire.ClientMessage) {
 func (m *Machine) Flush(now time.Time) Effects {
 	m.deadline = time.Time{}
 	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
-	m.effects.Checkpoint = m.takeCheckpoint()
+	m.effects.Checkpoint = m.takeCheckpoint(now)
 	if m.connection.isWelcomed {
 		if m.connection.overlap == nil {
 			m.advanceChain(now)
@@ -135,9 +135,9 @@ func (m *Machine) Deadline() time.Time { return m.deadline }
 
 func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.deadline, at) }
 
-func (m *Machine) takeCheckpoint() *Checkpoint {
+func (m *Machine) takeCheckpoint(now time.Time) *Checkpoint {
 	outcomes, deferred := m.pending.takeOutcomes(m.getReportableSeq())
-	recovery := m.takeRecovery()
+	recovery := m.takeRecovery(now)
 	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil {
 		return nil
 	}

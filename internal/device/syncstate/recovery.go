@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ type Recovery struct {
 	// Anchor is the position in the old history after which Awaited is complete. It
 	// is nil once the new history has passed through it.
 	Anchor *eventlog.Cursor `json:"anchor,omitempty"`
-	// Awaited lists, in their old order, the events that the new history has not shown yet.
+	// Awaited lists the events that the new history has not shown yet.
 	Awaited []AwaitedEvent `json:"awaited,omitempty"`
 	// Discarded counts the own events that the device has not retained and the new history has not shown yet.
 	Discarded EventRange `json:"discarded"`
@@ -44,6 +45,9 @@ type AwaitedEvent struct {
 	ClientID    string `json:"client_id"`
 	ID          string `json:"id"`
 	DependentID string `json:"dependent_id"`
+	// IsLater reports that it followed DependentID, the snapshot's last event or "", and so
+	// precedes only the events that later snapshots add.
+	IsLater bool `json:"is_later,omitempty"`
 }
 
 // EventRange counts a client's events from FirstSeq to LastSeq.
@@ -79,8 +83,10 @@ type eventIdentity struct{ clientID, id string }
 type recoveryProgress struct {
 	Recovery
 	// isMissing holds the events of Awaited that have not arrived since it was last updated.
-	isMissing  map[eventIdentity]bool
-	hasChanged bool
+	isMissing map[eventIdentity]bool
+	// dependentPosition caches findDependentPosition until Awaited changes.
+	dependentPosition *int
+	hasChanged        bool
 }
 
 func newRecoveryProgress(recovery *Recovery) *recoveryProgress {
@@ -137,7 +143,7 @@ func (r *recoveryProgress) checkAnchor(start eventlog.Cursor, records []eventlog
 }
 
 // takeRecovery returns the state of the recovery if it has changed.
-func (m *Machine) takeRecovery() *Recovery {
+func (m *Machine) takeRecovery(now time.Time) *Recovery {
 	r := m.recovery
 	if r == nil {
 		return nil
@@ -145,17 +151,44 @@ func (m *Machine) takeRecovery() *Recovery {
 	if m.hasBeenLive && !r.HasReachedHead {
 		r.HasReachedHead, r.hasChanged = true, true
 	}
-	if events := m.pending.events; (r.Anchor != nil || len(r.Awaited) > 0) && (len(events) == 0 || events[0].metadata.BaseSeq != nil) {
+	// Until the timeout, a later snapshot may add events that must wait.
+	if r.isAwaiting() && !m.isRecoveredEventNext() && !now.Before(r.StartTime.Add(m.config.RecoveryTimeout)) {
 		r.Anchor, r.Awaited, r.isMissing, r.hasChanged = nil, nil, nil, true
 	}
 	if !r.hasChanged {
 		return nil
 	}
-	r.hasChanged = false
+	r.hasChanged, r.dependentPosition = false, nil
 	r.Awaited = slices.DeleteFunc(slices.Clone(r.Awaited), func(awaited AwaitedEvent) bool {
 		return !r.isMissing[eventIdentity{awaited.ClientID, awaited.ID}]
 	})
 	return new(r.Recovery)
+}
+
+func (r *recoveryProgress) isAwaiting() bool { return r.Anchor != nil || len(r.Awaited) > 0 }
+
+func (p *pendingEvent) isRecovered() bool { return p.metadata.BaseSeq == nil }
+
+func (m *Machine) isRecoveredEventNext() bool {
+	return len(m.pending.events) > 0 && m.pending.events[0].isRecovered()
+}
+
+// findDependentPosition returns the first position of a pending event that an awaited one has preceded.
+func (r *recoveryProgress) findDependentPosition(pending *pendingList) int {
+	if r.dependentPosition == nil {
+		first := math.MaxInt
+		for _, awaited := range r.Awaited {
+			if dependent := pending.byID[awaited.DependentID]; dependent == nil {
+				first = 0
+			} else if awaited.IsLater {
+				first = min(first, dependent.position+1)
+			} else {
+				first = min(first, dependent.position)
+			}
+		}
+		r.dependentPosition = &first
+	}
+	return *r.dependentPosition
 }
 
 func (r *recoveryProgress) countUnrecoverable() int {
@@ -169,15 +202,10 @@ func (r *recoveryProgress) countUnrecoverable() int {
 // ignores a recovered event, and the log may still lack an event that preceded it.
 func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *version) bool {
 	r := m.recovery
-	if r == nil || pending.metadata.BaseSeq != nil || (!result.isIgnored && bytes.Equal(result.record.Bytes, pending.original.Bytes)) {
+	if r == nil || !pending.isRecovered() || (!result.isIgnored && bytes.Equal(result.record.Bytes, pending.original.Bytes)) {
 		return false
 	}
-	isIncomplete := r.Anchor != nil
-	if len(r.Awaited) > 0 {
-		dependent := m.pending.byID[r.Awaited[0].DependentID]
-		isIncomplete = isIncomplete || dependent == nil || dependent.position <= pending.position
-	}
-	if !isIncomplete {
+	if r.Anchor == nil && pending.position < r.findDependentPosition(&m.pending) {
 		return false
 	}
 	deadline := m.updateRecoveryDeadline(now)
@@ -230,8 +258,9 @@ func (m *Machine) holdReplay(now time.Time) bool {
 }
 
 // DescribeHistory returns the Recovery for a new storage. retained holds the
-// confirmed events from the position start to the cursor.
-func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Record, discarded EventRange) Recovery {
+// confirmed events from the position start to the cursor. lastOwnID is that of the
+// client's last confirmed event that the snapshot has, or "".
+func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Record, lastOwnID string, discarded EventRange) Recovery {
 	recovery := Recovery{Anchor: &start, Discarded: discarded}
 	var dependentID string
 	for _, pending := range slices.Backward(m.pending.events) {
@@ -241,18 +270,24 @@ func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Rec
 			recovery.Anchor = &eventlog.Cursor{Seq: *base}
 		}
 	}
+	isLater := dependentID == ""
+	if isLater {
+		dependentID = lastOwnID
+	}
 	// No event stands for another, because an HTTP writer may push its own again in any order.
 	for _, record := range slices.Backward(retained) {
 		if m.IsOwnClient(record.ClientID) {
-			dependentID = record.ID
-		} else if dependentID != "" {
-			recovery.Awaited = append(recovery.Awaited, AwaitedEvent{record.ClientID, record.ID, dependentID})
+			dependentID, isLater = record.ID, false
+		} else {
+			recovery.Awaited = append(recovery.Awaited, AwaitedEvent{record.ClientID, record.ID, dependentID, isLater})
 		}
 	}
 	slices.Reverse(recovery.Awaited)
 	if r := m.recovery; r != nil {
 		// An earlier recovery may be unfinished.
-		recovery.Anchor, recovery.Awaited = cmp.Or(r.Anchor, recovery.Anchor), slices.Concat(r.Awaited, recovery.Awaited)
+		if slices.ContainsFunc(m.pending.events, (*pendingEvent).isRecovered) {
+			recovery.Anchor, recovery.Awaited = cmp.Or(r.Anchor, recovery.Anchor), slices.Concat(r.Awaited, recovery.Awaited)
+		}
 		recovery.Discarded = r.Discarded.Merge(discarded)
 	}
 	if recovery.Anchor.Seq == 0 {

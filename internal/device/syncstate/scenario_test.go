@@ -167,13 +167,17 @@ func (s *scenario) recoverDevice(c command) {
 			pending = append(pending, syncstate.Pending{Event: record.Event})
 		}
 	}
+	var lastOwnID string
+	if len(pending) > 0 {
+		lastOwnID = pending[len(pending)-1].Event.ID
+	}
 	for _, event := range s.saved.Pending {
 		if slices.ContainsFunc(pending, func(listed syncstate.Pending) bool { return listed.Event.ID == event.Event.ID }) {
 			continue // It is confirmed, and its outcome was deferred.
 		}
 		pending = append(pending, syncstate.Pending{Event: event.Event, Metadata: syncstate.Metadata{GroupID: event.GroupID}})
 	}
-	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], discarded)
+	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], lastOwnID, discarded)
 	recovery.StartTime, s.drops = s.now, nil
 	s.saved = syncstate.State{View: new(keyvalue.Table), Pending: pending, Recovery: &recovery}
 	s.openDevice(c)

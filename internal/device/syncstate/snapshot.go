@@ -12,7 +12,7 @@ import (
 // CanSkipEvents is false during a recovery, which compares each event with the lost history.
 func (m *Machine) CanSkipEvents() bool {
 	r := m.recovery
-	return r == nil || (r.HasReachedHead && r.Anchor == nil && len(r.Awaited) == 0)
+	return r == nil || (r.HasReachedHead && (!r.isAwaiting() || !m.isRecoveredEventNext()))
 }
 
 // PauseCatchUp leaves the link to the download of a snapshot, until the connection ends. The

@@ -6,6 +6,16 @@ import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode();
 
+/** Returns the paths of a closed file with three pending events, and of its copy. */
+async function commitAndCopy(storeId: string, conflictKeys: string[] | null) {
+  const [originalPath, copyPath] = [createTemporaryPath(), createTemporaryPath()];
+  const offline = await openDevice(storeId, undefined, { storage: sqliteFileStorage(originalPath) });
+  await offline.commitAll([1, 2, 3].map((index) => ({ type: "note", data: { index }, conflictKeys })));
+  await offline.close();
+  copyFileSync(originalPath, copyPath);
+  return [originalPath, copyPath] as const;
+}
+
 test.each([
   { conflictKeys: null, isConcurrent: false },
   { conflictKeys: ["job"], isConcurrent: false },
@@ -14,11 +24,7 @@ test.each([
   { conflictKeys: ["job"], isConcurrent: true },
 ])("a copy with another client ID applies events once: %j", async ({ conflictKeys, isConcurrent }) => {
   const [storeId, { url }] = [createStoreId(), getNode()];
-  const [originalPath, copyPath] = [createTemporaryPath(), createTemporaryPath()];
-  const offline = await openDevice(storeId, undefined, { storage: sqliteFileStorage(originalPath) });
-  await offline.commitAll([1, 2, 3].map((index) => ({ type: "note", data: { index }, conflictKeys })));
-  await offline.close();
-  copyFileSync(originalPath, copyPath);
+  const [originalPath, copyPath] = await commitAndCopy(storeId, conflictKeys);
 
   const copy = await openDevice(storeId, url, {
     storage: sqliteFileStorage(copyPath),
@@ -30,5 +36,17 @@ test.each([
   if (!isConcurrent) await copy.waitUntilSynced();
   original.goOnline();
   await Promise.all([copy.waitUntilSynced(), original.waitUntilSynced()]);
+  expect(await readServerLog(storeId, url)).toHaveLength(3);
+});
+
+test.each([undefined, "phone"])("a recovery of client %s finds the events that a copy has pushed", async (clientId) => {
+  const [storeId, { url }, storage] = [createStoreId(), getNode(), sqliteFileStorage(createTemporaryPath())];
+  const [originalPath, copyPath] = await commitAndCopy(storeId, null);
+  const copy = await openDevice(storeId, url, { storage: sqliteFileStorage(copyPath), clientId: "tablet" });
+  await copy.waitUntilSynced();
+  const old = await openDevice(storeId, url, { storage: sqliteFileStorage(originalPath), clientId });
+  await old.waitUntilSynced();
+  const start = old.getRecoverySnapshot();
+  await (await openDevice(storeId, url, { storage, clientId: old.clientId, start })).waitUntilSynced();
   expect(await readServerLog(storeId, url)).toHaveLength(3);
 });

@@ -37,4 +37,21 @@ describeBrowsers(({ loadPage }) => {
     }
     expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
   });
+
+  test("the snapshot of a closed store does not create its deleted database again", async () => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await openStore(page, storeId, getOldNode().url);
+    await commitNote(page);
+    await page.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
+    await openStore(page, storeId, getNewNode().url);
+    await expect.poll(() => getState(page)).toEqual(MISMATCH);
+    await page.evaluate(async (url) => {
+      const { storeId } = tab.store;
+      await tab.store.close();
+      await new Promise((resolve) => (indexedDB.deleteDatabase(storeId).onsuccess = resolve));
+      await tab.recover(url, storeId);
+      await tab.store.waitUntilSynced();
+    }, getNewNode().url);
+    expect(await readServerLog(storeId, getNewNode().url)).toHaveLength(1);
+  });
 });

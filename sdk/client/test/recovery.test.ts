@@ -1,10 +1,17 @@
 import { execFile } from "node:child_process";
-import { copyFileSync } from "node:fs";
+import { copyFileSync, renameSync } from "node:fs";
 import { promisify } from "node:util";
 import { describe, expect, test } from "vitest";
 import { getStartCursor } from "../src/eventlog/cursor.js";
-import { memoryStorage, type Snapshot, type StorageBackend, type Store, type StoreOptions } from "../src/index.js";
-import { sqliteFileStorage } from "../src/node.js";
+import {
+  memoryStorage,
+  type Snapshot,
+  type StorageBackend,
+  type Store,
+  type StoreOptions,
+  sqliteStorage,
+} from "../src/index.js";
+import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
 import type { Batch } from "../src/storage/database.js";
 import { OwnRows } from "../src/storage/own-rows.js";
 import { encodeInitialRows } from "../src/storage/saved-state.js";
@@ -145,6 +152,40 @@ describe("after a restore", () => {
     await store.close();
     return { url, originalUrl: node.url };
   }
+
+  test.each(["file", "driver"])("the snapshot of a closed store does not create its moved %s again", async (kind) => {
+    const [storeId, path] = [createStoreId(), createTemporaryPath()];
+    const storage = kind === "file" ? sqliteFileStorage(path) : sqliteStorage(() => openSqliteFile(path));
+    const { url } = await loseEvent(storeId, { storage }, createOrder(2));
+    const old = await openDevice(storeId, url, { storage });
+    await expect(old.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+    await old.close();
+    const start = old.getRecoverySnapshot();
+    renameSync(path, `${path}.old`);
+    await (await openDevice(storeId, url, { storage, clientId: old.clientId, start })).waitUntilSynced();
+    expect(await readServerLog(storeId, url)).toHaveLength(2);
+  });
+
+  test.each([0, 1])("after %d own events, a late commit waits for the events that its view had", async (ownCount) => {
+    const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+    const [office, old] = [await openDevice(storeId, node.url), await openDevice(storeId, node.url, { reduce })];
+    await confirmEvents(old, ...createNotes(ownCount));
+    await confirmEvents(office, createOrder(2));
+    await expect.poll(() => old.getStatus().seq).toBe(ownCount + 1);
+    old.goOffline();
+    const [{ url }, kinds] = [await startOwnNode(), [] as string[]];
+    const options: Options = { reduce, storage, clientId: old.clientId, onOutcome: ({ kind }) => kinds.push(kind) };
+    let recovered = await openDevice(storeId, url, { ...options, start: old.getRecoverySnapshot() });
+    await confirmEvents(recovered, createOrder(3));
+    await recovered.close();
+
+    await old.commit(createClaim("2"));
+    recovered = await openDevice(storeId, url, { ...options, start: old.getRecoverySnapshot() });
+    await expect.poll(() => recovered.getStatus().state).toBe("recovering");
+    await openDevice(storeId, url, { clientId: office.clientId, start: office.getRecoverySnapshot() });
+    await recovered.waitUntilSynced();
+    expect(kinds).toEqual(Array(ownCount + 2).fill("confirmed"));
+  });
 
   test.each(["open", "closed"])("the %s old storage stays stopped after its history is reproduced", async (state) => {
     const [storeId, options] = [createStoreId(), { storage: createStorage() }];
@@ -309,7 +350,7 @@ test("a later snapshot adds its new events to the recovered storage", async () =
 /** Creates the storage without a field of its identity, as an earlier release would have. */
 function omitIdentityField(storage: StorageBackend, field: string): StorageBackend {
   const omitField = (row: unknown) => JSON.stringify({ ...JSON.parse(row as string), [field]: undefined });
-  return { ...storage, open: (rows) => storage.open({ ...rows, device: (rows.device ?? []).map(omitField) }) };
+  return { ...storage, open: (rows) => storage.open({ ...rows, device: (rows?.device ?? []).map(omitField) }) };
 }
 
 test.each(["none", "recoveredIds"])("a late commit is added once after discards, with %s missing", async (field) => {

@@ -91,6 +91,6 @@ export interface TabGroup {
 export interface StorageBackend {
   /** Whether only one store at a time can have it open. */
   readonly isExclusive?: boolean;
-  /** Opens the storage. If it is new, it is created atomically with initialRows. */
-  open(initialRows: Batch["append"]): Promise<Database>;
+  /** Opens the storage. If it is new, it is created atomically with initialRows; without them, the call fails. */
+  open(initialRows?: Batch["append"]): Promise<Database>;
 }

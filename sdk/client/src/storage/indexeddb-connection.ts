@@ -62,7 +62,7 @@ export class IndexedDbConnection {
   }
 
   /** If the quota has no space for the migration, it is left to migrateDatabase. */
-  static async open(name: string, initialRows: Batch["append"]): Promise<IndexedDbConnection> {
+  static async open(name: string, initialRows?: Batch["append"]): Promise<IndexedDbConnection> {
     try {
       return new IndexedDbConnection(await openDatabase(name, FORMAT_VERSION, initialRows));
     } catch (error) {

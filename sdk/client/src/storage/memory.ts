@@ -4,6 +4,7 @@ import { type Batch, type ByLog, type Database, LOG_NAMES, type Row, type Storag
 export function memoryStorage(): StorageBackend {
   return {
     async open(initialRows) {
+      if (!initialRows) throw new Error("a memory storage ends with its store");
       const database = new MemoryDatabase();
       await database.runBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
       return database;

@@ -22,7 +22,14 @@ const MAX_WAL_SIZE = 1 << 20;
 
 /** Keeps the state in the SQLite file at path, which is created with its directory. It needs better-sqlite3. */
 export function sqliteFileStorage(path: string): StorageBackend {
-  return sqliteStorage(() => openSqliteFile(path));
+  const storage = sqliteStorage(() => openSqliteFile(path));
+  return {
+    ...storage,
+    async open(initialRows) {
+      if (!initialRows && !existsSync(path)) throw new Error(`"${path}" does not exist`);
+      return storage.open(initialRows);
+    },
+  };
 }
 
 /** Returns a SqliteDriver on better-sqlite3. */

@@ -51,12 +51,13 @@ class SqliteDatabase implements Database {
     return this.driver.execute(sql, parameters);
   }
 
-  async initialize(initialRows: Batch["append"]): Promise<void> {
+  async initialize(initialRows: Batch["append"] | undefined): Promise<void> {
     await this.#execute("PRAGMA locking_mode = EXCLUSIVE");
     // A foreign file is recognized before anything modifies it.
     const [header] = await this.#execute(`SELECT application_id, user_version,
       (SELECT count(*) FROM sqlite_master) AS table_count FROM pragma_application_id, pragma_user_version`);
     const isNew = header?.table_count === 0;
+    if (isNew && !initialRows) throw new Error("the SQLite database is empty");
     if (!isNew && header?.application_id !== APPLICATION_ID) {
       throw new LinealError("invalid", "the SQLite database belongs to another application");
     }
@@ -86,7 +87,7 @@ class SqliteDatabase implements Database {
           `CREATE TABLE IF NOT EXISTS "${name}" (key INTEGER PRIMARY KEY AUTOINCREMENT, value BLOB NOT NULL)`,
         );
       }
-      if (isNew) await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
+      if (isNew && initialRows) await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
     });
   }
 

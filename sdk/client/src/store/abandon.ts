@@ -1,9 +1,9 @@
 // A recovery can reproduce the lost history, so that no node refuses the old storage's cursor any
 // longer. The old storage is therefore marked, and never syncs again.
 import { LinealError } from "../errors.js";
-import { formatCursor, getStartCursor } from "../eventlog/cursor.js";
+import { formatCursor } from "../eventlog/cursor.js";
 import type { Database } from "../storage/database.js";
-import { createIdentityBatch, encodeInitialRows, SavedState } from "../storage/saved-state.js";
+import { createIdentityBatch, SavedState } from "../storage/saved-state.js";
 import type { DeviceRuntime } from "./runtime.js";
 
 /** The writes of marks, by store ID. */
@@ -16,19 +16,14 @@ export function createAbandonedError(): LinealError {
 /** Starts to mark the storage if sync has stopped with a history mismatch. */
 export function abandonStorage(runtime: DeviceRuntime): void {
   if (runtime.getStatus().lastError?.code !== "history_mismatch" || runtime.saver.state.isAbandoned) return;
-  const { storeId, clientId, isChosen = false, initialView = [] } = runtime.replica.config;
+  const { storeId } = runtime.replica.config;
   const markDatabase = (database: Database) => database.runBatch(createIdentityBatch({ isAbandoned: true }));
   const markClosedStorage = async () => {
     await Promise.allSettled([writes.get(storeId), runtime.close()]);
-    const initialRows = await encodeInitialRows(
-      { storeId, clientId, isChosen },
-      getStartCursor(storeId),
-      [...initialView],
-      [],
-    );
-    const database = await runtime.options.storage.open(initialRows);
+    // The app may have moved or deleted the storage. An empty one at its location would make openStore ignore the snapshot.
+    const database = await runtime.options.storage.open();
     try {
-      // The app may have deleted the storage, or replaced it with another.
+      // It may also have replaced the storage with another.
       const { view } = await new SavedState(database, 0).runTransaction([], undefined, false);
       if (view.at(-1)?.header?.cursor === formatCursor(runtime.replica.machine.cursor)) await markDatabase(database);
     } finally {

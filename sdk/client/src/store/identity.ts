@@ -65,12 +65,16 @@ function isMigratedIdChosen(storedId: string, optionId: string | undefined): boo
   return optionId !== undefined && (optionId === storedId || !/[a-z]/.test(storedId) || !/[A-Z]/.test(storedId));
 }
 
-/** Marks a commit that was stored before this open if a copy of the storage may have another client ID. */
+/**
+ * Marks a commit that was stored before this open, or recovered, if a copy of the storage may have another
+ * client ID. A recovery snapshot does not say which client ID an event had.
+ */
 export function markCopyableCommit<Row extends Commit>(
   row: Row,
   { clientId, formerClientId, isChosen }: Identity,
 ): Row {
-  const hasRandomId = row.record.clientId === formerClientId || (!isChosen && RANDOM_ID_PATTERN.test(clientId));
+  const mayHaveFormerId = row.record.clientId === formerClientId || row.metadata.baseSeq === undefined;
+  const hasRandomId = (formerClientId && mayHaveFormerId) || (!isChosen && RANDOM_ID_PATTERN.test(clientId));
   if (!hasRandomId || !GENERATED_EVENT_ID_PATTERN.test(row.record.id)) return row;
   return { ...row, metadata: { ...row.metadata, mayHaveOtherClientId: true } };
 }

@@ -24,7 +24,7 @@ export function createRecoverySnapshot(
     if (metadata.groupId) groupIds.push([record.id, metadata.groupId]);
   }
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
-  const history = machine.describeHistory(batch, own.discarded);
+  const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", own.discarded);
   const { clientId, formerClientId, isChosen, initialView = [] } = config;
   const randomClientId = isChosen ? undefined : clientId;
   return {

@@ -20,6 +20,7 @@ import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
 import { createOwnEvent, type Recovery } from "../syncstate/recovery.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
+import { markCopyableCommit } from "./identity.js";
 import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
 import type { Progress } from "./progress.js";
 import { RetainedLog } from "./retained.js";
@@ -135,6 +136,8 @@ export class Replica {
   applyRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
     const { clientId, formerClientId } = this.config;
     for (let row of rows.pending) {
+      // A later recovery snapshot adds its events after the open, also in another tab.
+      if (row.metadata.baseSeq === undefined) row = markCopyableCommit(row, this.config);
       if (formerClientId && (row.record.clientId !== clientId || row.metadata.baseSeq === undefined)) {
         this.hasFormerEvents = true;
         row = { ...row, record: row.record.withClientId(clientId) };

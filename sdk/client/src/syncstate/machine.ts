@@ -432,7 +432,8 @@ export class Machine {
     // A restore may have removed the events that preceded an earlier connection's drop.
     const isAtHead = this.isLive && this.headSeq <= this.cursor.seq;
     const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(isAtHead ? Infinity : this.cursor.seq);
-    const hasChanged = this.recovery?.takeChange(this.#hasBeenLive) || outcomes.length + deferredOutcomes.length > 0;
+    const hasChanged =
+      this.recovery?.takeChange(this.#hasBeenLive, this.#unixTime) || outcomes.length + deferredOutcomes.length > 0;
     if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
     this.#checkpointCursor = this.cursor;
     return { cursor: this.cursor, viewChanges: this.#confirmed.mergeIntoStored(), outcomes, deferredOutcomes };
@@ -494,8 +495,8 @@ export class Machine {
   }
 
   /** Returns the Recovery for a new storage. retained ends at the cursor. */
-  describeHistory(retained: RecordBatch, discarded: EventRange): Recovery {
-    return describeHistory(this.#pending, retained, discarded, this.recovery?.state);
+  describeHistory(retained: RecordBatch, lastOwnId: string, discarded: EventRange): Recovery {
+    return describeHistory(this.#pending, retained, lastOwnId, discarded, this.recovery?.state);
   }
 
   /** Returns the state at the cursor. It is valid until the next input. */

@@ -17,15 +17,18 @@ export interface Recovery {
   readonly blockTime?: number;
   /** The position in the old history after which awaited is complete, until the new history passes through it. */
   readonly anchor?: Cursor | undefined;
-  /** The events that the new history has not shown yet, in their old order. */
+  /** The events that the new history has not shown yet. */
   readonly awaited: readonly AwaitedEvent[];
   /** The own events that the device has not retained and the new history has not shown yet. */
   readonly discarded: EventRange;
   readonly hasReachedHead?: boolean;
 }
 
-/** Another client's event that preceded the recovered event dependentId. */
-type AwaitedEvent = readonly [clientId: string, id: string, dependentId: string];
+/**
+ * Another client's event that preceded the recovered event dependentId. With isLater, it followed that event,
+ * the snapshot's last or "", and so precedes only the events that later snapshots add.
+ */
+type AwaitedEvent = readonly [clientId: string, id: string, dependentId: string, isLater?: boolean];
 
 /** Counts a client's events from firstSeq to lastSeq. */
 export interface EventRange {
@@ -59,6 +62,10 @@ export function createOwnEvent({ seq, bytes }: LogRecord, groupId?: string): Own
   return { seq, bytes: new Uint8Array(bytes), groupId };
 }
 
+function isRecovered(event: PendingEvent | undefined): boolean {
+  return event !== undefined && event.metadata.baseSeq === undefined;
+}
+
 /** Compares the new history with a Recovery. */
 export class RecoveryProgress {
   /** Is replaced by each change. */
@@ -68,6 +75,8 @@ export class RecoveryProgress {
   readonly #missingIds = new Map<string, Set<string>>();
   /** Whether awaited still lists an event that has arrived. */
   #hasArrivals = false;
+  /** Caches #findDependentPosition until awaited changes. */
+  #dependentPosition: number | undefined;
 
   constructor(
     state: Recovery,
@@ -86,7 +95,7 @@ export class RecoveryProgress {
   /** Whether the recovery still compares each confirmed event, so that a snapshot must not skip any. */
   get needsEvents(): boolean {
     const { hasReachedHead, anchor, awaited } = this.state;
-    return !hasReachedHead || anchor !== undefined || awaited.length > 0;
+    return !hasReachedHead || ((anchor !== undefined || awaited.length > 0) && isRecovered(this.pending.events[0]));
   }
 
   /** Receives each confirmed event that is not pending. */
@@ -111,16 +120,16 @@ export class RecoveryProgress {
   }
 
   /** Completes state, and reports whether it has changed since the last call. */
-  takeChange(hasBeenLive: boolean): boolean {
+  takeChange(hasBeenLive: boolean, unixTime: number): boolean {
     if (hasBeenLive && !this.state.hasReachedHead) this.state = { ...this.state, hasReachedHead: true };
-    const { anchor, awaited } = this.state;
-    const first = this.pending.events[0];
-    const isFinished = !first || first.metadata.baseSeq !== undefined;
+    const { anchor, awaited, startTime } = this.state;
+    // Until the timeout, a later snapshot may add events that must wait.
+    const isFinished = !isRecovered(this.pending.events[0]) && unixTime >= startTime + this.timeoutMs;
     if (this.#hasArrivals || (isFinished && (anchor || awaited.length > 0))) {
       if (isFinished) this.#missingIds.clear();
       const remaining = awaited.filter(([clientId, id]) => this.#missingIds.get(clientId)?.has(id));
       this.state = { ...this.state, anchor: isFinished ? undefined : anchor, awaited: remaining };
-      this.#hasArrivals = false;
+      [this.#hasArrivals, this.#dependentPosition] = [false, undefined];
     }
     const hasChanged = this.state !== this.#reportedState;
     this.#reportedState = this.state;
@@ -129,11 +138,20 @@ export class RecoveryProgress {
 
   /** Returns the Unix time until which event must not be withdrawn or replaced, because the log may lack a predecessor. */
   getDeadline(event: PendingEvent): number {
-    const { anchor, awaited, startTime, blockTime = Infinity } = this.state;
-    const isIncomplete = anchor || (awaited[0] && this.pending.findPosition(awaited[0][2]) <= event.position);
-    if (!isIncomplete || event.metadata.baseSeq !== undefined) return -Infinity;
+    const { anchor, startTime, blockTime = Infinity } = this.state;
+    if (!isRecovered(event) || (!anchor && event.position < this.#findDependentPosition())) return -Infinity;
     const blockTimeoutMs = Math.max(MIN_BLOCK_TIMEOUT_MS, this.timeoutMs / BLOCK_TIMEOUT_DIVISOR);
     return Math.min(startTime + this.timeoutMs, blockTime + blockTimeoutMs);
+  }
+
+  /** Returns the first position of a pending event that an awaited one has preceded. */
+  #findDependentPosition(): number {
+    this.#dependentPosition ??= this.state.awaited.reduce(
+      (first, [, , dependentId, isLater]) =>
+        Math.min(first, this.pending.findPosition(dependentId) + (isLater ? 1 : 0)),
+      Infinity,
+    );
+    return this.#dependentPosition;
   }
 
   /** Records that an event is held at unixTime, which blocks the later commits. */
@@ -143,10 +161,14 @@ export class RecoveryProgress {
   }
 }
 
-/** Returns the Recovery for a new storage. retained ends at the cursor, and previous may be unfinished. */
+/**
+ * Returns the Recovery for a new storage. retained ends at the cursor, and previous may be unfinished.
+ * lastOwnId is that of the client's last confirmed event that the snapshot has, or "".
+ */
 export function describeHistory(
   pending: PendingList,
   retained: RecordBatch,
+  lastOwnId: string,
   discarded: EventRange,
   previous: Recovery | undefined,
 ): Recovery {
@@ -155,15 +177,16 @@ export function describeHistory(
   // No event stands for another, because an HTTP writer may push its own again in any order.
   for (const { clientId, id } of retained.records.slice().reverse()) {
     if (pending.isOwnClient(clientId)) dependentId = id;
-    else if (dependentId) awaited.push([clientId, id, dependentId]);
+    else awaited.push(dependentId ? [clientId, id, dependentId] : [clientId, id, lastOwnId, true]);
   }
   // The events up to a later base are unknown, so no history must match.
   const baseSeq = pending.events.find(({ metadata }) => (metadata.baseSeq ?? 0) > retained.end.seq)?.metadata.baseSeq;
-  const anchor = previous?.anchor ?? (baseSeq ? { seq: baseSeq, high: 0, low: 0 } : retained.start);
+  const unfinished = pending.events.some(isRecovered) ? previous : undefined;
+  const anchor = unfinished?.anchor ?? (baseSeq ? { seq: baseSeq, high: 0, low: 0 } : retained.start);
   return {
     startTime: 0,
     anchor: anchor.seq > 0 ? anchor : undefined,
-    awaited: (previous?.awaited ?? []).concat(awaited.reverse()),
+    awaited: (unfinished?.awaited ?? []).concat(awaited.reverse()),
     discarded: mergeRanges(previous?.discarded ?? EMPTY_RANGE, discarded),
   };
 }

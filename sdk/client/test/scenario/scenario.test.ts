@@ -174,7 +174,10 @@ class Scenario {
         ...recovered.map((record) => ({ record: record.withSeq(0), metadata: {} })),
         ...unlisted.map(({ record, metadata: { groupId } }) => ({ record, metadata: { groupId } })),
       ],
-      recovery: { ...this.#machine.describeHistory(retained, discarded), startTime: this.#now },
+      recovery: {
+        ...this.#machine.describeHistory(retained, recovered.at(-1)?.id ?? "", discarded),
+        startTime: this.#now,
+      },
     });
     this.#machine = this.#openDevice(command);
   }

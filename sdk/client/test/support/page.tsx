@@ -34,9 +34,9 @@ class Tab {
   }
 
   /** Replaces store with the one of its recovered storage. */
-  async recover(url: string): Promise<void> {
+  async recover(url: string, name = `${this.store.storeId}.recovered`): Promise<void> {
     const { storeId, clientId } = this.store;
-    const [start, storage] = [this.store.getRecoverySnapshot(), indexedDbStorage(`${storeId}.recovered`)];
+    const [start, storage] = [this.store.getRecoverySnapshot(), indexedDbStorage(name)];
     this.store = await openStore({ storeId, clientId, start, storage, server: { urls: [url] }, ...jobsApp });
   }
 
