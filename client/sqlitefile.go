@@ -96,24 +96,55 @@ func (f *sqliteFile) guardWrite(write func() error) error {
 		return errors.Join(err, changeErr)
 	}
 	if err == nil {
-		f.checkpointIfDue()
+		err = f.checkpointIfDue()
 	}
 	for index := range f.files {
-		err = errors.Join(err, f.files[index].recordState())
+		// A new state of the database would hide an overwrite since its check.
+		if index > 0 || f.files[index].info == nil {
+			err = errors.Join(err, f.files[index].recordState())
+		}
 	}
 	return err
 }
 
-func (f *sqliteFile) checkpointIfDue() {
+func (f *sqliteFile) checkpointIfDue() error {
 	wal, sizeLimit := f.files[1], int64(maxWALSize)
 	if wal.info != nil {
 		sizeLimit = max(sizeLimit, wal.info.Size())
 	}
 	info, err := wal.statSameFile()
-	if f.walWriteCount++; err == nil && (f.walWriteCount >= maxWALWriteCount || info.Size() > sizeLimit) {
-		f.walWriteCount = 0
-		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`) // The WAL keeps the commits.
+	if f.walWriteCount++; err != nil || (f.walWriteCount < maxWALWriteCount && info.Size() <= sizeLimit) {
+		return err
 	}
+	f.walWriteCount = 0
+	return f.guardCheckpoint(func() {
+		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`) // The WAL keeps the commits.
+	})
+}
+
+// guardCheckpoint compares the content, because checkpoint changes the file's size and time itself.
+func (f *sqliteFile) guardCheckpoint(checkpoint func()) error {
+	expected, err := f.readPosition()
+	if err != nil {
+		return err
+	}
+	checkpoint()
+	if err := f.files[0].recordState(); err != nil {
+		return err
+	}
+	if actual, err := f.readPosition(); actual != expected {
+		return errors.Join(f.files[0].newModifiedError(), err)
+	}
+	return nil
+}
+
+// readPosition returns the stored cursor and the ID of the last pending event, bypassing SQLite's cache.
+func (f *sqliteFile) readPosition() (position string, err error) {
+	if _, err = f.connection.ExecContext(context.Background(), `PRAGMA shrink_memory`); err == nil {
+		err = f.connection.QueryRowContext(context.Background(),
+			`SELECT cursor || ifnull((SELECT event_id FROM pending ORDER BY position DESC LIMIT 1), '') FROM device`).Scan(&position)
+	}
+	return position, err
 }
 
 func (f *sqliteFile) checkFiles() error {
@@ -184,7 +215,11 @@ func (w *watchedFile) checkState() error {
 	info, err := w.statSameFile()
 	// Windows may update the modification time of an open file at any later time.
 	if err == nil && (info.Size() != w.info.Size() || (runtime.GOOS != "windows" && !info.ModTime().Equal(w.info.ModTime()))) {
-		return fmt.Errorf("%q was modified by another writer while the store was open", w.path)
+		return w.newModifiedError()
 	}
 	return err
+}
+
+func (w *watchedFile) newModifiedError() error {
+	return fmt.Errorf("%q was modified by another writer while the store was open", w.path)
 }

@@ -30,6 +30,25 @@ func TestOverwriteDuringTransactionFailsIt(t *testing.T) {
 	require.ErrorContains(t, err, "modified by another writer")
 }
 
+func TestOverwriteAtEndOfCheckpointFailsIt(t *testing.T) {
+	database, path := openTestDatabase(t)
+	runCheckpoint := func() {
+		_, err := database.connection.ExecContext(t.Context(), `PRAGMA wal_checkpoint(PASSIVE)`)
+		require.NoError(t, err)
+	}
+	require.NoError(t, database.guardCheckpoint(runCheckpoint))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, database.runTransaction(func(transaction *sqliteTransaction) {
+		transaction.execute(`INSERT INTO pending (event_id, record, metadata) VALUES ('1', x'00', '{}')`)
+	}))
+	err = database.guardCheckpoint(func() {
+		runCheckpoint()
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	})
+	require.ErrorContains(t, err, "modified by another writer")
+}
+
 func TestWALIsReused(t *testing.T) {
 	database, path := openTestDatabase(t)
 	for index := range 300 {

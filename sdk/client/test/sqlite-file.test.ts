@@ -89,20 +89,30 @@ test("the WAL is reused", async () => {
   expect(fs.statSync(`${path}-wal`).size).toBeLessThan(1 << 20);
 });
 
-expectFailure("K6", "a commit fails if the database is overwritten during a checkpoint of the WAL", async () => {
+async function expectFailureAfterOverwrite(time: "before" | "after"): Promise<void> {
   const { path, overwriteFile } = await prepareOverwrite();
   const store = await openFile(path);
   const { pragma } = Database.prototype;
   const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
-    if (source === "wal_checkpoint(PASSIVE)") overwriteFile();
-    return pragma.call(this as Database.Database, source);
+    const isCheckpoint = source === "wal_checkpoint(PASSIVE)";
+    if (isCheckpoint && time === "before") overwriteFile();
+    const result = pragma.call(this as Database.Database, source);
+    if (isCheckpoint && time === "after") overwriteFile();
+    return result;
   });
   onTestFinished(() => spy.mockRestore());
   const commitNotes = async () => {
     for (let index = 0; index < 100; index++) await store.commitAll(createNotes(1));
   };
   await expect(commitNotes()).rejects.toThrow("modified by another writer");
-});
+}
+
+test("a commit fails if the database is overwritten at the end of a checkpoint of the WAL", () =>
+  expectFailureAfterOverwrite("after"));
+
+expectFailure("K6", "a commit fails if the database is overwritten at the start of a checkpoint of the WAL", () =>
+  expectFailureAfterOverwrite("before"),
+);
 
 describe.runIf(process.platform === "linux")("on Linux", () => {
   function hideFlockProgram(): void {

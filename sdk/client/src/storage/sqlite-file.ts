@@ -66,17 +66,21 @@ function createDriver(
   releaseLock: () => void,
 ): SqliteDriver {
   const statements = new Map<string, Statement>();
-  const [mainFile, walFile] = files;
+  const [mainFile, walFile, lock] = files;
   let walTransactionCount = 0;
   /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
   const finishTransaction = () => {
     mainFile.checkState();
     const previousWalSize = walFile.size;
-    walFile.recordState();
+    for (const file of [walFile, lock]) file.recordState();
     if (++walTransactionCount < MAX_WAL_TRANSACTION_COUNT && walFile.size <= Math.max(previousWalSize, MAX_WAL_SIZE))
       return;
     walTransactionCount = 0;
+    // The checkpoint changes the file's size and time itself, so only the content can show another writer.
+    const expectedKeys = readLastKeys(database);
     tryCheckpoint(database, "PASSIVE");
+    mainFile.recordState();
+    if (readLastKeys(database) !== expectedKeys) throw mainFile.createModifiedError();
   };
   return {
     execute(sql, parameters) {
@@ -88,7 +92,7 @@ function createDriver(
       if (statement.reader) rows = statement.all(parameters) as SqliteRow[];
       else statement.run(parameters);
       if (sql === "COMMIT") finishTransaction();
-      if (!database.inTransaction) for (const file of files) file.recordState();
+      else if (!database.inTransaction) for (const file of files) file.recordState();
       // A foreign file is refused before the first commit, and keeps its permissions.
       if (sql === "COMMIT") for (const file of files) file.removeWorldAccess();
       return rows;
@@ -101,6 +105,12 @@ function createDriver(
       releaseLock();
     },
   };
+}
+
+/** Reads the last key of each log, bypassing SQLite's cache. Every write changes one. */
+function readLastKeys(database: Database): string {
+  database.pragma("shrink_memory");
+  return JSON.stringify(database.prepare("SELECT * FROM sqlite_sequence").all());
 }
 
 function tryCheckpoint(database: Database, mode: "PASSIVE" | "TRUNCATE"): void {
@@ -137,7 +147,11 @@ class WatchedFile {
     const stats = this.#statSameFile();
     // Windows may update the modification time of an open file at any later time.
     if (stats?.size !== this.#stats.size || (process.platform !== "win32" && stats.mtimeNs !== this.#stats.mtimeNs))
-      throw new Error(`"${this.path}" was modified by another writer while the store was open`);
+      throw this.createModifiedError();
+  }
+
+  createModifiedError(): Error {
+    return new Error(`"${this.path}" was modified by another writer while the store was open`);
   }
 
   removeWorldAccess(): void {
