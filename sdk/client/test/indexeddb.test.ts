@@ -177,6 +177,43 @@ describeBrowsers((fixture) => {
       expect(await getState(page)).toMatchObject({ pendingCount: 0 });
     });
 
+    test.runIf(browserName === "firefox")(
+      "a tab commits after the quota has aborted a transaction that no deletion follows",
+      async () => {
+        const page = await openStore(await (await limitQuota(fixture))(), createStoreId());
+        const errorName = await page.evaluate(async () => {
+          const { transaction } = IDBDatabase.prototype;
+          const connections: IDBDatabase[] = [];
+          IDBDatabase.prototype.transaction = function (...parameters) {
+            connections.push(this);
+            return transaction.apply(this, parameters);
+          };
+          await tab.commitRandomNotes(1, 0);
+          // This stands for the write of a term, which fails only if the database's own files must grow.
+          const aborted = (connections[0] as IDBDatabase).transaction("terms", "readwrite");
+          for (let key = -200; key < 0; key++)
+            aborted.objectStore("terms").add(crypto.getRandomValues(new Uint8Array(60_000)), key);
+          await new Promise((resolve) => (aborted.onabort = resolve));
+          return aborted.error?.name;
+        });
+        expect(errorName).toBe("QuotaExceededError");
+        await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 0))).toHaveLength(1);
+      },
+    );
+
+    test("the events that follow a refused commit are kept for a recovery", async () => {
+      const page = await openStore(await (await limitQuota(fixture))(), createStoreId());
+      const countKeptEvents = () => page.evaluate(() => tab.store.getRecoverySnapshot().pending?.length);
+      await page.evaluate(() => tab.commitRandomNotes(1, 0));
+      await syncStore(page);
+      await expect(page.evaluate(() => tab.commitRandomNotes(16, 1_000_000))).rejects.toThrow(/storage quota/);
+      await expect.poll(countKeptEvents).toBe(0);
+      await expect.poll(() => getState(page)).toMatchObject({ error: "" });
+      await page.evaluate(() => tab.commitRandomNotes(4, 0));
+      await syncStore(page);
+      expect(await countKeptEvents()).toBe(4);
+    });
+
     test.each(["the owner", "another tab"])(
       "the events that are kept for a recovery give way to commits of %s",
       async (author) => {

@@ -19,6 +19,33 @@ function countOwnEvents(page: TestPage) {
   });
 }
 
+/** Runs in a page. It removes from the rows of the own log what release 0.2.0 did not store. */
+async function downgradeOwnRows(name: string): Promise<void> {
+  const request = indexedDB.open(name);
+  await new Promise((resolve) => (request.onsuccess = resolve));
+  const transaction = request.result.transaction("own", "readwrite");
+  const rows = transaction.objectStore("own").getAll();
+  rows.onsuccess = () => {
+    for (const row of rows.result) {
+      const text = new TextDecoder("latin1").decode(row.value);
+      row.value.set(new TextEncoder().encode("unrelated"), text.indexOf("preceding"));
+      transaction.objectStore("own").put(row);
+    }
+  };
+  await new Promise((resolve) => (transaction.oncomplete = resolve));
+  request.result.close();
+}
+
+/** Runs in a page. */
+async function countRows([name, logName]: readonly [string, string]): Promise<number> {
+  const request = indexedDB.open(name);
+  await new Promise((resolve) => (request.onsuccess = resolve));
+  const count = request.result.transaction(logName).objectStore(logName).count();
+  await new Promise((resolve) => (count.onsuccess = resolve));
+  request.result.close();
+  return count.result;
+}
+
 describeBrowsers(({ browserName, loadPage }) => {
   async function openTab(storeId: string, startOffline = true, page?: TestPage): Promise<TestPage> {
     page ??= await loadPage();
@@ -60,6 +87,63 @@ describeBrowsers(({ browserName, loadPage }) => {
       await resumePage();
       await expect.poll(() => getState(author)).toMatchObject({ seq: 3, eventCount: 3, pendingCount: 0 });
       expect(await waitForOutcomes(author)).toEqual(["confirmed 2", "confirmed 3", "dropped claimed by ann"]);
+    },
+  );
+
+  test.each(["before", "after"])(
+    "a tab keeps the owner's commits that a full quota has deleted, with a last checkpoint from %s their commit",
+    async (time) => {
+      const storeId = createStoreId();
+      await getNode().seed(storeId, 1);
+      const [owner, other] = [await openTab(storeId), await loadPage()];
+      const commitNotes = () => owner.evaluate((events) => tab.commitEach(events), createNotes(3));
+      await other.evaluate((isRelayLost) => {
+        // The tab reads the commits, but none of the checkpoints until the event "resume".
+        const { getAll } = IDBObjectStore.prototype;
+        addEventListener("suspend", () => {
+          IDBObjectStore.prototype.getAll = function (range, count) {
+            return getAll.call(this, this.name === "pending" ? range : -1, count);
+          };
+        });
+        addEventListener("resume", () => (IDBObjectStore.prototype.getAll = getAll));
+        globalThis.BroadcastChannel = class extends BroadcastChannel {
+          constructor(name: string) {
+            super(name);
+            this.addEventListener("message", (event) => {
+              if (isRelayLost && event.data.kind === "outcomes") event.stopImmediatePropagation();
+            });
+          }
+        };
+      }, time === "after");
+      await openTab(storeId, true, other);
+      await other.evaluate(() => dispatchEvent(new Event("suspend")));
+      if (time === "after") await commitNotes();
+      // The owner stores the seeded event, and pushes nothing.
+      await owner.evaluate(() => {
+        const { send } = WebSocket.prototype;
+        const greeted = new WeakSet<WebSocket>();
+        WebSocket.prototype.send = function (data) {
+          if (typeof data === "string" || !greeted.has(this)) send.call(this, data);
+          greeted.add(this);
+        };
+        addEventListener("resume", () => (WebSocket.prototype.send = send));
+        tab.store.goOnline();
+      });
+      await expect.poll(() => getState(owner)).toMatchObject({ seq: 1 });
+      await owner.evaluate(() => {
+        tab.store.goOffline();
+        dispatchEvent(new Event("resume"));
+      });
+      await owner.evaluate(() => tab.store.commitAll([]));
+      if (time === "before") await commitNotes();
+      await expect.poll(() => getState(other)).toMatchObject({ seq: 0, pendingCount: 3 });
+      await refuseAdditions(owner);
+      await syncStore(owner);
+      await expect.poll(() => owner.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+
+      await other.evaluate(() => dispatchEvent(new Event("resume")));
+      await expect.poll(() => getState(other)).toMatchObject({ seq: 1 });
+      expect(await getState(other)).toMatchObject({ eventCount: 4, pendingCount: 3 });
     },
   );
 
@@ -136,6 +220,21 @@ describeBrowsers(({ browserName, loadPage }) => {
     await getNode().seed(storeId, 1);
     await expect.poll(() => countOwnEvents(page)).toMatchObject({ keptCount: 0 });
     expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
+  });
+
+  test("a full quota deletes the own events that release 0.2.0 stored, and a reload counts them", async () => {
+    const storeId = createStoreId();
+    const page = await openTab(storeId, false);
+    await page.evaluate(() => tab.commitRandomNotes(6, 50_000));
+    await syncStore(page);
+    await page.evaluate(() => tab.store.close());
+    await page.evaluate(downgradeOwnRows, storeId);
+    await openTab(storeId, false, page);
+    expect(await countOwnEvents(page)).toEqual({ keptCount: 6, discardedCount: 0 });
+    await refuseAdditions(page);
+    await getNode().seed(storeId, 1);
+    await expect.poll(() => page.evaluate(countRows, [storeId, "own"] as const)).toBe(2);
+    expect(await countOwnEventsAfterReload(storeId, page)).toBe(6);
   });
 
   expectFailure("K3", "the events that were uploaded at a full quota are kept or counted after a reload", async () => {

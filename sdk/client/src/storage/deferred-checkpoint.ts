@@ -9,6 +9,8 @@ export class DeferredCheckpoint {
   readonly deleteThrough: ByLog<number> = {};
   /** The rows up to these keys can be deleted without the rest of the checkpoint. */
   readonly deletableKeys = { pending: 0, own: 0 };
+  /** Whether the first row of the own log must stay, so that a gap shows the deletion of uncounted events. */
+  keepsFirstOwnRow = false;
   #storedOwnKey: number | undefined;
   retryTime = 0;
 
@@ -17,7 +19,8 @@ export class DeferredCheckpoint {
   addBatch({ append, deleteThrough, lastKeys = {}, isOwnLogEmpty, firstCountingOwnKey = Infinity }: Batch): void {
     this.#storedOwnKey ??= (lastKeys.own ?? 0) - (append.own?.length ?? 0);
     // The last stored row stays, because it tells the next owner the log's last key and the number of deleted events.
-    if (isOwnLogEmpty && this.#storedOwnKey >= firstCountingOwnKey) this.deletableKeys.own = this.#storedOwnKey - 1;
+    if (isOwnLogEmpty) this.deletableKeys.own = this.#storedOwnKey - 1;
+    this.keepsFirstOwnRow = this.#storedOwnKey < firstCountingOwnKey;
     for (const name of LOG_NAMES) {
       if (name === "versions") continue;
       const deletedKey = deleteThrough[name] || this.deleteThrough[name] || 0;

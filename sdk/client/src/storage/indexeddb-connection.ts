@@ -94,6 +94,16 @@ export class IndexedDbConnection {
    * After the call, Firefox aborts only if the last request fails, which is safe only for a single write.
    */
   async runTransaction(writes: readonly Operation[], reads: readonly Operation[] = []): Promise<unknown[]> {
+    try {
+      return await this.#attemptTransaction(writes, reads);
+    } catch (error) {
+      // In Firefox, the first write transaction after any abort by the quota rejects additions.
+      if (hasName(error, "InvalidStateError")) return this.#attemptTransaction(writes, reads);
+      throw error;
+    }
+  }
+
+  async #attemptTransaction(writes: readonly Operation[], reads: readonly Operation[]): Promise<unknown[]> {
     if (writes.length > 1) this.#isCommitAtomic ??= await this.#probeCommit();
     try {
       return await this.#sendRequests(writes, reads, writes.length <= 1 || Boolean(this.#isCommitAtomic));
@@ -113,6 +123,7 @@ export class IndexedDbConnection {
     store.delete(0);
     transaction.commit();
     await waitForEnd(transaction);
+    if (isQuotaError(transaction.error)) throw transaction.error;
     return hasName(transaction.error, "ConstraintError");
   }
 

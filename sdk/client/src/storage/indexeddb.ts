@@ -47,8 +47,12 @@ function createQuotaError(name: string, cause: unknown): LinealError {
   return new LinealError("storage", message, { cause });
 }
 
-function deleteRows(name: LogName, lastKey: number): Operation {
-  return [name, (store) => store.delete(IDBKeyRange.upperBound(lastKey))];
+function deleteRows(name: LogName, lastKey: number, firstKey = 0): Operation {
+  return [name, (store) => store.delete(IDBKeyRange.bound(firstKey, lastKey))];
+}
+
+function readFirstKey(name: LogName): Operation {
+  return [name, (store) => store.getKey(IDBKeyRange.lowerBound(0))];
 }
 
 /** The writes need space and change nothing: no term has the key 0. */
@@ -101,7 +105,7 @@ class IndexedDatabase implements Database {
       return [name, (store) => store.getAll(getRange(), PAGE_ROW_COUNT)];
     });
     const readsView = "view" in batch.readAfter;
-    if (readsView) reads.push(["pending", (store) => store.getKey(IDBKeyRange.lowerBound(0))]);
+    if (readsView) reads.push(readFirstKey("pending"));
     // Rows never change, and the last transaction reaches the end of every log, so the pages are consistent.
     for (let results = await this.#writeBatch(batch, reads); ; results = undefined) {
       const pages = (results ?? (reads.length > 0 ? await this.connection.runTransaction([], reads) : [])) as Row[][];
@@ -143,7 +147,11 @@ class IndexedDatabase implements Database {
     if (this.#deferred) this.#deferred.retryTime = retryTime;
     const { pending = 0, own = 0 } = this.#deferred?.deletableKeys ?? {};
     await this.#freeSpace("pending", pending);
-    if (own > 0) await this.#freeSpace("own", own);
+    if (own <= 0) return undefined;
+    const [keptKey = 0] = this.#deferred?.keepsFirstOwnRow
+      ? await this.connection.runTransaction([], [readFirstKey("own")])
+      : [];
+    if (own > Number(keptKey)) await this.#freeSpace("own", own, Number(keptKey) + 1);
     return undefined;
   }
 
@@ -151,8 +159,8 @@ class IndexedDatabase implements Database {
    * Frees space in a transaction that adds nothing, which browsers allow beyond the quota. In Firefox that is
    * the first transaction after a quota error has aborted one, and it rejects additions, so it runs in any case.
    */
-  async #freeSpace(name: LogName, lastKey: number): Promise<void> {
-    const runDeletion = () => this.connection.runTransaction([deleteRows(name, lastKey)]);
+  async #freeSpace(name: LogName, lastKey: number, firstKey = 0): Promise<void> {
+    const runDeletion = () => this.connection.runTransaction([deleteRows(name, lastKey, firstKey)]);
     await runDeletion().catch((error) => (isQuotaError(error) ? runDeletion() : Promise.reject(error)));
   }
 

@@ -14,6 +14,8 @@ export interface OwnEvents {
   readonly discarded: EventRange;
   /** Counts all events before a row, because a full quota deletes rows without a write. Release 0.2.0 omits it. */
   readonly preceding?: EventRange | undefined;
+  /** Whether a row without preceding follows rows that were deleted unread. It is not stored. */
+  readonly followsGap?: boolean;
 }
 
 interface OwnRowHeader extends Omit<OwnEvents, "events"> {
@@ -90,8 +92,9 @@ export class OwnRows {
   decodeRows(rows: readonly Row[] = []): OwnEvents[] {
     return rows.map(({ key, value }) => {
       const row = decodeRow(value as Uint8Array);
+      const followsGap = !row.preceding && key !== this.lastKey + 1;
       this.#addRow(key, row);
-      return row;
+      return { ...row, followsGap };
     });
   }
 

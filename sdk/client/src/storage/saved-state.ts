@@ -77,6 +77,8 @@ interface CheckpointHeader {
   readonly progress?: Progress;
   readonly isStoreDeleted?: boolean;
   readonly callbackCursor?: string | undefined;
+  /** The key of the first commit without a final outcome, if the owner knew one. Release 0.2.0 omits it. */
+  readonly unresolvedKey?: number | undefined;
 }
 
 /** Describes the view in the rebuild log. */
@@ -110,6 +112,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly progress: Progress;
   readonly rebuild: (ViewUpdate & { readonly header?: RebuildHeader }) | undefined;
   readonly resolvedKey: number;
+  readonly unresolvedKey: number | undefined;
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
   readonly confirmed: RecordBatch | undefined;
@@ -294,6 +297,7 @@ export class SavedState {
     const header = {
       cursor: formatCursor(checkpoint.cursor),
       resolvedKey,
+      unresolvedKey: checkpoint.unresolvedKey,
       deferred: checkpoint.deferred.map(encodeOutcome),
       reducerVersion,
       progress,

@@ -10,14 +10,18 @@ export class OwnLog implements OwnEvents {
   size = 0;
   discarded = EMPTY_RANGE;
 
-  constructor(public maxSize: number) {}
+  constructor(readonly maxSize: number) {}
 
   /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
   add(events: readonly OwnEvent[]): void {
     this.#append(events);
+    this.#discardBeyond(this.maxSize);
+  }
+
+  #discardBeyond(maxSize: number): void {
     let [discardCount, lastGroupId] = [0, ""];
     for (const { seq, bytes, groupId } of this.events) {
-      if (this.size <= this.maxSize && groupId !== lastGroupId) break;
+      if (this.size <= maxSize && groupId !== lastGroupId) break;
       this.discarded = mergeRanges(this.discarded, { firstSeq: seq, lastSeq: seq, eventCount: 1 });
       this.size -= bytes.length;
       [discardCount, lastGroupId] = [discardCount + 1, groupId ?? ""];
@@ -25,19 +29,29 @@ export class OwnLog implements OwnEvents {
     this.events.splice(0, discardCount);
   }
 
-  /** Discards the older half of the bytes, and lowers maxSize to match. */
+  /** Discards the older half of the bytes. The log may grow again, because the quota may have room by then. */
   halveSize(): void {
-    this.maxSize = this.size / 2;
-    this.add([]);
+    this.#discardBeyond(this.size / 2);
   }
 
   /** Follows the stored rows. */
   applyRows(rows: readonly OwnEvents[]): void {
     this.#discardRange(rows.at(-1)?.discarded ?? EMPTY_RANGE);
-    for (const { events, preceding } of rows) {
+    for (const { events, preceding, followsGap } of rows) {
+      if (followsGap) this.#discardThroughGap(events);
       if (preceding && preceding.lastSeq > getLastSeq(this)) this.#discardRange(preceding);
       this.#append(events);
     }
+  }
+
+  /** Follows a deletion of rows that count no earlier events. Any seq of the gap may have been an own event. */
+  #discardThroughGap(events: readonly OwnEvent[]): void {
+    const [gapStartSeq, first, last] = [getLastSeq(this) + 1, events[0], events.at(-1)];
+    // An ordinary deletion has discarded the earlier events, and a rewrite repeats them.
+    if (this.events.length === 0 || !first || !last || first.seq < gapStartSeq) return;
+    this.#discardBeyond(0);
+    const eventCount = first.seq - gapStartSeq + events.length;
+    this.discarded = mergeRanges(this.discarded, { firstSeq: gapStartSeq, lastSeq: last.seq, eventCount });
   }
 
   #discardRange(discarded: EventRange): void {

@@ -171,9 +171,10 @@ export class Replica {
       return outcome && decodeOutcome(outcome, record);
     };
     // An owner that has never read a deleted commit reduces it without resolving it.
+    const deletedKey = Math.min(rows.deletedKey, (header.unresolvedKey ?? Infinity) - 1);
     const keptIndex = this.pending.findIndex(
       ({ key, record }) =>
-        key > header.resolvedKey && (key > rows.deletedKey || (this.relayed.get(record.id)?.seq ?? 0) > cursor.seq),
+        key > header.resolvedKey && (key > deletedKey || (this.relayed.get(record.id)?.seq ?? 0) > cursor.seq),
     );
     const unstored: Resolution[] = [];
     for (const { key, record } of this.#takePending(keptIndex < 0 ? Infinity : keptIndex)) {
@@ -346,6 +347,7 @@ export class Replica {
       progress: this.progress,
       rebuild: this.#takeRebuildUpdate(),
       resolvedKey: this.#resolvedKey,
+      unresolvedKey: this.pending[0]?.key,
       deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
       own: this.own,

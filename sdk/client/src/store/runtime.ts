@@ -299,11 +299,10 @@ export class DeviceRuntime {
     if (!isAtHead(state) && state !== "catching_up") this.saver.expediteCheckpoint();
   }
 
-  /** Sends what the receipts and the streams of other tabs need. A tab that is suspended may be unknown to this one. */
+  /** Sends what the receipts, views and streams of other tabs need. A tab that is suspended may be unknown to this one. */
   #relayOutcomes(outcomes: readonly Resolution[]): void {
-    if (!this.saver.state.database.tabs) return;
-    const relayed = outcomes.filter(({ kind, record }) => kind !== "confirmed" || !this.#receipts.has(record.id));
-    if (relayed.length > 0) this.#tabs.send({ kind: "outcomes", outcomes: relayed.map(encodeOutcome) });
+    if (this.saver.state.database.tabs && outcomes.length > 0)
+      this.#tabs.send({ kind: "outcomes", outcomes: outcomes.map(encodeOutcome) });
   }
 
   #receiveOutcomes(outcomes: readonly SavedOutcome[]): void {
