@@ -52,9 +52,8 @@ type Client struct {
 	urlIndex          atomic.Uint64
 	hasSeenNodeHeader atomic.Bool
 	// successCount counts the operations that have succeeded.
-	successCount atomic.Uint64
-	// responseDelay is a moving average of the wait for the responses to hedged requests, in nanoseconds.
-	responseDelay atomic.Int64
+	successCount  atomic.Uint64
+	responseDelay decayingMaximum
 }
 
 // New returns a Client. It opens no connection.
@@ -185,10 +184,14 @@ func (a *attempt) sendOnce(ctx context.Context, request call) (*http.Response, e
 	if a.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+a.token)
 	}
+	startTime := time.Now()
 	response, err := a.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		watchdog.stop()
 		return nil, err
+	}
+	if request.holdDuration == 0 {
+		a.responseDelay.addSample(time.Since(startTime))
 	}
 	watchdog.disarm()
 	if response.Header.Get(apiwire.NodeHeader) != "" {

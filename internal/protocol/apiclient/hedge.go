@@ -6,17 +6,34 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 const (
-	// A request is repeated after hedgeDelayFactor times the usual wait for a response, and then at doubling intervals.
+	// A request is repeated after hedgeDelayFactor times Client.GetResponseDelay, and then at doubling intervals.
 	hedgeDelayFactor = 4
 	minHedgeDelay    = 200 * time.Millisecond
 	maxHedgeCount    = 6
 )
+
+// decayingMaximum is not an average, because a node answers at once from its own replicas, however slow its links are.
+type decayingMaximum struct{ nanoseconds atomic.Int64 }
+
+func (m *decayingMaximum) addSample(sample time.Duration) {
+	for {
+		if previous := m.nanoseconds.Load(); m.nanoseconds.CompareAndSwap(previous, max(int64(sample), previous-previous/8)) {
+			return
+		}
+	}
+}
+
+// GetResponseDelay returns about the longest of the recent waits for a response. A silent node does not count.
+func (c *Client) GetResponseDelay() time.Duration {
+	return time.Duration(c.responseDelay.nanoseconds.Load())
+}
 
 // sendHedged is like send, but repeats a request whose response is late without abandoning it, and
 // returns the first response. A client cannot avoid a silent node behind a load balancer otherwise.
@@ -25,20 +42,19 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 		index    int
 		baseURL  string
 		response *http.Response
-		delay    time.Duration
 		err      error
 	}
 	answers, isDone := make(chan answer), make(chan struct{})
 	var cancels []context.CancelFunc
 	startRequest := func() {
-		current, index, startTime := *first, len(cancels), time.Now()
+		current, index := *first, len(cancels)
 		current.baseURL = c.config.URLs[(slices.Index(c.config.URLs, first.baseURL)+index)%len(c.config.URLs)]
 		ctx, cancel := context.WithCancel(ctx)
 		cancels = append(cancels, cancel)
 		go func() {
 			response, err := current.sendOnce(ctx, request)
 			select {
-			case answers <- answer{index, current.baseURL, response, time.Since(startTime), err}:
+			case answers <- answer{index, current.baseURL, response, err}:
 			case <-isDone:
 				if err == nil {
 					response.Body.Close()
@@ -54,7 +70,7 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 	}()
 
 	startRequest()
-	interval := max(minHedgeDelay, hedgeDelayFactor*time.Duration(c.responseDelay.Load()))
+	interval := max(minHedgeDelay, hedgeDelayFactor*c.GetResponseDelay())
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for failureCount := 0; ; {
@@ -68,7 +84,6 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 		case received := <-answers:
 			if received.err == nil {
 				c.PreferURL(received.baseURL)
-				c.responseDelay.Add((int64(received.delay) - c.responseDelay.Load()) / 8)
 				received.response.Body = cancellingBody{received.response.Body, cancels[received.index]}
 				cancels[received.index] = func() {}
 				return received.response, nil

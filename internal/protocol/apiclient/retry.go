@@ -32,6 +32,7 @@ type permanentError struct{ error }
 type attempt struct {
 	config            *Config
 	hasSeenNodeHeader *atomic.Bool
+	responseDelay     *decayingMaximum
 	baseURL           string
 	token             string
 	// sendHedged, if not nil, sends the requests.
@@ -57,7 +58,10 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	successCount := c.successCount.Load()
 	for {
 		urlIndex := c.urlIndex.Load()
-		current := &attempt{config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))]}
+		current := &attempt{
+			config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, responseDelay: &c.responseDelay,
+			baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))],
+		}
 		// A single address may be a load balancer, which can choose the silent node again.
 		if hasTimedOut && len(c.config.URLs) == 1 {
 			current.sendHedged = c.sendHedged

@@ -26,6 +26,7 @@ const markerName = "INCOMPLETE"
 type creation struct {
 	Options
 	client    *apiclient.Client
+	window    *requestWindow
 	clusterID string
 	// directory is empty in a dry run.
 	directory string
@@ -44,7 +45,7 @@ func Create(ctx context.Context, client *apiclient.Client, directory string, isD
 	if manifest.PartitionCount < 1 {
 		return nil, fmt.Errorf("the cluster reports %d partitions", manifest.PartitionCount)
 	}
-	job := creation{Options: options, client: client, clusterID: manifest.ClusterID}
+	job := creation{Options: options, client: client, window: newRequestWindow(options.Parallelism, client.GetResponseDelay), clusterID: manifest.ClusterID}
 	if !isDryRun {
 		job.directory = directory
 		if err := claimDirectory(directory); err != nil {
@@ -134,7 +135,9 @@ func (c *creation) fetchPages(ctx context.Context, partition int) iter.Seq2[*bac
 	return func(yield func(*backupwire.Page, error) bool) {
 		for request := (&backupwire.PageRequest{ClusterId: c.clusterID, Partition: uint64(partition)}); ; {
 			page := &backupwire.Page{}
-			err := c.client.ReadMessage(ctx, backupwire.PagePath, backupwire.ContentType, request, page)
+			err := c.window.runRequest(func() error {
+				return c.client.ReadMessage(ctx, backupwire.PagePath, backupwire.ContentType, request, page)
+			})
 			if request.Position = page.GetNext(); !yield(page, err) || err != nil || request.Position == nil {
 				return
 			}

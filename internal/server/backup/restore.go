@@ -44,6 +44,7 @@ type Conflict struct {
 type restoration struct {
 	Options
 	client *apiclient.Client
+	window *requestWindow
 
 	mutex  sync.Mutex
 	report Report
@@ -53,6 +54,7 @@ type restoration struct {
 // replaces what a store has, and skips what is present, so it can be repeated.
 func Restore(ctx context.Context, client *apiclient.Client, directory string, manifest *Manifest, options Options) (Report, error) {
 	job := &restoration{Options: options, client: client, report: Report{SkippedStoreIDs: []string{}, Conflicts: []Conflict{}}}
+	job.window = newRequestWindow(options.Parallelism, client.GetResponseDelay)
 	// A file is sequential, so the largest ones start first.
 	files := slices.SortedFunc(slices.Values(manifest.Files), func(a, b File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
 	err := options.runTasks(ctx, len(files), func(ctx context.Context, index int) error {
@@ -118,7 +120,9 @@ func (r *fileRestoration) addFragment(ctx context.Context, fragment *backupwire.
 func (r *fileRestoration) sendBatch(ctx context.Context) error {
 	if len(r.batch) > 0 {
 		result := &backupwire.RestoreResult{}
-		if err := r.client.CallMessage(ctx, backupwire.RestorePath, backupwire.ContentType, &backupwire.Page{Fragments: r.batch}, result); err != nil {
+		if err := r.window.runRequest(func() error {
+			return r.client.CallMessage(ctx, backupwire.RestorePath, backupwire.ContentType, &backupwire.Page{Fragments: r.batch}, result)
+		}); err != nil {
 			return err
 		}
 		r.recordResult(result)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -26,9 +28,10 @@ var (
 // Backend reads and writes any store, wherever its replicas are.
 type Backend struct {
 	*environment
-	loop     *loop
-	calls    *peerCalls
-	replicas *replicaReader
+	loop      *loop
+	calls     *peerCalls
+	replicas  *replicaReader
+	pageReads singleflight.Group
 }
 
 // Subscribe implements backend.Backend.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,22 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 	if encodingError != nil {
 		return nil, encodingError
 	}
+	// A client repeats a request that is late, and each copy of the page would delay it further on a slow link.
+	// The argument has the barrier, so a shared page is as fresh as a separate one.
+	select {
+	case result := <-b.pageReads.DoChan(string(argument), func() (any, error) {
+		return b.readRemoteBackupPage(context.WithoutCancel(ctx), partition, argument)
+	}):
+		if result.Err != nil {
+			return nil, errors.Join(err, result.Err)
+		}
+		return result.Val.([]byte), nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (b *Backend) readRemoteBackupPage(ctx context.Context, partition uint64, argument []byte) (_ []byte, err error) {
 	// The leader is among the replicas, and has passed the barrier.
 	for _, nodeID := range b.calls.listRemoteReplicas(partition) {
 		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: backupPageProcedure, Argument: argument}}}
@@ -48,5 +65,5 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 		}
 		err = errors.Join(err, callError)
 	}
-	return nil, err
+	return nil, cmp.Or(err, backend.ErrUnavailable)
 }
