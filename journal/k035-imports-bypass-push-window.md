@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Only a `Push` and an HTTP push acquired the window. Each import had up to eight blocks in replication.
 
-**Fix.** Each block of an import or a restore acquires the window, for its size or a quarter of its records' size, whichever is more. It waits for up to 20 s, and releases the window as soon as it has a result. A large `Replay` acquires it too. Replays share the separate flow of pushes with a turn, because the store's other pushes wait for them.
+**Fix.** Each block of an import or a restore acquires the window, for its size or a quarter of its records' size, whichever is more. It waits for up to 20 s, and releases the window as soon as it has a result. A large `Replay` acquires it too, since [K178](k178-large-replays-wait-in-window.md) only for the bytes that it adds. Replays share the separate flow of pushes with a turn, because the store's other pushes wait for them.
 
 **Tests.** `TestImportedBlocksPassTheWindowOfLargePushes` and `TestLargeReplayWaitsForWindow`.
 

@@ -78,6 +78,7 @@ type connection struct {
 	refusedChain uint64
 	truncation   truncation
 	credit       rateCredit
+	windowCredit windowCredit
 	// lastChain is the highest chain that it has forwarded.
 	lastChain       uint64
 	busyUntil       time.Time
@@ -246,7 +247,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 			return nil
 		}
 	}
-	if err := c.feed.acquirePushWindow(c.id, message); err != nil {
+	if err := c.feed.acquirePushWindow(c.id, c.windowCredit.chargeMessage(chain, message), message.GetReplay() != nil); err != nil {
 		c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
 		return nil
 	}

@@ -49,19 +49,41 @@ func (g *Gateway) acquireWindow(ctx context.Context, storeID string, size int, t
 	return release, err
 }
 
-// acquirePushWindow holds the window for a Push or Replay until the store's updates have carried as many bytes.
-func (f *feed) acquirePushWindow(connectionID uint64, message *wire.ClientMessage) error {
-	flow, versions, size := f.storeID, message.GetPush().GetVersions(), 0
-	if replay := message.GetReplay(); replay != nil {
-		versions = replay.GetVersions()
+// windowCredit is the size of the events of a connection's latest chain that have passed the window.
+type windowCredit struct {
+	chain uint64
+	size  int
+}
+
+// chargeMessage returns the bytes of a Push or Replay that must pass the window. For a Replay, those are only
+// what it adds to its chain. The leader would take its wait for a slow link, and answer with further probes.
+func (w *windowCredit) chargeMessage(chain uint64, message *wire.ClientMessage) (size int) {
+	if chain > w.chain {
+		*w = windowCredit{chain: chain}
 	}
+	if replay := message.GetReplay(); replay == nil {
+		size = sumRecordSizes(message.GetPush().GetVersions())
+	} else if size = sumRecordSizes(replay.GetVersions()) - w.size; size < admission.MinLargePushSize {
+		return 0
+	}
+	w.size += size
+	return size
+}
+
+func sumRecordSizes(versions []*wire.Version) (size int) {
 	for _, version := range versions {
 		size += len(version.GetRecord())
 	}
+	return size
+}
+
+// acquirePushWindow holds size bytes of the window until the store's updates have carried as many.
+func (f *feed) acquirePushWindow(connectionID uint64, size int, isReplay bool) error {
 	if size < admission.MinLargePushSize {
 		return nil
 	}
-	if message.GetReplay() != nil {
+	flow := f.storeID
+	if isReplay {
 		flow += BlockingFlowSuffix
 	}
 	release, err := f.gateway.AcquirePushWindow(context.Background(), flow, size)

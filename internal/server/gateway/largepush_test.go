@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,4 +51,37 @@ func TestLargeReplayWaitsForWindow(t *testing.T) {
 	device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Chain: 1, OfferNumber: 1, Versions: versions}}})
 	f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
 	require.GreaterOrEqual(t, time.Since(start), admission.GetHoldTimeout(admission.PushWindowSize))
+}
+
+func TestReplayThatAddsNoBytesPassesFullWindow(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, push := f.connect(startCursor, ""), newPush(f.backend.newRecords(2, admission.PushWindowSize/2)...)
+	device.send(push)
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 2 })
+	// These smaller pushes precede the replay, and together hold the window beyond pushWindowTimeout.
+	var endedCount atomic.Int64
+	for index := range 40 {
+		go func() {
+			_, _ = f.gateway.pushWindow.Acquire(f.ctx, strconv.Itoa(index), admission.PushWindowSize)
+			endedCount.Add(1)
+		}()
+	}
+	f.waitUntil(func() bool { return endedCount.Load() >= 2 })
+
+	device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Chain: 1, OfferNumber: 1, Versions: push.GetPush().GetVersions()}}})
+	f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
+}
+
+func TestReplayIsChargedOnceForItsGrowth(t *testing.T) {
+	const unit = admission.MinLargePushSize
+	var credit windowCredit
+	chargeReplay := func(chain uint64, size int) int {
+		versions := []*wire.Version{{Record: make([]byte, size)}}
+		return credit.chargeMessage(chain, &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{Versions: versions}}})
+	}
+	require.Equal(t, unit, credit.chargeMessage(1, newPush(make([]byte, unit))))
+	require.Zero(t, chargeReplay(1, 2*unit-1))
+	require.Equal(t, 2*unit, chargeReplay(1, 3*unit))
+	require.Zero(t, chargeReplay(1, 3*unit))
+	require.Equal(t, 3*unit, chargeReplay(2, 3*unit))
 }
