@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -55,10 +54,22 @@ func TestConcurrentCopyWithAnotherClientIDAppliesConflictingEventsOnce(t *testin
 	}
 }
 
-func TestKnownBugConcurrentCopyAppliesEventsWithoutConflictsOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "K51")
+func TestConcurrentCopyAppliesEventsWithoutConflictsOnce(t *testing.T) {
 	for range 10 {
 		syncCopies(t, eventlog.Scope{}, true)
+	}
+}
+
+func TestEventThatACopyHasDroppedStaysDropped(t *testing.T) {
+	for _, clientIDs := range [][2]string{{"tablet", ""}, {"", "tablet"}, {"tablet", "phone"}} {
+		t.Run(fmt.Sprint(clientIDs), func(t *testing.T) {
+			server := client.Server{URLs: startCluster(t).URLs()}
+			dropping, keeping := commitAndCopy(t, nil)
+			dropping.ClientID, keeping.ClientID = clientIDs[0], clientIDs[1]
+			dropping.Reduce, dropping.Rebase = reduce, func(client.View, *client.Event) client.Decision { return client.Drop("locked") }
+			checkConvergence(t, server, openStore(t, server.URLs, dropping))
+			require.Empty(t, checkConvergence(t, server, openStore(t, server.URLs, keeping)))
+		})
 	}
 }
 

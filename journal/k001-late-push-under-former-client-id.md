@@ -1,6 +1,6 @@
 # K1: an event could apply twice after `clientId` replaced a random ID
 
-Status: partly fixed
+Status: fixed
 
 Found by the developers, when they wrote `device-recovery.md`. A push of the closed store can commit after the reopened store has read the head and pushed the same event under its new ID.
 
@@ -10,11 +10,10 @@ The same as [K51](k051-copy-with-new-client-id.md): the server sees two identiti
 ## Fix
 That of K51 covers events with keys or the whole store: the device waits for a queued version under the former ID, and ends its chain when that commits.
 
-## Still open
-An event with an empty list of keys, if the closed store's push is delayed past the new store's. It is K51's open case, and has that test.
+An event with an empty list of keys is in no queue. If the closed store's push arrives after the new store's, the leader finds the alias of [K137](k137-copy-commits-dropped-event.md) and asks for a replay, which a closed store cannot send.
 
 ## Test
-The scenario `copied_storage.txt`, which both SDKs run.
+The scenario `copied_storage.txt`, which both SDKs run, and the sequencer's script `copies_not_inherited`.
 
 ## Cost
-See K51.
+See K51 and K137.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
@@ -33,6 +34,7 @@ func (db *DB) ListAuthors(group uint64, storeID, idPrefix string) ([]string, err
 				return false, nil
 			})
 			if err != nil || firstKey == nil {
+				maps.DeleteFunc(isAuthor, func(clientID string, _ bool) bool { return eventlog.IsAnnotationClientID(clientID) })
 				return slices.Sorted(maps.Keys(isAuthor)), err
 			}
 			names, err := parseNames(firstKey, 2)
@@ -48,4 +50,47 @@ func (db *DB) ListAuthors(group uint64, storeID, idPrefix string) ([]string, err
 			start = prefixEnd(reader.space.buildKey(tableWatermark, storeID, names[1]))
 		}
 	})
+}
+
+// resolveAliases gives each query that has found an alias the outcome of the event under another client ID.
+func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.EventQuery) error {
+	authorsByPrefix := map[string][]string{}
+	var (
+		copies  lookup.Batch
+		aliases []*lookup.EventQuery // aliases[i] gets the result of copies.Events[i]
+	)
+	for index := range queries {
+		query := &queries[index]
+		key, isAlias := eventlog.ParseAliasKey(query.Key)
+		source, _, hasCounter := lookup.ParseEventKey(key)
+		if !isAlias || !query.IsFound || !hasCounter {
+			continue
+		}
+		authors, isListed := authorsByPrefix[source.Prefix]
+		if !isListed {
+			var err error
+			if authors, err = db.ListAuthors(group, storeID, source.Prefix); err != nil {
+				return err
+			}
+			authorsByPrefix[source.Prefix] = authors
+		}
+		query.IsFound = false
+		for _, clientID := range authors {
+			if clientID != key.ClientID {
+				copies.Events, aliases = append(copies.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: clientID, ID: key.ID}}), append(aliases, query)
+			}
+		}
+	}
+	if len(aliases) == 0 {
+		return nil
+	}
+	if err := db.RunLookup(group, storeID, &copies); err != nil {
+		return err
+	}
+	for index, copied := range copies.Events {
+		if alias := aliases[index]; copied.IsFound && alias.Outcome.IsDropped() {
+			alias.IsFound, alias.Outcome = true, copied.Outcome
+		}
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 func TestListAuthorsReadsMemoryAndDisk(t *testing.T) {
@@ -26,4 +27,31 @@ func TestListAuthorsReadsMemoryAndDisk(t *testing.T) {
 		releaseStores(t, db)
 	}
 	require.NotEmpty(t, listKeys(t, db.engine, db.getSpace(testGroup).buildKey(tableWatermark, "crew")))
+}
+
+func TestAliasHasTheOutcomeUnderTheOtherClientID(t *testing.T) {
+	db := openDB(t, kv.NewMemory(), smallOptions)
+	newAlias := func(id string) eventlog.EventKey {
+		return eventlog.NewAliasKey(eventlog.EventKey{ClientID: "random", ID: id})
+	}
+	failed := eventlog.EventKey{ClientID: "phone", ID: "p.2"}
+	applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"crew", eventlog.Commit{
+		Block:      buildBlock(eventlog.StartCursor("crew"), eventlog.EventKey{ClientID: "tablet", ID: "p.1"}, eventlog.EventKey{ClientID: "tablet", ID: "p.4"}),
+		Tombstones: []eventlog.EventKey{newAlias("p.1"), failed, eventlog.NewFailureKey(failed), newAlias("p.2"), newAlias("p.3")},
+	}}}})
+	for range 2 {
+		batch := lookup.Batch{Events: []lookup.EventQuery{{Key: newAlias("p.1")}, {Key: newAlias("p.2")}, {Key: newAlias("p.3")}, {Key: newAlias("p.4")}}}
+		require.NoError(t, db.RunLookup(testGroup, "crew", &batch))
+		for index, expected := range []eventlog.Outcome{{Seq: 1}, {IsFailure: true}} {
+			require.True(t, batch.Events[index].IsFound)
+			require.Equal(t, expected, batch.Events[index].Outcome)
+		}
+		require.False(t, batch.Events[2].IsFound, "an alias without an outcome")
+		require.False(t, batch.Events[3].IsFound, "an outcome without an alias")
+		clientIDs, err := db.ListAuthors(testGroup, "crew", "p")
+		require.NoError(t, err)
+		require.Equal(t, []string{"phone", "tablet"}, clientIDs)
+		releaseStores(t, db)
+	}
+	require.NoError(t, db.Verify(t.Context(), testGroup))
 }

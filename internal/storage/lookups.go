@@ -37,6 +37,9 @@ func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) (err 
 		if err == nil {
 			err = db.readRecords(group, storeID, batch.Events, candidates)
 		}
+		if err == nil {
+			err = db.resolveAliases(group, storeID, batch.Events)
+		}
 	}
 	if err == nil && len(batch.Conflicts) > 0 {
 		err = db.findConflicts(group, storeID, batch.Conflicts)

@@ -72,6 +72,10 @@ func (p *proposalLog) addItem(proposed *item) {
 	proposed.isProposed = true
 	open.items = append(open.items, proposed)
 	p.proposed[record.Key()] = outcome
+	if formerKey, hasFormerKey := proposed.getFormerKey(); hasFormerKey {
+		aliasKey := eventlog.NewAliasKey(formerKey)
+		open.commit.Tombstones, p.proposed[aliasKey] = append(open.commit.Tombstones, aliasKey), outcome
+	}
 	p.proposedSize += len(record.Bytes)
 }
 

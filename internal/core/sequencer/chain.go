@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,6 +29,8 @@ type item struct {
 	// refusal is the reason for a tombstone that stands for a forbidden event.
 	refusal string
 	failure failureFlag
+	// randomClientID is empty unless the event is inherited; see copies.go.
+	randomClientID string
 
 	// Unless isSpeculative, this version results from a replay on the log up to
 	// baseSeq plus the current versions of the chain's earlier items.
@@ -127,6 +130,8 @@ type chainTable struct {
 	unacknowledged []*chain
 	closed         []*chain // see closeChain
 	firstPushTime  time.Time
+	// byFormerKey has the unproposed items that have a former key. It is nil while it is empty.
+	byFormerKey map[eventlog.EventKey]*item
 }
 
 func (t *chainTable) startChain(now time.Time, origin Origin, link *link, number uint64) *chain {
@@ -148,7 +153,7 @@ func (t *chainTable) endChain(c *chain) {
 	t.queue.dequeueItems(c, 0)
 	for _, discarded := range c.items {
 		t.queue.unstageItem(discarded)
-		delete(t.unproposed, discarded.record.Key())
+		t.removeUnproposed(discarded)
 	}
 	t.unproposedSize -= c.size
 	c.items, c.size, c.offers, c.needsOffer = nil, 0, nil, false
@@ -194,6 +199,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 		items[offset] = &item{
 			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(),
 			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, failure: pushed.failure,
+			randomClientID: decodeRandomClientID(push.GetVersions()[offset], pushed.record.ID),
 		}
 		size += len(pushed.record.Bytes)
 	}
@@ -211,6 +217,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 	case !t.reserveSize(size):
 		t.restartChain(c, &wire.Restart{Code: wire.CodeOverloaded, Message: overloadMessage, RetryAfterMs: 1000})
 	default:
+		t.index.requireReplayOfAliasedItems(items)
 		t.addItems(c, items)
 	}
 }
@@ -227,7 +234,7 @@ func (t *chainTable) reserveSize(size int) bool {
 }
 
 func (t *chainTable) addItems(c *chain, items []*item) {
-	if t.rejectOutdatedPush(c, items) {
+	if t.rejectOutdatedPush(c, items) || t.rejectForeignCopy(c, items) {
 		return
 	}
 	items = t.adoptItems(c, items)
@@ -242,10 +249,13 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 			// The event keeps its progress towards a turn, or slow clones would starve each other.
 			added.pushTime = earlier.pushTime
 		}
+		if formerKey, hasFormerKey := added.getFormerKey(); hasFormerKey {
+			t.supersedeItem(c.activeTime, formerKey)
+		}
 		if t.supersedeItem(c.activeTime, added.record.Key()); c.isEnded {
 			return // the chain repeated one of its own IDs
 		}
-		t.unproposed[added.record.Key()] = added
+		t.addUnproposed(added)
 		c.items = append(c.items, added)
 		c.size += len(added.record.Bytes)
 		t.unproposedSize += len(added.record.Bytes)
@@ -253,9 +263,28 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 	t.queue.markWaiting(c)
 }
 
-// supersedeItem ends the chain that holds an earlier attempt at key, if any.
+func (t *chainTable) addUnproposed(added *item) {
+	t.unproposed[added.record.Key()] = added
+	if formerKey, hasFormerKey := added.getFormerKey(); hasFormerKey {
+		if t.byFormerKey == nil {
+			t.byFormerKey = map[eventlog.EventKey]*item{}
+		}
+		t.byFormerKey[formerKey] = added
+	}
+}
+
+func (t *chainTable) removeUnproposed(removed *item) {
+	delete(t.unproposed, removed.record.Key())
+	if formerKey, hasFormerKey := removed.getFormerKey(); hasFormerKey {
+		if delete(t.byFormerKey, formerKey); len(t.byFormerKey) == 0 {
+			t.byFormerKey = nil
+		}
+	}
+}
+
+// supersedeItem ends the chain that holds an earlier attempt at key, if any. That may have key as its former key.
 func (t *chainTable) supersedeItem(now time.Time, key eventlog.EventKey) {
-	if earlier := t.unproposed[key]; earlier != nil {
+	if earlier := cmp.Or(t.unproposed[key], t.byFormerKey[key]); earlier != nil {
 		t.supersedeChain(now, earlier.chain, earlier)
 	}
 }

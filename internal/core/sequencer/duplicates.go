@@ -27,7 +27,7 @@ func (t *chainTable) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 		needsRestart bool
 	)
 	for offset, pushed := range items {
-		outcome, isFound, err := t.index.findOutcome(pushed.record.Key())
+		outcome, isFound, err := t.index.findItemOutcome(pushed)
 		switch {
 		case err != nil:
 			t.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})

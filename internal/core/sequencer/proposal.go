@@ -90,7 +90,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	c.firstIndex++
 	c.size -= len(first.record.Bytes)
 	t.unproposedSize -= len(first.record.Bytes)
-	delete(t.unproposed, first.record.Key())
+	t.removeUnproposed(first)
 	c.link.recordProgress()
 	if len(c.items) == 0 {
 		c.isEvicted, c.isDeferred = false, false

@@ -22,6 +22,7 @@ import (
 // the scope is "none" or keys joined by "+", and the data "drop" is a tombstone.
 // "refuse" is the tombstone for a forbidden event.
 // A final "&" puts the next event in the same atomic group, and a "!" before that sets is_independent.
+// The argument "random-id" sets random_client_id for all events.
 // A connection is named by its client ID, with "#2" for a clone or "#moved" for one on
 // another node. Commits are confirmed at once, unless the command has the argument "hold".
 func TestScripts(t *testing.T) {
@@ -131,6 +132,7 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 			versions[offset].IsFailure, s.showsFailure = new(false), true
 			command.ScanArgs(t, "failure", versions[offset].IsFailure)
 		}
+		command.MaybeScanArgs(t, "random-id", &versions[offset].RandomClientId)
 		if hasSuccessor {
 			versions[offset].Index |= wire.SuccessorFlag
 		}

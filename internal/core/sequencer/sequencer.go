@@ -215,6 +215,9 @@ func (s *Sequencer) Confirm() {
 	wasQueued := slices.ContainsFunc(confirmed.items, (*item).isQueued)
 	for _, done := range confirmed.items {
 		s.index.confirmOutcome(done.record.Key(), done.record.Bytes)
+		if formerKey, hasFormerKey := done.getFormerKey(); hasFormerKey {
+			s.index.confirmOutcome(eventlog.NewAliasKey(formerKey), nil)
+		}
 		s.log.proposedSize -= len(done.record.Bytes)
 		if done.isRemoved = done.isQueued(); done.ref != 0 {
 			s.queue.changes.AddConfirmQueued(done.ref)
@@ -241,13 +244,16 @@ func (s *Sequencer) Confirm() {
 // holdMessage reports whether message must wait, or was refused because it cannot.
 func (s *Sequencer) holdMessage(from Origin, clientID string, roundTrip time.Duration, message *wire.ClientMessage) bool {
 	versions := message.GetPush().GetVersions()
-	needsLookup := func(version *wire.Version) bool { return s.index.needsLookup(eventlog.DecodeKey(version.GetRecord())) }
+	needsLookup := func(version *wire.Version) bool {
+		var buffer [3]eventlog.EventKey
+		return slices.ContainsFunc(appendOutcomeKeys(buffer[:0], version), s.index.needsLookup)
+	}
 	if s.index.lookups.heldCounts[from] == 0 && !slices.ContainsFunc(versions, needsLookup) {
 		return false
 	}
 	input := &heldInput{from: from, size: message.SizeVT(), clientID: clientID, roundTrip: roundTrip, message: message}
 	for _, version := range versions {
-		input.keys = append(input.keys, eventlog.DecodeKey(version.GetRecord()))
+		input.keys = appendOutcomeKeys(input.keys, version)
 	}
 	if !s.index.holdInput(input) {
 		s.Disconnect(from)

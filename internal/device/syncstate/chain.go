@@ -308,7 +308,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 				push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(scope)
 			}
 		}
-		push.Versions, selected = members.appendVersions(push.Versions), selected[len(members):]
+		push.Versions, selected = members.appendVersions(push.Versions, &m.config), selected[len(members):]
 	}
 	if push.IsSpeculative && !m.scratch.hasFailure {
 		// The leader need not publish the exempt versions, which keeps everyone's replays short.

@@ -1,6 +1,7 @@
 package syncstate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wistera/lineal/internal/device/decoding"
@@ -73,11 +74,14 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 }
 
 // appendVersions appends the sent versions of g to messages.
-func (g group) appendVersions(messages []*wire.Version) []*wire.Version {
+func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.Version {
 	for index, member := range g {
 		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes}
 		if member.sent.dropKind != "" {
 			message.IsFailure = new(member.sent.dropKind == Refused)
+		}
+		if member.metadata.MayHaveOtherClientID {
+			message.RandomClientId = cmp.Or(config.FormerClientID, config.ClientID)
 		}
 		if index < len(g)-1 {
 			message.Index |= wire.SuccessorFlag

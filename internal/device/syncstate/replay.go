@@ -158,7 +158,7 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		return nil, r.err
 	}
 	for _, members := range r.changedGroups {
-		changed = members.appendVersions(changed)
+		changed = members.appendVersions(changed, &m.config)
 	}
 	return changed, nil
 }

@@ -13,6 +13,7 @@ const (
 	// refusalSuffix sorts a refusal after its tombstone, which a restore must write first.
 	refusalSuffix = "\x01refused"
 	failureSuffix = "\x01failed"
+	aliasSuffix   = "\x01alias"
 	// MarkClientID is the client ID of the keys of NewMarkKey.
 	MarkClientID = "\x01mark"
 )
@@ -32,20 +33,33 @@ func ParseRefusalKey(annotation EventKey) (key EventKey, isRefusal bool) {
 // NewFailureKey returns the annotation that the author withdrew the event key because its own functions failed on it.
 func NewFailureKey(key EventKey) EventKey { return EventKey{key.ClientID + failureSuffix, key.ID} }
 
+// NewAliasKey returns the annotation that another client has pushed the event key from a copy of its storage.
+// A lookup of the annotation gives the outcome under that client's ID.
+func NewAliasKey(key EventKey) EventKey { return EventKey{key.ClientID + aliasSuffix, key.ID} }
+
+// ParseAliasKey is the inverse of NewAliasKey.
+func ParseAliasKey(annotation EventKey) (key EventKey, isAlias bool) {
+	clientID, isAlias := strings.CutSuffix(annotation.ClientID, aliasSuffix)
+	return EventKey{clientID, annotation.ID}, isAlias
+}
+
+// IsAnnotationClientID reports whether clientID is that of an annotation.
+func IsAnnotationClientID(clientID string) bool { return strings.Contains(clientID, "\x01") }
+
 // TombstoneTally counts the stored tombstones of a store, whose head counts their writes.
-type TombstoneTally struct{ KeyCount, refusalCount uint64 }
+type TombstoneTally struct{ KeyCount, repeatableCount uint64 }
 
 // AddKey counts one tombstone or annotation.
 func (t *TombstoneTally) AddKey(key EventKey) {
 	t.KeyCount++
-	if _, isRefusal := ParseRefusalKey(key); isRefusal {
-		t.refusalCount++
+	if strings.HasSuffix(key.ClientID, refusalSuffix) || strings.HasSuffix(key.ClientID, aliasSuffix) {
+		t.repeatableCount++
 	}
 }
 
 // GetMaxWriteCount returns the highest count in the head that the keys explain. Version 0.2.0
-// could restore a refusal's annotation without its tombstone, and a retry writes it again.
-func (t *TombstoneTally) GetMaxWriteCount() uint64 { return t.KeyCount + t.refusalCount }
+// could back up a refusal or an alias without the outcome that it refers to, and a retry writes it again.
+func (t *TombstoneTally) GetMaxWriteCount() uint64 { return t.KeyCount + t.repeatableCount }
 
 // NewMarkKey returns the annotation that lets a device pass event seq if its reducer fails on it.
 func NewMarkKey(seq uint64) EventKey { return EventKey{MarkClientID, strconv.FormatUint(seq, 10)} }
@@ -66,6 +80,7 @@ func ValidateTombstoneKey(key EventKey) error {
 		return err
 	}
 	key, _ = ParseRefusalKey(key)
+	key, _ = ParseAliasKey(key)
 	tombstone := Event{ClientID: strings.TrimSuffix(key.ClientID, failureSuffix), ID: key.ID}
 	return tombstone.ValidateIdentity()
 }

@@ -1947,6 +1947,9 @@ type Version struct {
 	// For a tombstone: the device's own reducer or rebase function has failed on the event.
 	// Set it on every tombstone. A gateway that predates it removes it.
 	IsFailure *bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
+	// For an event that was stored under a random client ID before the device opened its storage: that
+	// ID, which may still be the record's. All events with this value and the same event ID have one outcome.
+	RandomClientId string `protobuf:"bytes,6,opt,name=random_client_id,json=randomClientId,proto3" json:"random_client_id,omitempty"`
 	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
 	// of index is then set too.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2017,6 +2020,13 @@ func (x *Version) GetIsFailure() bool {
 		return *x.IsFailure
 	}
 	return false
+}
+
+func (x *Version) GetRandomClientId() string {
+	if x != nil {
+		return x.RandomClientId
+	}
+	return ""
 }
 
 func (x *Version) GetRefusal() string {
@@ -2713,14 +2723,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xe4\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x8e\x02\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12%\n" +
 	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\"\n" +
 	"\n" +
-	"is_failure\x18\x05 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12\x18\n" +
+	"is_failure\x18\x05 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12(\n" +
+	"\x10random_client_id\x18\x06 \x01(\tR\x0erandomClientId\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusalB\r\n" +
 	"\v_is_failure\"\xf8\x01\n" +
 	"\x04Push\x12\x14\n" +

@@ -1747,6 +1747,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
+	if len(m.RandomClientId) > 0 {
+		i -= len(m.RandomClientId)
+		copy(dAtA[i:], m.RandomClientId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RandomClientId)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.IsFailure != nil {
 		i--
 		if *m.IsFailure {
@@ -3018,6 +3025,10 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.IsFailure != nil {
 		n += 2
+	}
+	l = len(m.RandomClientId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Refusal)
 	if l > 0 {
@@ -7135,6 +7146,38 @@ func (m *Version) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.IsFailure = &b
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RandomClientId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RandomClientId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)

@@ -56,6 +56,19 @@ func TestRestoreRepairsThePartialTombstonesOfVersion020(t *testing.T) {
 	assert.Equal(t, sequencer.AppendCommitted, target.appendTombstone(eventlog.NewMarkKey(2), "").Status, "the mark beyond the head was restored")
 }
 
+func TestRestoreKeepsAnAliasAndCanBeRepeated(t *testing.T) {
+	source, target := startFixture(t, 1, 1), startFixture(t, 1, 1)
+	aliasKey := eventlog.NewAliasKey(eventlog.EventKey{ClientID: "random-id-01", ID: "prefix-00001.1"})
+	source.appendEvents("crew", newEvent(aliasKey.ID, 10))
+	require.Equal(t, sequencer.AppendCommitted, source.appendTombstone(aliasKey, "").Status)
+	directory, manifest := source.createBackup()
+	for range 2 {
+		assert.Zero(t, target.restoreBackup(directory, manifest).ConflictCount)
+	}
+	assert.Equal(t, []sequencer.Duplicate{{Outcome: eventlog.Outcome{Seq: 1}}}, target.appendTombstone(aliasKey, "").Duplicates)
+	require.NoError(t, target.Node(0).Maintenance.VerifyReplicas(t.Context()))
+}
+
 func TestRefusalThatVersion020RestoredWithoutItsTombstoneIsNoDamage(t *testing.T) {
 	cluster := startFixture(t, 1, 1)
 	cluster.appendTombstone(eventlog.NewRefusalKey(refusedKey), "")

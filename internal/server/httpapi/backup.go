@@ -218,7 +218,8 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, enc
 		for _, duplicate := range result.Duplicates {
 			// An annotation without a tombstone has not kept its event from committing.
 			key := keys[duplicate.Index]
-			if !duplicate.Outcome.IsDropped() && slices.ContainsFunc(encoded, func(listed *backupwire.EventKey) bool { return listed.Decode() == key }) {
+			_, isAlias := eventlog.ParseAliasKey(key)
+			if !duplicate.Outcome.IsDropped() && !isAlias && slices.ContainsFunc(encoded, func(listed *backupwire.EventKey) bool { return listed.Decode() == key }) {
 				return fmt.Errorf("event %q of client %q is dropped in the backup, but committed at seq %d: %w",
 					key.ID, key.ClientID, duplicate.Outcome.Seq, eventlog.ErrHistoryMismatch)
 			}

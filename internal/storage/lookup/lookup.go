@@ -21,7 +21,8 @@ type Batch struct {
 	Conflicts []ConflictQuery
 }
 
-// EventQuery asks for the outcome of an event.
+// EventQuery asks for the outcome of an event. For a key of eventlog.NewAliasKey, that is the outcome under
+// the other client ID, without a RecordHash.
 type EventQuery struct {
 	Key             eventlog.EventKey
 	NeedsRecordHash bool

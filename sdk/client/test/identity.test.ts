@@ -1,5 +1,6 @@
 import { copyFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import { drop } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createStoreId } from "./support/server.js";
@@ -22,6 +23,7 @@ test.each([
   { conflictKeys: [], isConcurrent: false },
   { conflictKeys: null, isConcurrent: true },
   { conflictKeys: ["job"], isConcurrent: true },
+  { conflictKeys: [], isConcurrent: true },
 ])("a copy with another client ID applies events once: %j", async ({ conflictKeys, isConcurrent }) => {
   const [storeId, { url }] = [createStoreId(), getNode()];
   const [originalPath, copyPath] = await commitAndCopy(storeId, conflictKeys);
@@ -37,6 +39,24 @@ test.each([
   original.goOnline();
   await Promise.all([copy.waitUntilSynced(), original.waitUntilSynced()]);
   expect(await readServerLog(storeId, url)).toHaveLength(3);
+});
+
+test.each([
+  { droppingId: "tablet", keepingId: undefined },
+  { droppingId: undefined, keepingId: "tablet" },
+  { droppingId: "tablet", keepingId: "phone" },
+])("an event that a copy has dropped stays dropped: %j", async ({ droppingId, keepingId }) => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  const [originalPath, copyPath] = await commitAndCopy(storeId, null);
+  const dropping = await openDevice(storeId, url, {
+    storage: sqliteFileStorage(copyPath),
+    clientId: droppingId,
+    rebase: () => drop("locked"),
+  });
+  await dropping.waitUntilSynced();
+  const keeping = await openDevice(storeId, url, { storage: sqliteFileStorage(originalPath), clientId: keepingId });
+  await keeping.waitUntilSynced();
+  expect(await readServerLog(storeId, url)).toHaveLength(0);
 });
 
 test.each([undefined, "phone"])("a recovery of client %s finds the events that a copy has pushed", async (clientId) => {

@@ -60,6 +60,9 @@ func (l *Log) RunLookup(batch *lookup.Batch) {
 		if query.Outcome, query.IsFound = l.outcomes[query.Key]; query.NeedsRecordHash && query.Outcome.Seq > 0 {
 			query.RecordHash = xxh3.Hash128(l.records[query.Outcome.Seq-1].Bytes)
 		}
+		if key, isAlias := eventlog.ParseAliasKey(query.Key); isAlias && query.IsFound {
+			query.Outcome, query.IsFound = l.findCopy(key)
+		}
 	}
 	for index := range batch.Conflicts {
 		query := &batch.Conflicts[index]
@@ -69,4 +72,14 @@ func (l *Log) RunLookup(batch *lookup.Batch) {
 			}
 		}
 	}
+}
+
+// findCopy returns the outcome of key.ID under another client ID, and prefers a confirmation.
+func (l *Log) findCopy(key eventlog.EventKey) (found eventlog.Outcome, isFound bool) {
+	for other, outcome := range l.outcomes {
+		if other.ID == key.ID && other != key && !eventlog.IsAnnotationClientID(other.ClientID) && outcome.Seq >= found.Seq {
+			found, isFound = outcome, true
+		}
+	}
+	return found, isFound
 }

@@ -308,7 +308,7 @@ export class Chain {
         if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, scope))
           isSpeculative ||= this.#dependsOnQueue(scope);
       }
-      versions.push(...encodeGroup(group));
+      versions.push(...encodeGroup(group, this.#context.pending));
     }
     if (isSpeculative && !hasFailure) this.#markIndependentVersions(selected.flat(), versions);
     if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative, waitMs);
@@ -421,7 +421,7 @@ export class Chain {
     }
     applyThrough(Infinity);
     scratch.hasFailure = failures.length > 0;
-    if (!blockingFailure) return changedGroups.flatMap(encodeGroup);
+    if (!blockingFailure) return changedGroups.flatMap((group) => encodeGroup(group, this.#context.pending));
     for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
     if (isWaitCircular) this.end();
     const { record, cause } = blockingFailure;
@@ -481,7 +481,7 @@ function areVersionsEqual(first: Version, second: Version): boolean {
   );
 }
 
-function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
+function encodeGroup(group: readonly PendingEvent[], { clientId, formerClientId }: PendingList): VersionMessage[] {
   return group.map((pending, offset) => {
     const { record, drop } = pending.sent as Version;
     const [scope] = listSentScopes(pending);
@@ -495,6 +495,7 @@ function encodeGroup(group: readonly PendingEvent[]): VersionMessage[] {
       originalScope,
       isIndependent: false,
       isFailure: drop && drop.kind === "refused",
+      randomClientId: pending.metadata.mayHaveOtherClientId ? formerClientId || clientId : "",
       refusal: "",
     };
   });

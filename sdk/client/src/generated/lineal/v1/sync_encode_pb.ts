@@ -338,6 +338,11 @@ export interface Version {
     | boolean
     | undefined;
   /**
+   * For an event that was stored under a random client ID before the device opened its storage: that
+   * ID, which may still be the record's. All events with this value and the same event ID have one outcome.
+   */
+  randomClientId: string;
+  /**
    * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
    * of index is then set too.
    */
@@ -934,6 +939,9 @@ export const Version: MessageFns<Version> = {
     }
     if (message.isFailure !== undefined) {
       writer.uint32(40).bool(message.isFailure);
+    }
+    if (message.randomClientId !== "") {
+      writer.uint32(50).string(message.randomClientId);
     }
     if (message.refusal !== "") {
       writer.uint32(98).string(message.refusal);

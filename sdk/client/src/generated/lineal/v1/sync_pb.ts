@@ -338,6 +338,11 @@ export interface Version {
     | boolean
     | undefined;
   /**
+   * For an event that was stored under a random client ID before the device opened its storage: that
+   * ID, which may still be the record's. All events with this value and the same event ID have one outcome.
+   */
+  randomClientId: string;
+  /**
    * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
    * of index is then set too.
    */
@@ -1897,6 +1902,7 @@ function createBaseVersion(): Version {
     originalScope: undefined,
     isIndependent: false,
     isFailure: undefined,
+    randomClientId: "",
     refusal: "",
   };
 }
@@ -1953,6 +1959,14 @@ export const Version: MessageFns<Version> = {
             }
 
             message.isFailure = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.randomClientId = reader.string();
             continue;
           }
           case 12: {
