@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -135,6 +136,7 @@ func (c *creation) fetchPages(ctx context.Context, partition int) iter.Seq2[*bac
 	return func(yield func(*backupwire.Page, error) bool) {
 		for request := (&backupwire.PageRequest{ClusterId: c.clusterID, Partition: uint64(partition)}); ; {
 			page := &backupwire.Page{}
+			request.RequestId = rand.Text()
 			err := c.window.runRequest(func() error {
 				return c.client.ReadMessage(ctx, backupwire.PagePath, backupwire.ContentType, request, page)
 			})

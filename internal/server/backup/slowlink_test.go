@@ -1,13 +1,17 @@
 package backup_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -25,9 +29,14 @@ func TestRepeatedPageRequestsCrossASlowLinkOnce(t *testing.T) {
 	var pages [2][]byte
 	for index := range pages {
 		requests.Go(func() (err error) {
-			pages[index], err = f.Node(1-leader).Backend.ReadBackupPage(t.Context(), &backupwire.PageRequest{ClusterId: source.ClusterID})
+			pages[index], err = f.Node(1-leader).Backend.ReadBackupPage(t.Context(), &backupwire.PageRequest{ClusterId: source.ClusterID, RequestId: "a"})
 			return err
 		})
+		// The partition is busy, so the repetition has a later barrier.
+		time.Sleep(100 * time.Millisecond)
+		event := newEvent(fmt.Sprint("small-", index), 2)
+		_, err := f.Node(leader).Backend.StartAppend(t.Context(), "depot", sequencer.AppendRequest{Records: eventlog.AppendRecord(nil, &event)})()
+		require.NoError(t, err)
 	}
 	require.NoError(t, requests.Wait())
 	require.Same(t, &pages[0][0], &pages[1][0], "each request has read its own copy of the page")

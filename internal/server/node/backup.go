@@ -41,9 +41,9 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 		return nil, encodingError
 	}
 	// A client repeats a request that is late, and each copy of the page would delay it further on a slow link.
-	// The argument has the barrier, so a shared page is as fresh as a separate one.
+	// A shared page is fresh enough: it follows the first copy of this request, or has the same barrier.
 	select {
-	case result := <-b.pageReads.DoChan(string(argument), func() (any, error) {
+	case result := <-b.pageReads.DoChan(cmp.Or(request.GetRequestId(), string(argument)), func() (any, error) {
 		return b.readRemoteBackupPage(context.WithoutCancel(ctx), partition, argument)
 	}):
 		if result.Err != nil {

@@ -386,8 +386,10 @@ type PageRequest struct {
 	// Between nodes: the Raft entry that the replica must have applied.
 	MinAppliedTerm  uint64 `protobuf:"varint,4,opt,name=min_applied_term,json=minAppliedTerm,proto3" json:"min_applied_term,omitempty"`
 	MinAppliedIndex uint64 `protobuf:"varint,5,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Optional and random. Repetitions of a request have the same one, and may get the same page.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -453,6 +455,13 @@ func (x *PageRequest) GetMinAppliedIndex() uint64 {
 		return x.MinAppliedIndex
 	}
 	return 0
+}
+
+func (x *PageRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 // Answers the restore of a Page. The stores that it does not list are restored.
@@ -597,14 +606,16 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12;\n" +
 	"\vscanned_key\x18\x05 \x01(\v2\x1a.lineal.backup.v1.EventKeyR\n" +
-	"scannedKey\"\xd8\x01\n" +
+	"scannedKey\"\xf7\x01\n" +
 	"\vPageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x04R\tpartition\x126\n" +
 	"\bposition\x18\x03 \x01(\v2\x1a.lineal.backup.v1.PositionR\bposition\x12(\n" +
 	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\x12*\n" +
-	"\x11min_applied_index\x18\x05 \x01(\x04R\x0fminAppliedIndex\"u\n" +
+	"\x11min_applied_index\x18\x05 \x01(\x04R\x0fminAppliedIndex\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"u\n" +
 	"\rRestoreResult\x12*\n" +
 	"\x11deleted_store_ids\x18\x01 \x03(\tR\x0fdeletedStoreIds\x128\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x1a.lineal.backup.v1.ConflictR\tconflicts\"?\n" +
