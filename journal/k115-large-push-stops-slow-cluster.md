@@ -19,7 +19,7 @@ Status: fixed
 
 **Failed attempt.** The first fix held in the script, but the large push itself got 503 in 3 of 4 runs. The last round trip before the frame, about 130 ms, was scored on every tick, so the sender became `slow`, and its handovers timed out behind the frame. A round trip is now echoed once, and not scored again behind a large message. Then 6 of 6 pushes got 200.
 
-**Limits.** Other pushes wait while the entry crosses the link. A third node forwards only whole messages, so a large one on a slow detour can still cause an election.
+**Limits.** Other pushes wait while the entry crosses the link. This fix caused [K170](k170-large-message-hides-slow-node.md), and did not cover a detour ([K171](k171-large-push-fails-on-slow-detour.md)).
 
 **Test.** `TestLargeEntryCrossesASlowLinkOnceWithoutAnElection`, `TestLargePushOverASlowLinkIsAcknowledged` and `TestOneLargeMessageMakesNeitherEndSlowOrCutOff` failed without the fix. `TestMessageThatOutlastsThePingTimeoutArrives` covers the transport with and without the renewal.
 

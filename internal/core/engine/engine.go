@@ -181,6 +181,9 @@ func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerw
 	if probe := envelope.GetProbe(); probe != nil {
 		e.health.ReceiveProbe(now, from, via, probe)
 	}
+	if probe := envelope.GetTransferProbe(); probe != nil && e.health.ReceiveTransferProbe(now, from, probe) {
+		e.renewTimeouts(now, probe.GetDelayedNodeId(), true)
+	}
 	if batch := envelope.GetRelayBatch(); batch != nil {
 		e.Leader.Receive(now, from, batch)
 	}
@@ -212,17 +215,6 @@ func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
 	e.Host.ReportPeerClosed(now, nodeID)
 	e.Relay.ReportUnreachable(now, nodeID)
 	e.Leader.ReportUnreachable(nodeID)
-}
-
-// ReportPartialMessage reports that more bytes of a large message have arrived from a node
-// or, if not isInbound, at that node. Everything else in that direction waits behind it.
-func (e *Engine) ReportPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
-	e.Relay.ReportPartialMessage(now, nodeID)
-	e.health.RecordPartialMessage(now, nodeID, isInbound)
-	if isInbound {
-		e.Host.ReportPartialEnvelope(now, nodeID)
-		e.Leader.ReportPartialMessage(now, nodeID)
-	}
 }
 
 // Complete reports that a task has run. After an error the node must stop.

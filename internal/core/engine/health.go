@@ -42,6 +42,26 @@ func (e *Engine) flushHealth(now time.Time) {
 	}
 }
 
+// ReportPartialMessage reports that more bytes of a large message have arrived from a node
+// or, if not isInbound, at that node. Everything else in that direction waits behind it.
+func (e *Engine) ReportPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
+	if e.health.RecordPartialMessage(now, nodeID, isInbound) {
+		e.renewTimeouts(now, nodeID, isInbound)
+	}
+}
+
+// renewTimeouts restarts the timeouts for the messages that wait behind a large one from or to a node.
+func (e *Engine) renewTimeouts(now time.Time, nodeID uint64, isInbound bool) {
+	// The readers of an evicted node must learn that they are stale.
+	if e.health.GetState() != health.Evicted {
+		e.Relay.ReportPartialMessage(now, nodeID)
+	}
+	if isInbound {
+		e.Host.ReportPartialEnvelope(now, nodeID)
+		e.Leader.ReportPartialMessage(now, nodeID)
+	}
+}
+
 // Forward returns the message that makes the node via deliver message for the node from.
 func Forward(from, via uint64, message Message) Message {
 	forwarded := &peerwire.Forwarded{From: from, To: message.To, IsBulk: message.IsBulk, Envelope: message.Envelope}
@@ -69,6 +89,7 @@ func (e *Engine) receiveForwarded(now time.Time, sender uint64, envelope *peerwi
 		return e.receiveContent(now, forwarded.GetFrom(), sender, forwarded.GetEnvelope())
 	}
 	if _, isMember := e.Placement().FindNode(forwarded.GetTo()); isMember && forwarded.GetFrom() == sender {
+		e.health.RecordForward(sender, forwarded.GetTo())
 		e.outbox.addRouted(Message{To: forwarded.GetTo(), IsBulk: forwarded.GetIsBulk(), Envelope: envelope})
 	}
 	return nil
@@ -80,6 +101,10 @@ func (c collaborator) SendProbe(to, via uint64, probe *peerwire.Probe) {
 		message = Forward(c.config.NodeID, via, message)
 	}
 	c.outbox.addRouted(message)
+}
+
+func (c collaborator) SendTransferProbe(to uint64, probe *peerwire.TransferProbe) {
+	c.outbox.addRouted(Message{To: to, IsBulk: true, Envelope: &peerwire.Envelope{TransferProbe: probe}})
 }
 
 func (c collaborator) TakeDiskDelay() (time.Duration, bool) { return c.Host.TakeDiskDelay() }

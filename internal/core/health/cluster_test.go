@@ -34,6 +34,8 @@ type testNode struct {
 	inbox   []func()
 
 	sendDelay, diskDelay time.Duration
+	// paddingDelays is how long the node takes to receive, and to send, the padding of a bandwidth test.
+	paddingDelays [2]time.Duration
 	// lossRate is the share of probes that wait for a retransmission timeout.
 	lossRate        float64
 	segmentsPerTick uint32
@@ -138,6 +140,20 @@ func (n *testNode) SendProbe(to, via uint64, probe *peerwire.Probe) {
 	} else {
 		c.transmit(n, c.nodes[via-1], func() { c.transmit(c.nodes[via-1], receiver, receive) })
 	}
+}
+
+func (n *testNode) SendTransferProbe(to uint64, probe *peerwire.TransferProbe) {
+	c, receiver := n.cluster, n.cluster.nodes[to-1]
+	arrivalTime := c.now + ms
+	if len(probe.GetPadding()) > 0 {
+		arrivalTime += max(n.paddingDelays[1], receiver.paddingDelays[0])
+	}
+	c.arrivals[arrivalTime] = append(c.arrivals[arrivalTime], func() {
+		if receiver.monitor != nil && (c.isCut == nil || !c.isCut(n, receiver)) {
+			receiver.monitor.RecordReceive(c.readClock(), n.ID)
+			receiver.monitor.ReceiveTransferProbe(c.readClock(), n.ID, probe)
+		}
+	})
 }
 
 func (n *testNode) TakeDiskDelay() (time.Duration, bool) { return n.diskDelay, n.diskDelay > 0 }

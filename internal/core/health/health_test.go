@@ -257,6 +257,7 @@ func TestDetourFollowsACutLink(t *testing.T) {
 				require.Zero(t, sender.monitor.FindDetour(2), "a brief cut leaves no detour")
 				c.isCut = isCut
 				c.exchangePings(900 * ms)
+				require.NotZero(t, sender.monitor.FindDetour(2), "a second cut gets its detour as soon as the first")
 				c.isCut = nil
 				c.exchangePings(2 * time.Second)
 				require.NotZero(t, sender.monitor.FindDetour(2), "an intermittent link keeps its detour")

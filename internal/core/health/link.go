@@ -41,9 +41,8 @@ type link struct {
 	waitStartTime time.Duration
 	requestTime   time.Duration
 	// useTime is the last time that this node sent anything but a probe.
-	useTime time.Duration
-	// Until blockedEndTime, the probes of one direction wait behind one large message.
-	blockedEndTime time.Duration
+	useTime   time.Duration
+	transfers linkTransfers
 
 	// clockOffset is a direct probe's send time minus the time of its arrival. Of the probes
 	// since the last echo it keeps the slowest, because those behind a lost packet arrive together.
@@ -133,19 +132,6 @@ func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
 }
 
-// RecordPartialMessage notes that more bytes of a large message have arrived from a node or, if not isInbound, at that
-// node. The sender's probes wait behind it. So its last report still applies, and the last round trip says nothing new.
-func (m *Monitor) RecordPartialMessage(now time.Time, nodeID uint64, isInbound bool) {
-	m.now = m.clock.Advance(now)
-	l := m.getLink(nodeID)
-	if l.blockedEndTime = m.now + suspicionDelay; !isInbound {
-		return
-	}
-	if m.RecordReceive(now, nodeID); l.report.GetIsReceiving() {
-		l.contactTime = m.now
-	}
-}
-
 // ReceiveProbe handles a probe that has arrived directly or, if via is not 0, through that node. It retains probe.
 func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.Probe) {
 	m.now = m.clock.Advance(now)
@@ -159,11 +145,13 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	case via == 0 && time.Duration(probe.GetSendTimeNs()) < l.confirmationTime-maxSilenceTimeout:
 		// A connection that failed in a partition may deliver its rest long afterwards.
 	case via == 0:
+		l.transfers.blockages[inbound] = blockage{}
 		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
 			l.clockOffset, l.isEchoDue = offset, true
 		}
 		if probe.GetEchoTimeNs() != 0 {
+			l.transfers.blockages[outbound] = blockage{}
 			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
 		}
 	case !probe.GetIsRequest():

@@ -127,8 +127,13 @@ func (m *Monitor) measureDelays() {
 	m.gauges[Network] = m.gauges[Network][:0]
 	for _, neighbor := range m.listReachableNeighbors() {
 		lossDelay := neighbor.losses.takeDelay(m.config.Node.TakeSegmentCounts(neighbor.nodeID))
-		isOutdated := m.now < neighbor.blockedEndTime && neighbor.roundTrips.pending == 0
-		if excess := neighbor.roundTrips.takeExcess(); excess != unknownDelay && !isOutdated && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
+		isOutdated := m.now < neighbor.transfers.blockedEndTime && neighbor.roundTrips.pending == 0
+		excess := neighbor.roundTrips.takeExcess()
+		if delay := m.getTransferDelay(neighbor); delay > max(excess, m.config.MinOutlierDelay) {
+			neighbor.gauge.setDelay(min(delay, maxSilenceTimeout), true)
+			neighbor.gauge.queueDelay = delay
+			m.gauges[Network] = append(m.gauges[Network], &neighbor.gauge)
+		} else if excess != unknownDelay && !isOutdated && m.isReceiving(neighbor) && neighbor.report.GetIsReceiving() {
 			neighbor.gauge.setDelay(min(max(excess, lossDelay), maxSilenceTimeout), true)
 			neighbor.gauge.queueDelay = neighbor.roundTrips.recent.getSustained() - neighbor.roundTrips.baseline
 			if neighbor.losses.losslessTickCount == 0 {
@@ -151,8 +156,11 @@ const (
 // updateTimeoutExtension uses the upper quartile of the links, which one slow peer does not raise.
 func (m *Monitor) updateTimeoutExtension() {
 	delays := make([]time.Duration, 0, neighborhoodSize)
-	for _, g := range m.gauges[Network] {
-		delays = append(delays, g.average)
+	for _, neighbor := range m.neighbors {
+		// An outlier is no sign of a common overload.
+		if slices.Contains(m.gauges[Network], &neighbor.gauge) && m.getTransferDelay(neighbor) <= m.config.MinOutlierDelay {
+			delays = append(delays, neighbor.gauge.average)
+		}
 	}
 	// A node that hears nobody is cut off, and must report its stores as stale in time.
 	if !slices.ContainsFunc(m.orderedLinks, func(l *link) bool { return m.now-l.receiveTime < stallTimeout }) {

@@ -27,6 +27,8 @@ const tickInterval = 100 * time.Millisecond
 type Node interface {
 	// SendProbe sends probe directly or, if via is not 0, through that node.
 	SendProbe(to, via uint64, probe *peerwire.Probe)
+	// SendTransferProbe sends probe over the direct bulk connection.
+	SendTransferProbe(to uint64, probe *peerwire.TransferProbe)
 	// TakeDiskDelay returns the duration of the writes since the previous call, if there were any.
 	TakeDiskDelay() (delay time.Duration, isKnown bool)
 	// TakeSegmentCounts returns the TCP segments to a node since the previous call, and the retransmissions among them.
@@ -106,6 +108,7 @@ func (m *Monitor) Tick(now time.Time) bool {
 	m.judgeNode()
 	for _, probed := range m.orderedLinks {
 		m.probeLink(now, probed)
+		m.probeTransfers(probed)
 	}
 	interval := tickInterval*3/4 + time.Duration(m.config.Random.Int64N(int64(tickInterval/2)))
 	m.tickTime = m.now + interval
@@ -116,6 +119,9 @@ func (m *Monitor) Tick(now time.Time) bool {
 func (m *Monitor) scheduleWake(now time.Time, delay time.Duration) {
 	m.wakeTime, m.expectedWakeTime = m.now+delay, now.Add(delay)
 }
+
+// GetState returns the state in the result of the last Tick.
+func (m *Monitor) GetState() State { return m.judgment.State }
 
 // Verdict returns the result of the last Tick.
 func (m *Monitor) Verdict() Verdict {

@@ -42,7 +42,8 @@ type Envelope struct {
 	// An envelope with this field has no other.
 	Forwarded *Forwarded `protobuf:"bytes,14,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// Answers located_partitions for those that have stopped because replicas lost their data.
-	DataLosses    []*DataLoss `protobuf:"bytes,15,rep,name=data_losses,json=dataLosses,proto3" json:"data_losses,omitempty"`
+	DataLosses    []*DataLoss    `protobuf:"bytes,15,rep,name=data_losses,json=dataLosses,proto3" json:"data_losses,omitempty"`
+	TransferProbe *TransferProbe `protobuf:"bytes,16,opt,name=transfer_probe,json=transferProbe,proto3" json:"transfer_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +144,13 @@ func (x *Envelope) GetForwarded() *Forwarded {
 func (x *Envelope) GetDataLosses() []*DataLoss {
 	if x != nil {
 		return x.DataLosses
+	}
+	return nil
+}
+
+func (x *Envelope) GetTransferProbe() *TransferProbe {
+	if x != nil {
+		return x.TransferProbe
 	}
 	return nil
 }
@@ -333,6 +341,96 @@ func (x *Probe) GetIsFull() bool {
 	return false
 }
 
+// Concerns a large message that blocks a live connection, and therefore uses the bulk connection.
+// Nodes up to 0.2.0 ignore it. See internal/core/health.
+type TransferProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the sender's clock. Asks for an answer with it as echo_time_ns. Either the request or the answer has padding.
+	RequestTimeNs int64  `protobuf:"varint,1,opt,name=request_time_ns,json=requestTimeNs,proto3" json:"request_time_ns,omitempty"`
+	EchoTimeNs    int64  `protobuf:"varint,2,opt,name=echo_time_ns,json=echoTimeNs,proto3" json:"echo_time_ns,omitempty"`
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The sender's link to a third node is much faster than the blocked one to the receiver.
+	IsOutlier bool `protobuf:"varint,4,opt,name=is_outlier,json=isOutlier,proto3" json:"is_outlier,omitempty"`
+	// The sender is evicted, so the receiver should not wait for its large message.
+	IsEvicted bool `protobuf:"varint,5,opt,name=is_evicted,json=isEvicted,proto3" json:"is_evicted,omitempty"`
+	// The sender is in contact with this node, and a large message delays what it forwards between that node and the receiver.
+	DelayedNodeId uint64 `protobuf:"varint,6,opt,name=delayed_node_id,json=delayedNodeId,proto3" json:"delayed_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferProbe) Reset() {
+	*x = TransferProbe{}
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferProbe) ProtoMessage() {}
+
+func (x *TransferProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferProbe.ProtoReflect.Descriptor instead.
+func (*TransferProbe) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TransferProbe) GetRequestTimeNs() int64 {
+	if x != nil {
+		return x.RequestTimeNs
+	}
+	return 0
+}
+
+func (x *TransferProbe) GetEchoTimeNs() int64 {
+	if x != nil {
+		return x.EchoTimeNs
+	}
+	return 0
+}
+
+func (x *TransferProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *TransferProbe) GetIsOutlier() bool {
+	if x != nil {
+		return x.IsOutlier
+	}
+	return false
+}
+
+func (x *TransferProbe) GetIsEvicted() bool {
+	if x != nil {
+		return x.IsEvicted
+	}
+	return false
+}
+
+func (x *TransferProbe) GetDelayedNodeId() uint64 {
+	if x != nil {
+		return x.DelayedNodeId
+	}
+	return 0
+}
+
 type DataLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -343,7 +441,7 @@ type DataLoss struct {
 
 func (x *DataLoss) Reset() {
 	*x = DataLoss{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +453,7 @@ func (x *DataLoss) String() string {
 func (*DataLoss) ProtoMessage() {}
 
 func (x *DataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[3]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +466,7 @@ func (x *DataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
 func (*DataLoss) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{3}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DataLoss) GetPartition() uint64 {
@@ -399,7 +497,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +509,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +522,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{4}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Call) GetId() uint64 {
@@ -489,7 +587,7 @@ type ReadBlocks struct {
 
 func (x *ReadBlocks) Reset() {
 	*x = ReadBlocks{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +599,7 @@ func (x *ReadBlocks) String() string {
 func (*ReadBlocks) ProtoMessage() {}
 
 func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +612,7 @@ func (x *ReadBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocks.ProtoReflect.Descriptor instead.
 func (*ReadBlocks) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{5}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadBlocks) GetStoreId() string {
@@ -556,7 +654,7 @@ type Procedure struct {
 
 func (x *Procedure) Reset() {
 	*x = Procedure{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +666,7 @@ func (x *Procedure) String() string {
 func (*Procedure) ProtoMessage() {}
 
 func (x *Procedure) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[6]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +679,7 @@ func (x *Procedure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Procedure.ProtoReflect.Descriptor instead.
 func (*Procedure) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{6}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Procedure) GetName() string {
@@ -613,7 +711,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +723,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[7]
+	mi := &file_lineal_peer_v1_envelope_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +736,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{7}
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -687,7 +785,7 @@ var File_lineal_peer_v1_envelope_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\x88\x04\n" +
+	"\x1dlineal/peer/v1/envelope.proto\x12\x0elineal.peer.v1\x1a\x19lineal/peer/v1/link.proto\x1a\x14lineal/v1/sync.proto\"\xce\x04\n" +
 	"\bEnvelope\x12 \n" +
 	"\vreplication\x18\x01 \x01(\fR\vreplication\x12;\n" +
 	"\vrelay_batch\x18\x02 \x01(\v2\x1a.lineal.peer.v1.RelayBatchR\n" +
@@ -700,7 +798,8 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\x05probe\x18\r \x01(\v2\x15.lineal.peer.v1.ProbeR\x05probe\x127\n" +
 	"\tforwarded\x18\x0e \x01(\v2\x19.lineal.peer.v1.ForwardedR\tforwarded\x129\n" +
 	"\vdata_losses\x18\x0f \x03(\v2\x18.lineal.peer.v1.DataLossR\n" +
-	"dataLosses\"~\n" +
+	"dataLosses\x12D\n" +
+	"\x0etransfer_probe\x18\x10 \x01(\v2\x1d.lineal.peer.v1.TransferProbeR\rtransferProbe\"~\n" +
 	"\tForwarded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x17\n" +
@@ -718,7 +817,17 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\tdelays_ns\x18\x06 \x03(\x12R\bdelaysNs\x12!\n" +
 	"\fdevice_count\x18\a \x01(\x04R\vdeviceCount\x12 \n" +
 	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x17\n" +
-	"\ais_full\x18\t \x01(\bR\x06isFull\"C\n" +
+	"\ais_full\x18\t \x01(\bR\x06isFull\"\xd9\x01\n" +
+	"\rTransferProbe\x12&\n" +
+	"\x0frequest_time_ns\x18\x01 \x01(\x03R\rrequestTimeNs\x12 \n" +
+	"\fecho_time_ns\x18\x02 \x01(\x03R\n" +
+	"echoTimeNs\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x1d\n" +
+	"\n" +
+	"is_outlier\x18\x04 \x01(\bR\tisOutlier\x12\x1d\n" +
+	"\n" +
+	"is_evicted\x18\x05 \x01(\bR\tisEvicted\x12&\n" +
+	"\x0fdelayed_node_id\x18\x06 \x01(\x04R\rdelayedNodeId\"C\n" +
 	"\bDataLoss\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +
@@ -757,39 +866,41 @@ func file_lineal_peer_v1_envelope_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_envelope_proto_rawDescData
 }
 
-var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lineal_peer_v1_envelope_proto_goTypes = []any{
-	(*Envelope)(nil),    // 0: lineal.peer.v1.Envelope
-	(*Forwarded)(nil),   // 1: lineal.peer.v1.Forwarded
-	(*Probe)(nil),       // 2: lineal.peer.v1.Probe
-	(*DataLoss)(nil),    // 3: lineal.peer.v1.DataLoss
-	(*Call)(nil),        // 4: lineal.peer.v1.Call
-	(*ReadBlocks)(nil),  // 5: lineal.peer.v1.ReadBlocks
-	(*Procedure)(nil),   // 6: lineal.peer.v1.Procedure
-	(*Reply)(nil),       // 7: lineal.peer.v1.Reply
-	(*RelayBatch)(nil),  // 8: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil), // 9: lineal.peer.v1.LeaderBatch
-	(*Location)(nil),    // 10: lineal.peer.v1.Location
-	(*wire.Block)(nil),  // 11: lineal.v1.Block
+	(*Envelope)(nil),      // 0: lineal.peer.v1.Envelope
+	(*Forwarded)(nil),     // 1: lineal.peer.v1.Forwarded
+	(*Probe)(nil),         // 2: lineal.peer.v1.Probe
+	(*TransferProbe)(nil), // 3: lineal.peer.v1.TransferProbe
+	(*DataLoss)(nil),      // 4: lineal.peer.v1.DataLoss
+	(*Call)(nil),          // 5: lineal.peer.v1.Call
+	(*ReadBlocks)(nil),    // 6: lineal.peer.v1.ReadBlocks
+	(*Procedure)(nil),     // 7: lineal.peer.v1.Procedure
+	(*Reply)(nil),         // 8: lineal.peer.v1.Reply
+	(*RelayBatch)(nil),    // 9: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil),   // 10: lineal.peer.v1.LeaderBatch
+	(*Location)(nil),      // 11: lineal.peer.v1.Location
+	(*wire.Block)(nil),    // 12: lineal.v1.Block
 }
 var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
-	8,  // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
-	9,  // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
-	10, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
-	4,  // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
-	7,  // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
+	9,  // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
+	10, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
+	11, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
+	5,  // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
+	8,  // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
 	2,  // 5: lineal.peer.v1.Envelope.probe:type_name -> lineal.peer.v1.Probe
 	1,  // 6: lineal.peer.v1.Envelope.forwarded:type_name -> lineal.peer.v1.Forwarded
-	3,  // 7: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
-	0,  // 8: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
-	5,  // 9: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
-	6,  // 10: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
-	11, // 11: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 7: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
+	3,  // 8: lineal.peer.v1.Envelope.transfer_probe:type_name -> lineal.peer.v1.TransferProbe
+	0,  // 9: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
+	6,  // 10: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
+	7,  // 11: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
+	12, // 12: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_envelope_proto_init() }
@@ -798,7 +909,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 		return
 	}
 	file_lineal_peer_v1_link_proto_init()
-	file_lineal_peer_v1_envelope_proto_msgTypes[4].OneofWrappers = []any{
+	file_lineal_peer_v1_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Call_ReadBlocks)(nil),
 		(*Call_Procedure)(nil),
 	}
@@ -808,7 +919,7 @@ func file_lineal_peer_v1_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_envelope_proto_rawDesc), len(file_lineal_peer_v1_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,8 @@ func (e *healthExtension) SendProbe(to, via uint64, probe *peerwire.Probe) {
 	})
 }
 
+func (*healthExtension) SendTransferProbe(uint64, *peerwire.TransferProbe) {}
+
 func (e *healthExtension) TakeDiskDelay() (time.Duration, bool) { return e.node.Host.TakeDiskDelay() }
 
 func (e *healthExtension) CountDevices() (int, bool) { return 0, false }
