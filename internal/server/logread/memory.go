@@ -21,29 +21,41 @@ const (
 
 // loadReservation is the memory of one load. It is safe for concurrent use.
 type loadReservation struct {
-	mutex       sync.Mutex
-	reservation memory.Reservation
+	mutex sync.Mutex
+	// These belong to separate uses. In a small account, excess is granted only while its use is idle.
+	typical, excess memory.Reservation
 }
 
 // loadReservationKey is the context key of a *loadReservation.
 type loadReservationKey struct{}
 
-func (l *loadReservation) shrinkTo(size int) {
+func (l *loadReservation) releaseExcess() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.reservation.Resize(min(size, l.reservation.Size()))
+	l.excess.Release()
+}
+
+func (l *loadReservation) releaseAll() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.excess.Release()
+	l.typical.Release()
 }
 
 // reserveLoad returns the context for Source.ReadBlocks. Unless it fails, release must follow.
 func (r *Reader) reserveLoad(ctx context.Context, storeID string) (_ context.Context, release func(), _ error) {
-	load := &loadReservation{reservation: r.loadMemory.NewReservation(storeID)}
-	if err := load.reservation.WaitForSize(ctx, maxLoadSize); err != nil {
+	load := &loadReservation{typical: r.loadMemory.NewReservation(storeID), excess: r.excessMemory.NewReservation(storeID)}
+	if err := load.typical.WaitForSize(ctx, typicalReadSize); err != nil {
 		return nil, nil, err
 	}
-	timer := time.AfterFunc(stalledLoadDuration, func() { load.shrinkTo(typicalReadSize) })
+	if err := load.excess.WaitForSize(ctx, maxLoadSize-typicalReadSize); err != nil {
+		load.releaseAll()
+		return nil, nil, err
+	}
+	timer := time.AfterFunc(stalledLoadDuration, load.releaseExcess)
 	return context.WithValue(ctx, loadReservationKey{}, load), func() {
 		timer.Stop()
-		load.shrinkTo(0)
+		load.releaseAll()
 	}, nil
 }
 
@@ -51,6 +63,6 @@ func (r *Reader) reserveLoad(ctx context.Context, storeID string) (_ context.Con
 // buffer. The reads of unavailable stores would otherwise hold all memory for reads until their timeouts.
 func ReportWait(ctx context.Context) {
 	if load, isFound := ctx.Value(loadReservationKey{}).(*loadReservation); isFound {
-		load.shrinkTo(0)
+		load.releaseAll()
 	}
 }

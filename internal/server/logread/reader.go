@@ -54,7 +54,7 @@ type Reader struct {
 	// decoders keeps a burst of cursor checks from occupying every core.
 	decoders *semaphore.Weighted
 	// These are separate, because a cursor check holds its memory while it waits for a load.
-	loadMemory, checkMemory *memory.Use
+	loadMemory, excessMemory, checkMemory *memory.Use
 }
 
 // New returns a Reader that caches up to cacheSize bytes. lane may be nil.
@@ -62,7 +62,8 @@ func New(source Source, lane Lane, account *memory.Account, cacheSize int) *Read
 	r := &Reader{
 		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		loadMemory: account.AddUse("log_reads", 0.25), checkMemory: account.AddUse("cursor_checks", 0.25),
+		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
+		checkMemory: account.AddUse("cursor_checks", 0.25),
 	}
 	r.ResizeCache(cacheSize)
 	return r

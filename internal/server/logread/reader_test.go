@@ -215,3 +215,29 @@ func TestConcurrentReadsOfLargeBlocksFitTheirShare(t *testing.T) {
 		})
 	}
 }
+
+// stalledSource never returns a block of another store than storeID.
+type stalledSource struct{ *testSource }
+
+func (s stalledSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	if id == storeID {
+		return s.testSource.ReadBlocks(ctx, id, afterSeq, maxSize)
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestStalledDiskReadsBlockNoOtherStoreInSmallAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := New(stalledSource{newTestSource()}, nil, memory.NewAccount(48<<20), 1<<20)
+		for index := range 4 {
+			go func() { _, _ = reader.ReadAfter(t.Context(), fmt.Sprint("stalled-", index), 0) }()
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		_, err := reader.ReadAfter(t.Context(), storeID, 0)
+		assert.NoError(t, err)
+		assert.Zero(t, time.Since(start))
+		time.Sleep(2 * readTimeout)
+	})
+}
