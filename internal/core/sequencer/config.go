@@ -99,4 +99,5 @@ type Counters struct {
 	// the revisions that a lagging device may still hold.
 	highestRevision uint64
 	keys            keyAccount
+	missedTurnCount int // of all turnTable.missed
 }

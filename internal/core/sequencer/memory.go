@@ -14,15 +14,38 @@ const (
 	chainSize     = 512
 	// eventSlotSize is what an event leaves behind in maps and slices, which do not shrink.
 	eventSlotSize = 256
+	// A node retains one missed turn for each missedTurnDivisor bytes of Config.MaxKeyIndexSize.
+	missedTurnDivisor = 2 * sequencerSize
 )
+
+// missedTurn keeps link from ReleaseIdleState until the first Flush from endTime on. The client may only
+// be slow, and would starve unless its late push lengthens the timeout of its next turn.
+type missedTurn struct {
+	link    *link
+	endTime time.Time
+}
+
+func (t *turnTable) addMissedTurn(now time.Time, holder *link) {
+	if counters := t.config.Counters; counters.missedTurnCount <= t.config.MaxKeyIndexSize/missedTurnDivisor {
+		counters.missedTurnCount++
+		t.missed = append(t.missed, missedTurn{holder, now.Add(t.config.MaxTimeout)})
+	}
+}
+
+func (t *turnTable) expireMissedTurns(now time.Time) {
+	for len(t.missed) > 0 && !now.Before(t.missed[0].endTime) {
+		t.config.Counters.missedTurnCount--
+		t.missed[0], t.missed = missedTurn{}, t.missed[1:]
+	}
+}
 
 // EstimateStateSize returns the bytes that UnconfirmedSize and Config.MaxKeyIndexSize do not cover,
 // and the part of them that ReleaseIdleState and the disposal of an idle Sequencer would free.
 func (s *Sequencer) EstimateStateSize() (size, idleSize int) {
-	userCount := len(s.chains.byOrigin) + len(s.chains.closed) + s.turns.countTurns()
+	userCount := len(s.chains.byOrigin) + len(s.chains.closed) + s.turns.countTurns() + len(s.turns.missed)
 	idleSize = linkSize*max(len(s.links.byClient)-userCount, 0) + eventSlotSize*max(s.peakEventCount-s.countEvents(), 0)
 	size = sequencerSize + (linkSize+chainSize)*userCount + idleSize
-	if s.isQuiescent() && !s.keepsLaggingChain {
+	if s.isQuiescent() && !s.keepsLaggingChain && len(s.turns.missed) == 0 {
 		return size, size
 	}
 	return size, idleSize
@@ -37,7 +60,7 @@ func (s *Sequencer) isQuiescent() bool {
 	return s.countEvents()+len(s.chains.closed)+s.turns.countTurns()+len(s.appends.deferred) == 0
 }
 
-// ReleaseIdleState discards at once what idleTimeout would. The links affect only the order of
+// ReleaseIdleState discards at once what idleTimeout would. The unused links affect only the order of
 // service, and the device of an empty chain starts another. A Flush must follow.
 func (s *Sequencer) ReleaseIdleState() {
 	if s.isQuiescent() {
@@ -63,7 +86,7 @@ func (s *Sequencer) sweepIdleState(now time.Time) {
 	}
 }
 
-// visitUsedLinks yields the link of each chain and turn.
+// visitUsedLinks yields the link of each chain, turn and recently missed turn.
 func (s *Sequencer) visitUsedLinks(yield func(*link) bool) {
 	for _, c := range slices.AppendSeq(slices.Clone(s.chains.closed), maps.Values(s.chains.byOrigin)) {
 		if !yield(c.link) {
@@ -72,6 +95,11 @@ func (s *Sequencer) visitUsedLinks(yield func(*link) bool) {
 	}
 	for _, requested := range slices.Concat(s.turns.waiting, s.turns.queued) {
 		if !yield(requested.link) {
+			return
+		}
+	}
+	for _, missed := range s.turns.missed {
+		if !yield(missed.link) {
 			return
 		}
 	}

@@ -179,7 +179,10 @@ func (s *Sequencer) IsIdle() bool {
 }
 
 // Close returns the Sequencer's share of the node's memory. No call may follow it.
-func (s *Sequencer) Close() { s.config.Counters.keys.shrinkIndex(&s.index.history.keyIndex, 0) }
+func (s *Sequencer) Close() {
+	s.config.Counters.keys.shrinkIndex(&s.index.history.keyIndex, 0)
+	s.config.Counters.missedTurnCount -= len(s.turns.missed)
+}
 
 // CompleteLookup reports that the latest Effects.Lookup has its results, or has failed with err.
 func (s *Sequencer) CompleteLookup(err error) { s.index.completeLookup(err) }

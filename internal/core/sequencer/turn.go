@@ -59,6 +59,8 @@ type turnTable struct {
 	isDirty       bool
 	admissionTime time.Time
 
+	// missed holds the recently expired turns, oldest first.
+	missed []missedTurn
 	pauses []turnPause
 	// missCount counts the unused turns in a row, apart from promoted ones.
 	missCount      int
@@ -252,6 +254,7 @@ func (t *turnTable) grantTurns() {
 }
 
 func (t *turnTable) expireTurns(now time.Time) {
+	t.expireMissedTurns(now)
 	t.removeQueuedTurns(func(granted *turn) bool {
 		if !deadline.IsDue(granted.deadline, now) {
 			return false
@@ -263,6 +266,7 @@ func (t *turnTable) expireTurns(now time.Time) {
 		link.turnUsage.recordMiss(granted)
 		t.recordMiss(granted)
 		t.chargeTurn(now, granted)
+		t.addMissedTurn(now, link)
 		return true
 	})
 }
