@@ -34,6 +34,7 @@ type Log struct {
 	options       Options
 	directory     string
 	directoryFile vfs.File
+	syncedEndFile vfs.File
 	closing       chan struct{}
 	manager       sync.WaitGroup
 	// A request says whether a new file should be filled with zeros.
@@ -73,8 +74,11 @@ func Open(directory string, recovered Recovered, options Options) (*Log, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log in %s: %w", directory, err)
 	}
-	if l.active, err = l.createSegment(nil, false); err != nil {
+	if l.syncedEndFile, err = options.FS.OpenReadWrite(l.getPath(syncedEndName), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, l.directoryFile.Close())
+	}
+	if l.active, err = l.createSegment(nil, false); err != nil {
+		return nil, errors.Join(err, l.syncedEndFile.Close(), l.directoryFile.Close())
 	}
 	l.active.capacity /= firstSegmentDivisor
 	l.manager.Go(l.runSegmentManager)
@@ -127,7 +131,8 @@ func (l *Log) Sync() error {
 	if l.syncedEnd, l.spareBuffer = end, record; cap(record) > maxRetainedSize {
 		l.spareBuffer, l.compressed = nil, nil
 	}
-	return nil
+	l.err = l.writeSyncedEnd(end)
+	return l.err
 }
 
 func (l *Log) writeRecord(record []byte) error {
@@ -179,5 +184,5 @@ func (l *Log) Close() error {
 		spare := <-l.spare
 		err = errors.Join(err, spare.file.Close(), l.deleteSegments([]segment{spare.segment}))
 	}
-	return errors.Join(err, l.deleteRecycled(time.Now()), l.active.file.Close(), l.directoryFile.Close())
+	return errors.Join(err, l.deleteRecycled(time.Now()), l.active.file.Close(), l.syncedEndFile.Close(), l.directoryFile.Close())
 }

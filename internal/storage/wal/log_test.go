@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -129,6 +130,7 @@ func TestDamageBeforeLastRecordIsReported(t *testing.T) {
 	require.NoError(t, log.Close())
 	names, err := original.List("/")
 	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == syncedEndName })
 	slices.Sort(names)
 	require.Greater(t, len(names), 3)
 	for range 2000 {
@@ -153,6 +155,37 @@ func TestDamageBeforeLastRecordIsReported(t *testing.T) {
 		_, err := Read(files, "/", 0, uint64(len(expected)))
 		require.ErrorIs(t, err, eventlog.ErrCorrupt)
 	}
+}
+
+func writeFile(t *testing.T, files vfs.FS, name string, content []byte) {
+	file, err := files.Create(name, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(bytes.Clone(content)) // A vfs.File may modify its argument.
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func TestLostEndOfSyncedRecordsIsReported(t *testing.T) {
+	files := vfs.NewMem()
+	log, _ := openLog(t, files, 0)
+	defer log.Close()
+	for _, text := range []string{"first", "second"} {
+		log.Append([]byte(text))
+		require.NoError(t, log.Sync())
+	}
+	name := log.active.getName()
+	content, err := readFile(files, name)
+	require.NoError(t, err)
+	for size := range len(content) {
+		writeFile(t, files, name, content[:size])
+		_, _, err := readLog(files, 0)
+		require.ErrorIs(t, err, eventlog.ErrCorrupt, "size %d", size)
+		require.ErrorContains(t, err, name)
+	}
+
+	writeFile(t, files, syncedEndName, bytes.Repeat([]byte{1}, syncedEndSize))
+	_, data, err := readLog(files, 0)
+	require.NoError(t, err, "an invalid file must have no effect")
+	require.Equal(t, "first", string(data))
 }
 
 func TestConcurrentSyncsAreDurable(t *testing.T) {

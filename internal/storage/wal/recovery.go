@@ -23,9 +23,13 @@ type Recovered struct {
 }
 
 // Read returns the records after the position start, and changes no file. The log must
-// reach at least minEnd. Damage gives an error that wraps eventlog.ErrCorrupt.
+// reach at least minEnd, and its recorded synced end. Damage gives an error that wraps eventlog.ErrCorrupt.
 func Read(files vfs.FS, directory string, start, minEnd uint64) (Recovered, error) {
 	names, err := files.List(directory)
+	if err != nil {
+		return Recovered{}, err
+	}
+	syncedEnd, err := readSyncedEnd(files, directory)
 	if err != nil {
 		return Recovered{}, err
 	}
@@ -63,6 +67,10 @@ func Read(files vfs.FS, directory string, start, minEnd uint64) (Recovered, erro
 	}
 	if result.end < minEnd {
 		return Recovered{}, newGapError(suspectNames, result.end, minEnd)
+	}
+	if result.end < syncedEnd {
+		return Recovered{}, fmt.Errorf("the file %s shows synced writes that are lost; deleting it gives them up: %w",
+			syncedEndName, newGapError(suspectNames, result.end, syncedEnd))
 	}
 	return result, nil
 }
