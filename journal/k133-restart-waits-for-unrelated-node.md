@@ -17,4 +17,4 @@ The simulator met the first rule in 3 of 40,000 seeds. In one, the learner was n
 
 **Tests.** `TestVotersRestartTogetherWithoutTheExcludedNode`, `TestVoterContinuesBesideAWipedVoterAndAnEmptyLearner`, `TestWatermarksLetTwoVotersRestartWithoutTheOtherNodes` and `TestWatermarkFileLetsBothVotersRestartAfterALostDisk` fail without the fix. The script holds with and without its control.
 
-**Cost.** A scan of the replicas every 0.5 s. The file is rewritten after a change of a membership, and twice a second while a partition with two voters is written.
+**Cost.** A scan of the replicas every 0.5 s. The file is rewritten twice a second while any partition is written, because a membership's index is that of the last applied entry. It has about 24 kB with 1,024 partitions.

@@ -101,6 +101,10 @@ func (r *replica) updateWatermark() {
 		if len(r.members.voters) == 2 && r.members.hasVoter(r.id) {
 			mark.AppliedIndex = r.applied.Index
 		}
+		// A substitution that takes effect commits the whole log, so this one is not part of the group's history.
+		if r.log.last.Index < mark.SubstitutionIndex {
+			mark.SubstitutionIndex = 0
+		}
 	case mark.MembershipIndex > 0:
 		mark.MembershipIndex = max(mark.MembershipIndex, newest.entry.Index)
 	}

@@ -50,6 +50,39 @@ func TestVotersRestartTogetherWithoutTheExcludedNode(t *testing.T) {
 	})
 }
 
+func TestSubstitutionWatermarkEndsWithARestoreOfAllDisks(t *testing.T) {
+	lost, _ := startIdleCluster(t, 1, 1)
+	for range 20 {
+		commitEvents(t, lost)
+	}
+	lost.GetNode(3).Crash(true)
+	lost.Run(exclusionTime)
+	lost.GetNode(2).Crash(true)
+	lost.GetNode(3).Start()
+	lost.Run(5 * time.Second)
+	assertUntilResumed(t, lost)
+	lost.GetNode(2).Start()
+	waitForConvergence(t, lost, 0)
+	lost.StoreWatermarks()
+	require.NotZero(t, lost.GetNode(1).Watermarks.Groups[0].SubstitutionIndex)
+
+	// The same seed gives the disks that the first cluster had at its start.
+	c, _ := startIdleCluster(t, 1, 1)
+	require.Equal(t, lost.GetNode(1).Watermarks.Founder, c.GetNode(1).Host.GetFounder())
+	for index, n := range c.Nodes {
+		n.Crash(true)
+		n.Watermarks = lost.Nodes[index].Watermarks
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	waitForConvergence(t, c, 0)
+	c.GetNode(3).Crash(true)
+	c.Run(exclusionTime)
+	c.StoreWatermarks()
+	requireRecoveryOfBothVoters(t, c, c.GetNode(1).Engine)
+}
+
 func TestKnownBugVotersWithoutWatermarksRestartTogether(t *testing.T) {
 	knownbug.ExpectFailure(t, "K133")
 	requireRecoveryOfBothVoters(t, excludeThirdNode(t, 1), kv.NewMemory())
