@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +40,9 @@ type clientServer struct {
 	stores        *httpapi.Server
 	http          *http.Server
 	snapshots     *viewSnapshots
+	acceptOnce    sync.Once
+	// isServing is false while only the probes are answered.
+	isServing atomic.Bool
 }
 
 func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registry, account *memory.Account) (*clientServer, error) {
@@ -78,7 +83,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{
-		Handler: httpapi.GuardOrigin(origins, httpapi.ExpandStoreParameter(mux)), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		Handler: httpapi.GuardOrigin(origins, s.guardStart(httpapi.ExpandStoreParameter(mux))), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(b.logger.Handler(), slog.LevelDebug),
@@ -106,12 +111,37 @@ func (s *clientServer) evictStore(_ context.Context, storeID string) (struct{}, 
 	return struct{}{}, nil
 }
 
+// guardStart answers in the place of next while a repair delays the start.
+func (s *clientServer) guardStart(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case s.isServing.Load():
+			next.ServeHTTP(response, request)
+		case request.URL.Path == "/healthz":
+			writeProbeResult(response, request, func(context.Context) error { return nil })
+		case request.URL.Path == "/readyz":
+			httpapi.WriteError(response, errRepairing)
+		default:
+			// Every client handles this like a stopped node. A 503 would stop an EventSource.
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
 func (s *clientServer) serve() {
+	s.goroutines.Go(s.snapshots.runCleanups)
+	s.isServing.Store(true)
+	s.serveProbes()
+}
+
+// serveProbes may precede serve, so that no supervisor takes a long repair for a hung process.
+func (s *clientServer) serveProbes() { s.acceptOnce.Do(s.acceptConnections) }
+
+func (s *clientServer) acceptConnections() {
 	listener := s.gateway.LimitListener(s.config.Listener)
 	if s.config.TLS != nil {
 		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), s.config.TLS)
 	}
-	s.goroutines.Go(s.snapshots.runCleanups)
 	s.goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			s.stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))

@@ -64,6 +64,17 @@ func (d dataDirectory) quarantineDatabase() error {
 	return d.files.RemoveAll(d.getPath(damageMarkerName))
 }
 
+// explainFullDisk names the damaged copy if err is a lack of space. The node never deletes that copy for space: it may be the last one.
+func (d dataDirectory) explainFullDisk(err error) error {
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	if _, statErr := d.files.Stat(d.getPath(quarantineName)); statErr != nil {
+		return err
+	}
+	return fmt.Errorf("%w; enlarge the volume, or delete %s if lineal status shows no unavailable partition", err, d.getPath(quarantineName))
+}
+
 // writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will
 // find the marker. It needs no sync: without the marker, the damage is found again.
 func (d dataDirectory) writeDamageMarker(damage error) error {
@@ -91,6 +102,8 @@ type disk struct {
 	directory dataDirectory
 	pebble    *pebblekv.Pebble
 	db        *storage.DB
+	// beforeCopy precedes a salvage, whose duration grows with the size of the database.
+	beforeCopy func()
 }
 
 // open opens or creates the database. A damaged one is replaced by a copy of its intact groups,
@@ -149,7 +162,7 @@ func (d *disk) openDatabase() (stored startup.Stored, err error) {
 		return stored, fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
 	}
 	if err != nil {
-		return stored, err
+		return stored, d.directory.explainFullDisk(err)
 	}
 	if d.db, err = storage.Open(d.pebble, config.Storage); err != nil {
 		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)

@@ -89,7 +89,7 @@ func (n *Node) createComponents() (err error) {
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}
-	n.scheduler = n.clients.gateway.Scheduler()
+	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), n.clients.serveProbes
 
 	n.Membership = newMembership(env, n.loop, n.disk)
 	n.loop.observeMembership = n.Membership.applyOutput
@@ -198,7 +198,7 @@ func (n *Node) close() error {
 	if errors.Is(err, eventlog.ErrCorrupt) {
 		return n.disk.directory.writeDamageMarker(err)
 	}
-	return err
+	return n.disk.directory.explainFullDisk(err)
 }
 
 func (n *Node) releaseResources() error {

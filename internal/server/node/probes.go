@@ -24,7 +24,10 @@ type readinessCache struct {
 	time   time.Time
 }
 
-var errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
+var (
+	errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
+	errRepairing   = fmt.Errorf("the node is repairing its database: %w", backend.ErrUnavailable)
+)
 
 func writeProbeResult(response http.ResponseWriter, request *http.Request, check func(context.Context) error) {
 	ctx, cancel := context.WithTimeoutCause(request.Context(), probeTimeout, errLoopStalled)

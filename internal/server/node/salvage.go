@@ -43,6 +43,7 @@ func (d *disk) findSalvage() *outage.Salvage {
 
 // copyIntactGroups opens the database, which the caller must close, and creates salvageName.
 func (d *disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
+	d.beforeCopy()
 	if _, err := d.openDatabase(); err != nil {
 		return nil, err
 	}

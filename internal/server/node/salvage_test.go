@@ -6,11 +6,19 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -114,4 +122,55 @@ func TestRepairOfAFileKeepsTheReplicasThatAreDamagedOnAnotherNode(t *testing.T) 
 	for _, storeID := range storeIDs {
 		require.Equal(t, []string{"first"}, readAgreedLog(t, c, storeID, 0, 1, 2))
 	}
+}
+
+func TestNodeAnswersProbesWhileItCopiesItsReplicas(t *testing.T) {
+	t.Parallel()
+	var c *testcluster.Cluster
+	statuses := map[string]int{}
+	sendProbes := sync.OnceFunc(func() {
+		client := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+		for _, path := range []string{"/healthz", "/readyz", "/v1/stores/crew/head"} {
+			if response, err := client.Get(c.URL(1) + path); err == nil {
+				statuses[path] = response.StatusCode
+				response.Body.Close()
+			} else if errors.Is(err, io.EOF) {
+				statuses[path] = 0
+			}
+		}
+	})
+	c, writes := startWrittenCluster(t, testcluster.Options{Configure: func(config *node.Config) {
+		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "db.salvage") {
+				sendProbes()
+			}
+			return nil
+		}))
+	}})
+	c.Stop(1)
+	require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(1), "DAMAGED"), []byte("the repair keeps the intact replicas"), 0o600))
+	c.Restart(1)
+	require.Equal(t, map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable, "/v1/stores/crew/head": 0}, statuses)
+	c.WaitUntilReady()
+	writes.verify(t, c, 1, 0, 2)
+}
+
+func TestFullDiskErrorNamesTheDamagedCopy(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}})
+	require.NoError(t, os.Mkdir(filepath.Join(c.DataDirectory(0), "db.damaged"), 0o700))
+	isFull.Store(true)
+	record := eventlog.NewRecord(&eventlog.Event{ClientID: "writer", ID: "first", Type: "note", Data: []byte("1")})
+	_, err := c.Node(0).Backend.StartAppend(t.Context(), "crew", sequencer.AppendRequest{Records: record.Bytes})()
+	require.Error(t, err)
+	<-c.Node(0).Done()
+	require.ErrorContains(t, c.TryStop(0), "db.damaged")
 }
