@@ -147,6 +147,7 @@ func openStore(options Options) (*Store, error) {
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
 		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
 		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
+		GetTime: time.Now,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor

@@ -24,7 +24,15 @@ The first version compared only the original keys inside an atomic commit. Seed 
 
 ## What remains
 
-A Go reducer whose result is the same for the three values and differs for the real one, as with `Seq%10 == 3`, is not noticed if its events have keys. `TestKnownBugReducerThatReactsToParticularSeqs` shows it. An exact fix needs `Seq` behind a method, which breaks every Go app, or the last row above. In both SDKs, the same values decide whether an event with keys fails by its own `seq`. [K152](k152-event-commits-below-predicted-seq.md) has added a fourth, the lowest possible one.
+A Go reducer whose result is the same for the probed values and differs for the real one, as with `Seq%10 == 3`, is not noticed if its events have keys. `TestKnownBugReducerThatReactsToParticularSeqs` shows it. An exact fix needs `Seq` behind a method, which breaks every Go app, or the last row above. In both SDKs, the same values decide whether an event with keys fails by its own `seq`. [K152](k152-event-commits-below-predicted-seq.md) has added a fourth, the lowest possible one.
+
+No rule in Go is both exact and within G9. The SDK sees only the results of the runs that it makes. So for any finite set of probes, a reducer that ignores `Seq` looks like one that reacts to a value outside the set. G9 requires one round trip for the first, however old the base, so the real `Seq` has no bound. G7 forbids that for the second. These ways around it were examined:
+
+| Attempt | Result |
+|---|---|
+| No probe: widen every event with an unconfirmed dependency | Implemented and measured with the command below and `--conflict-scope keys`, twice each. `depot.json` is unchanged. With `hot_keys.json`, the p50 from commit to outcome rose from 286 and 278 ms to 772 and 788 ms, the longest gap between acknowledgements from 108 and 51 ms to 495 and 439 ms, and a fifth more events were dropped or rewritten. Every Go app would pay that, also for events on other keys, which wait for the widened ones. It also misses an event that fails by its own `Seq`. |
+| The leader bounds the difference between the predicted and the real `Seq`, and the device probes every value within it | Not built. It is exact, but the bound must exceed the store's events per round trip, which means hundreds of runs for each event. An old base would always need a replay. |
+| Put `Seq` on a protected memory page, to notice the read | Not built. An app may keep the event or read it in another goroutine, where the fault ends the process. |
 
 ## Tests
 
@@ -43,4 +51,4 @@ A Go reducer whose result is the same for the three values and differs for the r
 | Fixed | keys | 79, 71 | 724, 692 | 1.48, 1.64 |
 | Fixed, stores `Seq` | keys | 274, 72 | 1,576, 676 | 1.88, 1.75 |
 
-Go runs the reducer three times instead of once for each replay of an event with keys. A widened event waits for the end of a catch-up. A reducer with side effects can no longer take a nonzero `seq` as proof of a confirmation; the harness and one helper of the SDK's tests did.
+Go runs the reducer up to eight times instead of once for each replay of an event with keys; the table predates five of them (K139, K152). A widened event waits for the end of a catch-up. A reducer with side effects can no longer take a nonzero `seq` as proof of a confirmation; the harness and one helper of the SDK's tests did.

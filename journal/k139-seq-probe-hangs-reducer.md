@@ -1,15 +1,23 @@
 # K139: a reducer with a loop up to `seq` hung the device
 
-Status: partly fixed
+Status: fixed
 
 An independent tester of the fixes found it. The fix of K78 caused it, and no release had it. A reducer deleted the entries of a timeline up to `seq - 100`. The first commit with a conflict key hung the device, in both SDKs.
 
 **Cause.** To learn whether `seq` affects the result, a replay runs the reducer with a `seq` of about 3e15.
 
-**Fix.** That run may access the view twice as often as the run before it, plus 256 times. The next access fails it, which widens the version. A nearer `seq` was rejected: it would miss thresholds, and the loop would still run for each replay.
+**Fix.** That run may access the view twice as often as the first probe, plus 256 times. The next access fails it, which widens the version.
 
-**What remains.** A loop up to `seq` that never accesses the view, or that catches the failure, cannot be interrupted. `docs/views.md` states the rule, and `TestKnownBugLoopUpToSeqWithoutTheView` shows the case.
+A loop that never accesses the view, or that catches the failure, cannot be interrupted. So the reducer is first timed with `seq` plus 2^11, 2^21, 2^31 and 2^41. If the shortest of three runs takes over 1 ms plus four times the duration for `seq + 1`, the probes end and the version is widened. That result is reused ten times for each millisecond of the slow run. The clock can only widen a version, which is always safe. The simulator passes none, and stays deterministic.
 
-**Tests.** `TestReducerMayLoopUpToSeq` in `internal/device/syncstate` and "a reducer may call get in a loop up to seq" in `view.test.ts` failed without the fix. The tester's script holds, with and without its trigger.
+| Rejected | Reason |
+|---|---|
+| A nearer `seq` instead of 3e15 | It would miss thresholds and multiples, and the loop would still run for each replay. |
+| A timeout around the run | JavaScript cannot end a synchronous call, and an abandoned goroutine would spin for ever. |
+| No probe, by widening more | See [K78](k078-replay-without-seq.md). |
 
-**Cost.** A counter in each access to the view.
+**Limits.** The bound assumes that the duration grows at most linearly. Each step can then take about 1 s, three times. A quadratic loop that takes under 1 ms at one step can take minutes at the next.
+
+**Tests.** `TestReducerMayLoopUpToSeq` and `TestReducerMayLoopUpToSeqWithoutTheView` in `internal/device/syncstate`, the latter also in `client`, and the tests of loops in `view.test.ts` fail without the fix. `TestSlowOrPreemptedReducerIsNoLoop` covers false alarms. The tester's script holds, with and without its trigger.
+
+**Cost.** A counter in each access to the view, and four more runs of the reducer for each replay of an event with keys; in TypeScript only if the reducer reads `seq`. With K78's command and `--conflict-scope keys`, twice each on shared cores, the generator used 1.83 and 1.59 cores without the timing and 1.75 and 1.82 with it. The p99 from commit to outcome was 708 and 708 ms against 716 and 684 ms.

@@ -5,8 +5,8 @@
 // original: on the confirmed view for the app, and on the confirmed view plus the
 // rebase queue for the server. The app never sees the second.
 //
-// The package does no I/O and reads no clock. A Machine is not safe for
-// concurrent use.
+// The package does no I/O and reads no clock but Config.GetTime. A Machine is not
+// safe for concurrent use.
 package syncstate
 
 import (
@@ -30,8 +30,9 @@ type Machine struct {
 	confirmed *layer
 	pending   pendingList
 
-	local   *localView
-	scratch scratchView
+	local     *localView
+	scratch   scratchView
+	loopGuard loopGuard
 
 	// recovery may be nil.
 	recovery *recoveryProgress

@@ -26,7 +26,7 @@ const (
 // distantSeq exceeds every real Seq, and is a multiple of 1 to 22, of 65,536 and of a million.
 const distantSeq = 1 << 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19
 
-// spareAccessCount is added to the limit of view accesses for distantSeq and the lowest Seq.
+// spareAccessCount is added to the limit of view accesses for each probe but the first.
 const spareAccessCount = 256
 
 // IsPredictedView reports whether view belongs to a replay for the server, where Event.Seq is a prediction.
@@ -47,21 +47,27 @@ func withSeq(event *eventlog.Event, seq uint64) *eventlog.Event {
 // probeSeq is target.reduce that also compares the result with those for other values of Seq, because
 // Go cannot observe the read of a field. The lowest is that of an event that passes all unconfirmed ones.
 func (m *Machine) probeSeq(target *layer, event *eventlog.Event) (seqUse, error) {
-	start := target.getNextWrite()
+	start, maxAccessCount := target.getNextWrite(), 0
+	reduce := func(seq uint64) error {
+		target.rollBack(start)
+		if target.accessCount = 0; seq != event.Seq {
+			// A loop up to Seq might never end. It counts as a failure, which widens the version.
+			target.maxAccessCount = maxAccessCount
+		}
+		err := target.reduce(m.config.Reduce, withSeq(event, seq))
+		target.maxAccessCount = 0
+		return err
+	}
 	var (
 		writes [4][]keyvalue.Entry
 		errs   [4]error
 	)
-	seqs, maxAccessCount := slices.Compact([]uint64{event.Seq + 1, distantSeq, m.cursor.Seq + 1, event.Seq}), 0
+	seqs := slices.Compact([]uint64{event.Seq + 1, distantSeq, m.cursor.Seq + 1, event.Seq})
 	for index, seq := range seqs {
-		target.rollBack(start)
-		if seq != event.Seq {
-			// A loop up to Seq might never end. It counts as a failure, which widens the version.
-			target.maxAccessCount = maxAccessCount
+		if seq == distantSeq && m.loopGuard.detectLoop(m.config.GetTime, event.Seq, func(seq uint64) { _ = reduce(seq) }) {
+			return seqAffectsFailure, reduce(event.Seq)
 		}
-		target.accessCount = 0
-		errs[index] = target.reduce(m.config.Reduce, withSeq(event, seq))
-		if target.maxAccessCount = 0; index == 0 {
+		if errs[index] = reduce(seq); index == 0 {
 			maxAccessCount = 2*target.accessCount + spareAccessCount
 		}
 		writes[index] = target.listWrites(start)

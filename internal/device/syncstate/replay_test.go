@@ -2,6 +2,7 @@ package syncstate
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -140,17 +141,43 @@ func TestReducerMayLoopUpToSeq(t *testing.T) {
 	}
 }
 
-func TestKnownBugLoopUpToSeqWithoutTheView(t *testing.T) {
-	knownbug.ExpectFailure(t, "K139")
-	var iterationCount uint64
-	m := New(Config{StoreID: "store", ClientID: "device", Reduce: func(_ Transaction, event *eventlog.Event) error {
-		for range min(event.Seq, 100_000) {
-			iterationCount++
-		}
+// newTimedMachine returns a function that pushes an event with keys. getDuration gives the time of each run of the reducer.
+func newTimedMachine(t *testing.T, getDuration func(seq uint64) time.Duration) (pushEvent func() *wire.Version, elapsed *time.Duration) {
+	elapsed = new(time.Duration)
+	m := New(Config{StoreID: "store", ClientID: "device", GetTime: func() time.Time { return now.Add(*elapsed) }, Reduce: func(_ Transaction, event *eventlog.Event) error {
+		*elapsed += getDuration(event.Seq)
 		return nil
 	}}, State{})
 	new(testQueue).publish(t, m)
-	m.Commit(eventlog.Event{ID: "own", Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{"job"}})
-	m.Flush(now)
-	require.Less(t, iterationCount, uint64(10_000))
+	eventCount := 0
+	return func() *wire.Version {
+		eventCount++
+		id := strconv.Itoa(eventCount)
+		m.Commit(eventlog.Event{ID: id, Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{id}})
+		return m.Flush(now.Add(time.Duration(eventCount) * maxPushInterval / 10)).Messages[0].GetPush().GetVersions()[0]
+	}, elapsed
+}
+
+func TestReducerMayLoopUpToSeqWithoutTheView(t *testing.T) {
+	for _, seqsPerMicrosecond := range []uint64{1, 30, 3000, 1_000_000, 1_000_000_000} {
+		pushEvent, elapsed := newTimedMachine(t, func(seq uint64) time.Duration { return time.Duration(seq/seqsPerMicrosecond) * time.Microsecond })
+		for range 100 {
+			version := pushEvent()
+			require.False(t, version.GetIsFailure())
+			require.NotNil(t, version.GetOriginalScope(), "the result for a later seq is unknown")
+		}
+		require.Less(t, *elapsed, 4*time.Second, "%d seqs per microsecond", seqsPerMicrosecond)
+	}
+}
+
+func TestSlowOrPreemptedReducerIsNoLoop(t *testing.T) {
+	pushEvent, _ := newTimedMachine(t, func(uint64) time.Duration { return 20 * time.Millisecond })
+	require.Nil(t, pushEvent().GetOriginalScope())
+
+	runCount := 0
+	pushEvent, _ = newTimedMachine(t, func(uint64) time.Duration {
+		runCount++
+		return time.Duration(min(runCount%3, 1)) * time.Second
+	})
+	require.Nil(t, pushEvent().GetOriginalScope())
 }

@@ -152,6 +152,8 @@ type Config struct {
 	// SkipEvent, if not nil, is asked whether to pass a confirmed event that Reduce
 	// failed on. Otherwise the cursor stops before that event.
 	SkipEvent func(event *eventlog.Event, err error) bool
+	// GetTime, if not nil, times Reduce. Without it, Reduce must not loop up to Event.Seq; see loopGuard.
+	GetTime func() time.Time
 	// DecodeCache may be nil.
 	DecodeCache *decoding.Cache
 }

@@ -163,3 +163,20 @@ test.each(["get", "delete"] as const)("a reducer may call %s in a loop up to seq
   expect((await receipt.wait()).kind).toBe("confirmed");
   expect(accessCount).toBeLessThan(10_000);
 });
+
+test("a reducer may loop up to seq without the view", async () => {
+  let maxSeq = 0;
+  const store = await openUntyped({
+    server: { urls: [getNode().url] },
+    reduce(transaction, { seq }) {
+      maxSeq = Math.max(maxSeq, seq);
+      let value = 1;
+      // The bound keeps the test from hanging.
+      for (let index = 0; index < Math.min(seq, 2 ** 25); index++) value = Math.sin(value);
+      transaction.set("value", value);
+    },
+  });
+  const receipt = await store.commit({ type: "note", data: 1, conflictKeys: ["job"] });
+  expect((await receipt.wait()).kind).toBe("confirmed");
+  expect(maxSeq).toBeLessThan(2 ** 25);
+});

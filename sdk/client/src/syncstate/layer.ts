@@ -1,6 +1,7 @@
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
 import { checkKey, hasPrefix, sortKeys } from "./keys.js";
+import { LoopGuard } from "./loop-guard.js";
 import type { Prediction } from "./prediction.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 import { normalizeValue } from "./values.js";
@@ -33,6 +34,7 @@ export class Layer implements Transaction {
   /** Counts the reads and writes. One beyond maxAccessCount throws. */
   accessCount = 0;
   maxAccessCount = Infinity;
+  readonly loopGuard = new LoopGuard();
   #isReducing = false;
 
   constructor(base: Source) {

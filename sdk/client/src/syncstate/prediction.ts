@@ -9,7 +9,7 @@ import type { Layer } from "./layer.js";
 
 /** Exceeds every real seq, and is a multiple of 1 to 22, of 65,536 and of a million. */
 const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
-/** Is added to the limit of view accesses for DISTANT_SEQ and the lowest seq. */
+/** Is added to the limit of view accesses for each probe but the first. */
 const SPARE_ACCESS_COUNT = 256;
 
 /** The seq that one unconfirmed event is to get. */
@@ -52,8 +52,7 @@ export function doesSeqAffectFailure(
 ): boolean {
   const startWrite = target.nextWrite;
   let maxAccessCount = Infinity;
-  return [seq + 1, DISTANT_SEQ, minSeq].some((otherSeq) => {
-    if (otherSeq === seq) return false;
+  const isResultDifferent = (otherSeq: number) => {
     // A loop up to seq might never end. It counts as a failure, which widens the version.
     target.maxAccessCount = maxAccessCount;
     target.accessCount = 0;
@@ -67,5 +66,11 @@ export function doesSeqAffectFailure(
       target.maxAccessCount = Infinity;
       if (maxAccessCount === Infinity) maxAccessCount = 2 * target.accessCount + SPARE_ACCESS_COUNT;
     }
-  });
+  };
+  return (
+    isResultDifferent(seq + 1) ||
+    target.loopGuard.detectLoop(seq, isResultDifferent) ||
+    isResultDifferent(DISTANT_SEQ) ||
+    (minSeq !== seq && isResultDifferent(minSeq))
+  );
 }
