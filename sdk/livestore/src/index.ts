@@ -13,10 +13,13 @@ import {
 import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
+import { LeaderGuard } from "./leader-guard.js";
 import { findLeader, hasPendingEvents, type Leader, LocalLogVerifier, matchPendingArgs } from "./local-log.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
+
+export { guardAdapter } from "./session-guard.js";
 
 /** How long a pull must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;
@@ -56,6 +59,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       const reportError = (error: unknown) => runCallback(() => (options.onError ?? logError)(error));
       const pusher = new Pusher(log, closeSignal, reportError);
       const verifier = new LocalLogVerifier(log);
+      let leaderGuard: LeaderGuard | undefined;
       let pullFailureCount = 0;
 
       const convertError = (cause: unknown) =>
@@ -75,6 +79,8 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
 
       const pull: SyncBackend.SyncBackend["pull"] = (cursor, { live: isLive = false } = {}) =>
         Effect.gen(function* () {
+          const leader = yield* findLeader;
+          leaderGuard ??= leader && new LeaderGuard(leader.syncProcessor);
           const { signal } = yield* acquireController(closeSignal);
           if (isLive) {
             pusher.setPullState("behind");
@@ -89,7 +95,6 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           const start = Option.getOrUndefined(cursor);
           const afterSeq = start?.eventSequenceNumber ?? 0;
           const metadata = start && Option.getOrUndefined(start.metadata);
-          const leader = yield* findLeader;
           const verifyLocalLog = leader && (() => verifier.verifyUntil(leader, afterSeq, signal));
           const pages = readPages(
             log,
@@ -105,7 +110,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               return Option.some(convertSyncError(error, leader));
             },
           });
-          return Stream.repeatEffectOption(
+          const items = Stream.repeatEffectOption(
             Effect.gen(function* () {
               const { value: page } = yield* Effect.tapError(readPage, () => setConnected(false));
               if (!page) {
@@ -119,6 +124,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               return convertPage({ ...page, events: yield* matchPendingArgs(leader, page.events) });
             }),
           );
+          return leaderGuard?.guardPages(items) ?? items;
         }).pipe(Stream.unwrapScoped);
 
       return SyncBackend.of({
@@ -137,7 +143,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
                       providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
                     })
                   : convertSyncError(error, leader);
-              pusher.push(batch, controller.signal).then(
+              pusher.push(batch, leader !== undefined, controller.signal).then(
                 () => resume(Effect.void),
                 (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),
               );

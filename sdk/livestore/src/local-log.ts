@@ -87,8 +87,9 @@ export class LocalLogVerifier {
       for (const { bytes, event } of records) {
         const { name, args, clientId, sessionId } = decodeEvent(event);
         const local = rowBySeq.get(event.seq);
+        if (!local) throw new LinealError("storage", `the local log lacks its confirmed event at seq ${event.seq}`);
         const isEqual =
-          local?.name === name &&
+          local.name === name &&
           local.clientId === clientId &&
           local.sessionId === sessionId &&
           // LiveStore stores absent args as {}.

@@ -76,8 +76,11 @@ export class Pusher {
     return this.#minBaseSeq;
   }
 
-  /** Resolves once batch is committed at its numbers. Aborting signal does not cancel a request. */
-  async push(batch: readonly StoreEvent[], signal: AbortSignal): Promise<void> {
+  /**
+   * Resolves once batch is committed at its numbers. Aborting signal does not cancel a request.
+   * `hasLocalLog` says that the caller has pulled or pushed every event before batch.
+   */
+  async push(batch: readonly StoreEvent[], hasLocalLog: boolean, signal: AbortSignal): Promise<void> {
     for (let startIndex = 0; startIndex < batch.length;) {
       const baseSeq = (batch[0] as StoreEvent).parentSeqNum + startIndex;
       let attempt: Attempt | undefined;
@@ -88,7 +91,7 @@ export class Pusher {
         if (!this.#request && isBaseUsable && this.#pullState !== "behind") {
           if (baseSeq < this.#minBaseSeq) throw new StaleBaseError(this.#minBaseSeq);
           // On a busy store, most calls are interrupted before they get here.
-          attempt ??= this.#encode(batch.slice(startIndex), baseSeq);
+          attempt ??= this.#encode(batch.slice(startIndex), baseSeq, hasLocalLog);
           void this.#runRequest(attempt);
         }
         await this.#changes.waitForChange(version, signal);
@@ -97,8 +100,13 @@ export class Pusher {
     }
   }
 
-  #encode(batch: readonly StoreEvent[], baseSeq: number): Push {
+  #encode(batch: readonly StoreEvent[], baseSeq: number, hasLocalLog: boolean): Push {
     try {
+      const knownSeq = Math.max(this.#pulledCursor?.seq ?? Infinity, this.#minBaseSeq);
+      // The server would take a base beyond its head for another history.
+      if (hasLocalLog && baseSeq > knownSeq) {
+        throw new LinealError("invalid", `the local log has a gap between seq ${knownSeq} and seq ${baseSeq + 1}`);
+      }
       return encodePush(batch, baseSeq);
     } catch (error) {
       this.#reportError(error);

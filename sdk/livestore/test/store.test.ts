@@ -1,6 +1,9 @@
 // Real LiveStore stores. They are judged by the server's log and by store.events().
 
-import { rmSync } from "node:fs";
+import { readdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
+// @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
+import { DatabaseSync } from "node:sqlite";
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory, mintToken, TestNode } from "../../client/test/support/server.js";
@@ -84,6 +87,58 @@ test("competing stores commit their backlogs in turns", async () => {
   });
   await expectConvergence(storeId, cluster.urls, devices, lists);
   expect(turnCount).toBeGreaterThan(0);
+});
+
+test.each([
+  ["the session's thread", false],
+  ["a worker", true],
+])("commits that overlap rebases apply once and in order, with the leader in %s", async (_, usesWorker) => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const lists = ["a", "b", "c"].map((prefix) => createTexts(prefix, 120));
+  const devices: Device[] = [];
+  for (const index of lists.keys()) devices.push(await openDevice(storeId, `device-${index}`, { urls, usesWorker }));
+  const commitList = async ({ store }: Device, list: string[]) => {
+    for (const [index, text] of list.entries()) {
+      if (index % 7 === 0) store.commit(events.draftChanged({}));
+      store.commit(events.noteAdded({ text }));
+      // Bursts exceed the 10 events that the leader applies at once, and single commits fall into a rebase.
+      if (index % 40 >= 15) await sleep(index % 5);
+    }
+  };
+  await Promise.all(devices.map((device, index) => commitList(device, lists[index] as string[])));
+  await expectConvergence(storeId, urls, devices, lists);
+  const log = await readServerNotes(storeId, urls);
+  for (const device of devices) await expect.poll(device.listOrderedNotes).toEqual(log);
+});
+
+test("commits directly before a shutdown are stored", async () => {
+  const [storeId, directory, { urls }, texts] = [createStoreId(), createDirectory(), cluster, createTexts("a", 5)];
+  const first = await openDevice(storeId, "a", { urls, directory });
+  for (const text of texts) first.store.commit(events.noteAdded({ text }));
+  await first.close();
+  expect((await openDevice(storeId, "a", { urls, directory })).listNotes()).toEqual(texts);
+});
+
+test.each([
+  ["pending", 3, "invalid"],
+  ["confirmed", 2, "storage"],
+])("a local log that lacks a %s event gives no history_mismatch", async (_, missingSeq, code) => {
+  const [storeId, directory, { urls }] = [createStoreId(), createDirectory(), cluster];
+  const first = await openDevice(storeId, "a", { urls, directory });
+  await first.addNotes("a1", "a2");
+  await first.waitForHead(2);
+  await first.close();
+  const offline = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("a3", "a4");
+  await offline.close();
+  const fileName = readdirSync(join(directory, storeId)).find((name) => name.startsWith("eventlog")) as string;
+  const database = new DatabaseSync(join(directory, storeId, fileName));
+  database.exec(`DELETE FROM eventlog WHERE seqNumGlobal = ${missingSeq}`);
+  database.close();
+
+  const second = await openDevice(storeId, "a", { urls, directory });
+  await expect.poll(() => second.errors).not.toEqual([]);
+  expect(second.errors[0]).toMatchObject({ code });
 });
 
 test("events are applied once when requests and acknowledgements are lost", async () => {

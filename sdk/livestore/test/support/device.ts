@@ -1,26 +1,16 @@
 // Real LiveStore stores of a small app, and the provider without a store.
 import { setTimeout as sleep } from "node:timers/promises";
 import { createReader } from "@lineal/client";
-import { makeAdapter } from "@livestore/adapter-node";
+import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { createStorePromise, Events, makeSchema, Schema, State } from "@livestore/livestore";
+import { createStorePromise } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
 import { expect, onTestFinished } from "vitest";
 import { decodeEvent, type StoreEvent } from "../../src/encoding.js";
-import { type LinealSyncOptions, makeLinealSync } from "../../src/index.js";
+import { guardAdapter, type LinealSyncOptions, makeLinealSync } from "../../src/index.js";
+import { events, notes, positions, schema } from "./schema.js";
 
-const notes = State.SQLite.table({ name: "notes", columns: { text: State.SQLite.text() } });
-export const events = {
-  noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
-  pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
-  draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
-};
-const materializers = State.SQLite.materializers(events, {
-  noteAdded: ({ text }) => notes.insert({ text }),
-  pinged: () => [],
-  draftChanged: () => [],
-});
-const schema = makeSchema({ events, state: State.SQLite.makeState({ tables: { notes }, materializers }) });
+export { events };
 
 export function createStoreId(): string {
   return crypto.randomUUID();
@@ -30,16 +20,19 @@ interface DeviceOptions extends LinealSyncOptions {
   /** Holds the local database. The default is memory. */
   readonly directory?: string;
   readonly authToken?: string;
+  /** Runs the leader in a worker, which gets only `urls`. */
+  readonly usesWorker?: boolean;
 }
 
 export async function openDevice(storeId: string, clientId: string, options: DeviceOptions) {
   const errors: unknown[] = [];
   const { directory, authToken } = options;
-  const adapter = makeAdapter({
-    clientId,
-    storage: directory ? { type: "fs", baseDirectory: directory } : { type: "in-memory" },
-    sync: { backend: makeLinealSync({ onError: (error) => errors.push(error), ...options }) },
-  });
+  const storage = directory ? ({ type: "fs", baseDirectory: directory } as const) : ({ type: "in-memory" } as const);
+  const workerUrl = new URL("leader-worker.mjs", import.meta.url);
+  const backend = makeLinealSync({ onError: (error) => errors.push(error), ...options });
+  const adapter = options.usesWorker
+    ? guardAdapter(makeWorkerAdapter({ clientId, storage, workerUrl, workerExtraArgs: options.urls }))
+    : makeAdapter({ clientId, storage, sync: { backend } });
   const syncPayload = authToken ? { authToken } : undefined;
   const store = await createStorePromise({ schema, adapter, storeId, syncPayload, logLevel: LogLevel.Warning });
   let closing: Promise<void> | undefined;
@@ -51,12 +44,13 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
     errors,
     close,
     getLeaderState,
-    /** Commits notes and waits for the leader, because 0.4.0 mishandles a rebase of commits on their way to it. */
+    /** Commits notes and waits until the leader has stored them. */
     async addNotes(...texts: string[]) {
       store.commit(...texts.map((text) => events.noteAdded({ text })));
       while (store.syncStatus().pendingCount > 0) await sleep(5);
     },
     listNotes: () => store.query(notes).map(({ text }) => text),
+    listOrderedNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
     async waitForHead(seq: number) {
       await expect.poll(async () => (await getLeaderState()).upstreamHead.global).toBeGreaterThanOrEqual(seq);
     },

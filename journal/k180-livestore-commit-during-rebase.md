@@ -1,0 +1,42 @@
+# K180: LiveStore lost commits that overlapped a rebase
+
+Status: partly fixed
+
+Found by an independent tester of clients. With three LiveStore writers on one store, 7 of 7 runs lost commits, one without any fault. Apps stopped with `UNIQUE constraint failed`, and some got a false `history_mismatch`.
+
+It is fixed for a leader in the app's thread, and for a leader in a worker if the app calls `guardAdapter`. It is open for a worker without that call.
+
+## Cause
+The faults are in LiveStore 0.4.0, between its session and its leader.
+
+1. A rebase in `ClientSessionSyncProcessor` computes the pending events, and then sleeps five times for 0 ms while it replaces its push queue and rolls back the view. A commit in that interval is removed from the queue or overtakes earlier ones, and applies to a partly rebased view.
+2. After a rejected push, the session clears its queue and sends later commits. The leader accepts any number above its head, so its log gets a gap. The next rebase sends the events again, and some apply twice.
+3. The leader advances `pushHeadRef` when it queues a push. If a page then outdates the push, the leader rejects the rebased events too.
+
+The provider pushed the event after a gap with a base beyond the server's head, which the server answers with `history_mismatch`.
+
+It occurs without Lineal. With LiveStore's `makeMockSyncBackend`, one pulled event and commits `a1` to `a6` on successive timers, the leader had `2:a0 3:a1 5:a3 6:a4 7:a5 12:a6` in 3 of 3 runs: `a2` is missing. LiveStore's [pull request 1530](https://github.com/livestorejs/livestore/pull/1530) describes faults 2 and 3. The registry has no 0.4 release after 0.4.0, and 0.5 needs Effect 4.
+
+## Fix
+- `SessionGuard` delivers each update in a task of its own, and gives the session's fiber a clock whose sleep of 0 ms returns at once. No commit can then run during a rebase. It also hides rejections: the push waits until an update confirms it or a rebase interrupts it.
+- `LeaderGuard` admits only a push that directly follows the leader's head, under a mutex that pages also take.
+- The provider installs both by replacing `push` and `pull` of the leader's `syncProcessor`. That depends on internals of LiveStore 0.4.0.
+- A gap in the pending events, which 0.2.0 may have left, is reported as `invalid` and is not sent. A missing confirmed event is reported as `storage`.
+
+## What stays open
+In a worker, the provider has only the leader. Fault 1 happens in the other thread, and the leader never learns of the removed commit. Every rollback runs that code, so no order or timing of pages avoids it. An extra empty rebase would resend the commit, but has the same interval, and cannot repair the view. `guardAdapter` therefore installs `SessionGuard` in the app's thread. With `LeaderGuard` alone, the script's log had 197 and 31 of 300 notes in two runs.
+
+No test runs the web adapter, or several sessions on one leader.
+
+## Failed attempts
+- One lock that made each page wait for the session held the script, but could not work across threads.
+- Running every push in a detached fiber delayed it. Of 5 commits directly before a shutdown, 1 was stored instead of 5. Only `guardAdapter` detaches now.
+
+## Test
+In `sdk/livestore/test/store.test.ts`: "commits that overlap rebases apply once and in order", "a local log that lacks a … event gives no history_mismatch" and "commits directly before a shutdown are stored". `repro/sdk/livestore-commit-during-rebase` is the expected failure for the open case. The first two tests fail without the fix.
+
+## Rerun
+With `--single-thread`, the script had 103 of 300 notes on 0ceb210, and now holds. The tester's load held in 4 of 4 runs, with up to 2,902 events, node kills and app restarts.
+
+## Cost
+Each update from the leader reaches the app one task later. The provider's benchmark has no LiveStore leader, so the effect on throughput is not measured.

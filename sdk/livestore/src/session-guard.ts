@@ -1,0 +1,96 @@
+// LiveStore 0.4.0 loses or repeats a commit that overlaps a rebase, with any backend. This file is the session's
+// half of the repair, and leader-guard.ts the leader's. See journal/k180-livestore-commit-during-rebase.md.
+import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
+import { type Adapter, type ClientSession, isRejectedPushError, type SyncState } from "@livestore/common";
+import { EventSequenceNumber } from "@livestore/common/schema";
+import { Duration, Effect, Fiber, FiberRef, Stream } from "@livestore/utils/effect";
+
+type SeqNum = EventSequenceNumber.Client.Composite;
+
+interface Update {
+  readonly payload: typeof SyncState.PayloadUpstream.Type;
+}
+
+/** Keeps the fiber from yielding until the scope closes. A session's rebase sleeps five times for 0 ms. */
+const disableYields = Effect.clockWith((clock) => {
+  const sleep: typeof clock.sleep = (duration) => (Duration.isZero(duration) ? Effect.void : clock.sleep(duration));
+  return Effect.zipRight(
+    Effect.withClockScoped(Object.assign(Object.create(clock) as typeof clock, { sleep })),
+    Effect.locallyScoped(FiberRef.currentMaxOpsBeforeYield, Infinity),
+  );
+});
+
+/** Wraps the two calls that one session makes to its leader. Both must run in the session's own fibers. */
+export class SessionGuard {
+  readonly #updates = new Notifier();
+  /** The last event of the leader that the session has applied. */
+  #head: SeqNum = EventSequenceNumber.Client.ROOT;
+
+  /** Makes the session apply each update within a task of its own, in which the app cannot commit. */
+  pull<Failure>(updates: Stream.Stream<Update, Failure>): Stream.Stream<Update, Failure> {
+    const startTask = Effect.promise(() => yieldToEventLoop());
+    const recordUpdate = ({ payload }: Update) => {
+      this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
+      this.#updates.notify();
+    };
+    const delivered = Stream.flatMap(updates, (update) =>
+      emitBetween(
+        startTask,
+        update,
+        Effect.sync(() => recordUpdate(update)),
+      ),
+    );
+    return Stream.unwrapScoped(Effect.as(disableYields, delivered));
+  }
+
+  /**
+   * Hides rejections, after which the session would discard its queue and let later commits overtake it. A rejected
+   * batch waits for the updates that the session lacks. They confirm its events, or a rebase interrupts the call.
+   */
+  push<Event extends { readonly seqNum: SeqNum }, Failure>(
+    batch: readonly Event[],
+    send: (batch: readonly Event[]) => Effect.Effect<void, Failure>,
+  ): Effect.Effect<void, Failure> {
+    return Effect.suspend(() => {
+      const { version } = this.#updates;
+      const unconfirmed = batch.filter(({ seqNum }) => EventSequenceNumber.Client.isGreaterThan(seqNum, this.#head));
+      const waitForUpdate = Effect.promise((signal) => this.#updates.waitForChange(version, signal));
+      return send(unconfirmed).pipe(
+        Effect.catchIf(
+          (error): boolean => isRejectedPushError(error),
+          () => Effect.zipRight(waitForUpdate, this.push(unconfirmed, send)),
+        ),
+      );
+    });
+  }
+}
+
+/** Protects the commits of an adapter whose leader runs in a worker, where the provider cannot reach the session. */
+export function guardAdapter(adapter: Adapter): Adapter {
+  return (options) =>
+    Effect.map(adapter(options), (session): ClientSession => {
+      const guard = new SessionGuard();
+      const { leaderThread } = session;
+      // A rebase waits for the interruption of a push, which must not depend on another thread.
+      const pushDetached: typeof leaderThread.events.push = (batch) =>
+        Effect.forkDaemon(Effect.exit(leaderThread.events.push(batch))).pipe(
+          Effect.flatMap(Fiber.join),
+          Effect.flatten,
+        );
+      const events: typeof leaderThread.events = {
+        ...leaderThread.events,
+        pull: (options) => guard.pull(leaderThread.events.pull(options)),
+        push: (batch) => guard.push(batch, pushDetached),
+      };
+      return { ...session, leaderThread: { ...leaderThread, events } };
+    });
+}
+
+/** Runs before, emits item, and runs after once the consumer has processed item. */
+export function emitBetween<Item>(
+  before: Effect.Effect<unknown>,
+  item: Item,
+  after: Effect.Effect<unknown>,
+): Stream.Stream<Item> {
+  return Stream.concat(Stream.fromEffect(Effect.as(before, item)), Stream.execute(after));
+}

@@ -1,0 +1,26 @@
+// The schema of the tests' app.
+import { Events, makeSchema, Schema, State } from "@livestore/livestore";
+
+export const notes = State.SQLite.table({ name: "notes", columns: { text: State.SQLite.text() } });
+/** Records the order in which a view has applied the notes. A rebase rolls back only tables with a primary key. */
+export const positions = State.SQLite.table({
+  name: "positions",
+  columns: { position: State.SQLite.integer({ primaryKey: true }), text: State.SQLite.text() },
+});
+export const events = {
+  noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
+  pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
+  draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
+};
+const materializers = State.SQLite.materializers(events, {
+  noteAdded: ({ text }) => [
+    notes.insert({ text }),
+    { sql: "INSERT INTO positions SELECT count(*), $text FROM positions", bindValues: { text } },
+  ],
+  pinged: () => [],
+  draftChanged: () => [],
+});
+export const schema = makeSchema({
+  events,
+  state: State.SQLite.makeState({ tables: { notes, positions }, materializers }),
+});
