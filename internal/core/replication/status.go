@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // Counters holds totals since the start of the Host.
@@ -61,6 +62,8 @@ type GroupStatus struct {
 	LastIndex    uint64       `json:"last_index"`
 	LastTerm     uint64       `json:"last_term"`
 	AppliedIndex uint64       `json:"applied_index"`
+	// LeaderSilence is the time since the last message from a leader, or since the node's start.
+	LeaderSilence time.Duration `json:"-"`
 	// Voters and Learners are the newest membership that the replica has heard of, as of MembershipIndex.
 	Voters          []uint64 `json:"voters"`
 	Learners        []uint64 `json:"learners,omitempty"`
@@ -160,7 +163,7 @@ func (r *replica) describe() GroupStatus {
 	members := r.getNewestMembership()
 	status := GroupStatus{
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
-		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index,
+		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index, LeaderSilence: r.host.now - r.leaderTime,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
 		CreationIndex: r.id.creationIndex(), IsReset: r.reset != nil || r.isAwaitingFirstCommit() || (r.isResetSource && !r.hasData),
 		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),

@@ -126,6 +126,11 @@ func (s *StatusReporter) countReplicas() ReplicaCounts {
 	return counts
 }
 
+// isCatchingUpWithLeader outlasts a failover, during which the node would otherwise become ready for good.
+func isCatchingUpWithLeader(group replication.GroupStatus) bool {
+	return group.State == replication.StateCatchingUp && (group.Leader != 0 || group.LeaderSilence < startupPeriod)
+}
+
 func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (counts ReplicaCounts, troubled []replication.GroupStatus) {
 	counts.Total = len(groups)
 	expectedVoterCount := min(s.loop.engine.Placement().ReplicaCount, len(s.loop.engine.Placement().Nodes()))
@@ -138,7 +143,7 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		if !isLeader && group.State != replication.StateFollower && group.State != replication.StateElecting {
 			counts.Recovering++
 		}
-		if group.State == replication.StateCatchingUp && group.Leader != 0 && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
+		if isCatchingUpWithLeader(group) && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
 			counts.returning++
 		}
 		if isLeader && (len(group.LaggingNodes) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
