@@ -163,9 +163,11 @@ export class DeviceReader implements Reader {
    * outcomes. A download takes half of a narrow link, with which sync may fall behind without bound.
    */
   async #yieldToSync(signal: AbortSignal | undefined): Promise<void> {
-    const source = this.#source;
+    const [source, remainingMs] = [this.#source, this.#pauseEndTime - performance.now()];
+    // Node.js warns about a negative delay, and a hidden tab extends any delay.
+    if (remainingMs <= 0) return;
     const pause = deriveController(signal);
-    const timer = setTimeout(() => pause.abort(), this.#pauseEndTime - performance.now());
+    const timer = setTimeout(() => pause.abort(), remainingMs);
     let status = source.getStatus();
     let awaitedCount = status.pendingCount;
     while (!pause.signal.aborted && (status.state === "catching_up" || (status.state === "live" && awaitedCount > 0))) {
