@@ -33,6 +33,8 @@ type feed struct {
 	isCostly atomic.Bool
 
 	marks markCache
+	// refusedBlock is the latest block of the log that a Follower could not admit, without its Data.
+	refusedBlock atomic.Pointer[eventlog.Block]
 
 	// inbox has its own mutex, so that the backend never waits for a flush.
 	inbox struct {

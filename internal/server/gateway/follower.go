@@ -59,8 +59,8 @@ func (f *Follower) Advance(batch Batch) {
 }
 
 // Peek waits for events or a change of status since the last Advance. It calls admit with
-// each block of events, as it is stored, before it allocates memory for it. It has no
-// effect on the follower, so it may be repeated after any failure.
+// each block of events, as it is stored, before it allocates memory for it, and may call it
+// without the block's Data before that. It has no effect on the follower, so it may be repeated after any failure.
 func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (Batch, error) {
 	for {
 		f.feed.mutex.Lock()
@@ -70,9 +70,8 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		f.feed.mutex.Unlock()
 
 		if err == nil && action == delivery.ActionReadLog {
-			block, err = f.feed.gateway.log.ReadForDecoding(ctx, f.feed.storeID, f.cursor.Seq)
-		}
-		if err == nil && action != delivery.ActionWait {
+			block, err = f.readLog(ctx, admit)
+		} else if err == nil && action != delivery.ActionWait {
 			err = admit(block)
 		}
 		if action == delivery.ActionWait {
@@ -93,4 +92,24 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 			return Batch{}, ctx.Err()
 		}
 	}
+}
+
+// readLog does not read a block that admit refuses as it was last refused. Stalled followers
+// would otherwise spend their store's share of the lane on blocks that they discard.
+func (f *Follower) readLog(ctx context.Context, admit func(eventlog.Block) error) (eventlog.Block, error) {
+	block, err := f.feed.gateway.log.ReadIfAdmitted(ctx, f.feed.storeID, f.cursor.Seq, func() error {
+		if refused := f.feed.refusedBlock.Load(); refused != nil && refused.Start.Seq <= f.cursor.Seq && f.cursor.Seq < refused.End.Seq {
+			return admit(*refused)
+		}
+		return nil
+	})
+	if err != nil {
+		return eventlog.Block{}, err
+	}
+	if err := admit(block); err != nil {
+		block.Data = nil
+		f.feed.refusedBlock.Store(new(block))
+		return eventlog.Block{}, err
+	}
+	return block, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -364,4 +365,25 @@ func TestFollower(t *testing.T) {
 	f.gateway.Close()
 	_, err = follower.Peek(f.ctx, admitAll)
 	require.ErrorIs(t, err, backend.ErrUnavailable)
+}
+
+func TestFollowerDoesNotReadBlockThatItCannotAdmit(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.backend.commit(false, f.backend.newRecords(3, 10)...)
+	follower, err := f.gateway.Follow(testStoreID, startCursor)
+	require.NoError(t, err)
+	defer follower.Close()
+	errRefused := errors.New("refused")
+	refuseAll := func(eventlog.Block) error { return errRefused }
+	_, err = follower.Peek(f.ctx, refuseAll)
+	require.ErrorIs(t, err, errRefused)
+
+	f.backend.setReadError(errors.New("unexpected read"))
+	_, err = follower.Peek(f.ctx, refuseAll)
+	require.ErrorIs(t, err, errRefused)
+
+	f.backend.setReadError(nil)
+	batch, err := follower.Peek(f.ctx, func(eventlog.Block) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, 3, batch.Block.EventCount())
 }

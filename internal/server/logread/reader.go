@@ -86,6 +86,18 @@ func (r *Reader) ReadForDecoding(ctx context.Context, storeID string, afterSeq u
 	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, true)
 }
 
+// ReadIfAdmitted is like ReadForDecoding, but calls admit when the lane permits the read.
+// After an error from admit, it reads and charges nothing.
+func (r *Reader) ReadIfAdmitted(ctx context.Context, storeID string, afterSeq uint64, admit func() error) (block eventlog.Block, err error) {
+	err = r.RunInLane(ctx, storeID, func() (int, error) {
+		if err = admit(); err == nil {
+			block, err = r.read(ctx, storeID, afterSeq+1, readAheadSize)
+		}
+		return len(block.Data) + block.PlainSize, err
+	})
+	return block, err
+}
+
 // ReadUrgently is like ReadAfter, but bypasses the lane. The caller must limit its rate.
 func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
 	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
