@@ -10,4 +10,6 @@ An independent tester of the SDKs found it: views of 108, 308 and 508 events, fo
 
 **Test.** "a slow device never shows a part of a commit that spans the messages of one envelope" in `atomic.test.ts` failed without the fix. The original script: 0 of 5 devices; the control holds.
 
+**Devices of release 0.2.0.** An independent tester saw 167 partial views on six TypeScript devices of that release, beside the present nodes. A node now sends a large block in one message to a device that has not announced partial blocks, without the structured encoding. `TestStructuredStreamKeepsACommitInOneMessageForAnOldDevice` failed before that.
+
 **Cost.** One envelope is applied in one task, however long that takes, as an unsplit block already was.

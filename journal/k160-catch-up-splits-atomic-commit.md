@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The log does not mark atomic commits, so a part ends between the events of two clients. If one client's events are too long, the parts have the new flag `is_partial`, and both SDKs apply them with the block that completes them. A device that has not announced support gets those events in one message.
 
-**Tests.** `TestOnlyPartialBlocksEndInsideTheEventsOfAClient`, `TestDecompressedBlockStaysPartial` and the scenario `partial_blocks.txt` in both SDKs. `TestDeviceThatKeepsDisconnectingPassesALargeBlock` required a cut inside one client's events, which is this bug. Its events now come from different clients.
+**Tests.** `TestOnlyPartialBlocksEndInsideTheEventsOfAClient`, `TestDecompressedBlockStaysPartial` and the scenario `partial_blocks.txt` in both SDKs. `TestDeviceThatKeepsDisconnectingPassesALargeBlock` required a cut inside one client's events, which is this bug. Its events now come from different clients. An independent tester restored the case of one client, for a device that accepts partial blocks.
 
 **Rerun.** The script held, with and without its control, and with the Go SDK of 0.2.0. That of K108 held with the present SDK, after 122 s.
 

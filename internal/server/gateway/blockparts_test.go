@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 )
 
 // newClientRecords returns recordCount consecutive records for each of clientCount clients.
@@ -20,17 +21,36 @@ func (b *testBackend) newClientRecords(clientCount, recordCount, size int) (reco
 }
 
 func TestDeviceThatKeepsDisconnectingPassesALargeBlock(t *testing.T) {
-	f := startFixture(t, Config{})
-	f.backend.commit(false, f.backend.newClientRecords(16, 1, 100_000)...)
-	// Each connection lasts for one block, and reports no progress that would show a fast link.
-	for cursor := startCursor; cursor != f.backend.getHead(); {
-		device := f.connect(cursor, "")
-		for device.cursor == cursor {
-			require.LessOrEqual(t, device.receive().SizeVT(), minSplitSize)
-		}
-		cursor = device.cursor
-		require.NoError(t, device.conn.CloseNow())
+	// A device that resumes after partial blocks must pass the events of a single client too.
+	for _, clientCount := range []int{16, 1} {
+		t.Run(fmt.Sprint("clientCount=", clientCount), func(t *testing.T) {
+			f := startFixture(t, Config{})
+			f.backend.commit(false, f.backend.newClientRecords(clientCount, 16/clientCount, 100_000)...)
+			// Each connection lasts for one block, and reports no progress that would show a fast link.
+			for cursor := startCursor; cursor != f.backend.getHead(); {
+				device, hello := f.dial(), newHello(cursor, "")
+				device.cursor, hello.GetHello().AcceptsPartialBlocks = cursor, clientCount == 1
+				device.send(hello)
+				for device.cursor == cursor {
+					require.LessOrEqual(t, device.receive().SizeVT(), minSplitSize)
+				}
+				cursor = device.cursor
+				require.NoError(t, device.conn.CloseNow())
+			}
+		})
 	}
+}
+
+func TestStructuredStreamKeepsACommitInOneMessageForAnOldDevice(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.backend.commit(false, f.backend.newRecords(16, 25_000)...)
+	device, hello := f.dial(), newHello(startCursor, "")
+	device.cursor, hello.GetHello().StructureVersion = startCursor, structure.Version
+	device.send(hello)
+	for device.cursor == startCursor {
+		device.receive()
+	}
+	require.Equal(t, f.backend.getHead(), device.cursor)
 }
 
 func TestOnlyPartialBlocksEndInsideTheEventsOfAClient(t *testing.T) {
