@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The refusal of one push ended its chain on the leader, and discarded the events that had been admitted and were waiting for their replay. Their retry was charged again.
 
-**Fix.** The gateway drops only the excess pushes, forwards the replays of the admitted events for up to 3 s, and then ends the chain. Events that were paid for are not charged again. That second part alone changed nothing measurable.
+**Fix.** The gateway drops only the excess pushes, forwards the replays of the admitted events for up to 3 s, and then ends the chain. Events that were paid for are not charged again. That second part alone changed nothing measurable, and was replaced for [K188](k188-rate-credit-for-new-events.md) and [K189](k189-refused-events-are-charged-again.md).
 
 **Tests.** `TestRefusedChainIsNotChargedAgain` failed before the fix. `TestAdmittedPartOfARefusedChainCanStillCommit` covers the first part.
 

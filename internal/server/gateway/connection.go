@@ -267,7 +267,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 
 // refuseChain ends chain, on the leader too, where its events would wait for replays.
 func (c *connection) refuseChain(chain uint64, code, reason string, retryAfter time.Duration) {
-	c.refusedChain, c.credit.isRefunded = chain, true
+	c.refusedChain = chain
 	c.releaseLeaderState()
 	c.sendRestart(chain, code, reason, retryAfter)
 }

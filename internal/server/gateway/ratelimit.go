@@ -1,59 +1,64 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
-// rateCredit keeps the events of a refused chain from counting against the rates again. A refusal discards
-// the chain's queued events, so a contended store would spend its rate on events that never commit.
+// repeatCostDivisor reduces the charge for an event that an earlier chain has paid for. The rest bounds a loop of retries.
+const repeatCostDivisor = 32
+
+var creditSeed = maphash.MakeSeed()
+
+// rateCredit keeps a connection's events from counting in full against the rates in each chain. The end
+// of a chain discards its queued events, so a store would spend its rate on events that never commit.
 type rateCredit struct {
-	// chain has had chargedCount events admitted, the last of which has the ID with lastIDHash.
-	chain, lastIDHash uint64
-	chargedCount      int
-	// isRefunded means that the gateway has ended that chain.
-	isRefunded bool
+	chain uint64
+	// pushed has the hashes of the latest events of chain, and earlier those of previous chains that
+	// it may still repeat. They are short, because an idle connection keeps them.
+	pushed, earlier []uint16
 }
 
-func hashEventID(version *wire.Version) uint64 {
-	return xxh3.HashString(eventlog.DecodeKey(version.GetRecord()).ID)
+// hashPaidEvent includes the size, so that a small version does not pay for a large one.
+func hashPaidEvent(record []byte) uint16 {
+	type paidEvent struct {
+		id        string
+		sizeClass int
+	}
+	return uint16(maphash.Comparable(creditSeed, paidEvent{eventlog.DecodeKey(record).ID, len(record) / admission.BytesPerEvent}))
 }
 
-// countPaidEvents returns the number of leading events of push that a refused chain has paid for.
-func (r *rateCredit) countPaidEvents(push *wire.Push) int {
-	if !r.isRefunded {
-		return 0
+// applyPush returns the credit after push, and the number and size of its events that are paid for. r stays valid.
+func (r rateCredit) applyPush(push *wire.Push) (next rateCredit, paidCount, paidSize int) {
+	for _, version := range push.GetVersions() {
+		hash := hashPaidEvent(version.GetRecord())
+		if push.GetChain() != r.chain {
+			if r = (rateCredit{chain: push.GetChain(), earlier: slices.Concat(r.pushed, r.earlier)}); !slices.Contains(r.earlier, hash) {
+				r.earlier = nil
+			}
+		}
+		if index := slices.Index(r.earlier, hash); index >= 0 {
+			r.earlier = r.earlier[index+1:]
+			paidCount, paidSize = paidCount+1, paidSize+len(version.GetRecord())
+		}
+		r.pushed = append(r.pushed, hash)
 	}
-	lastIndex := slices.IndexFunc(push.GetVersions(), func(version *wire.Version) bool { return hashEventID(version) == r.lastIDHash })
-	return min(lastIndex+1, r.chargedCount)
-}
-
-// recordPush follows the admission of push.
-func (r *rateCredit) recordPush(push *wire.Push) {
-	versions := push.GetVersions()
-	if len(versions) == 0 {
-		return
-	}
-	if r.isRefunded || push.GetChain() != r.chain {
-		*r = rateCredit{chain: push.GetChain()}
-	}
-	r.lastIDHash, r.chargedCount = hashEventID(versions[len(versions)-1]), r.chargedCount+len(versions)
+	r.pushed = r.pushed[max(len(r.pushed)-wire.MaxChainEventCount, 0):]
+	r.earlier = r.earlier[:min(len(r.earlier), wire.MaxChainEventCount-len(r.pushed))]
+	return r, paidCount, paidSize
 }
 
 // admitRate returns 0 if push, which has size bytes, is within the rates, and otherwise the retry delay.
 func (c *connection) admitRate(push *wire.Push, size int) (retryAfter time.Duration) {
-	versions := push.GetVersions()
-	paidCount := c.credit.countPaidEvents(push)
-	for _, paid := range versions[:paidCount] {
-		size -= len(paid.GetRecord())
-	}
-	if retryAfter = c.gateway.AdmitPush(c.feed.storeID, c.clientID, len(versions)-paidCount, size); retryAfter == 0 {
-		c.credit.recordPush(push)
+	credit, paidCount, paidSize := c.credit.applyPush(push)
+	eventCount := len(push.GetVersions()) - paidCount + paidCount/repeatCostDivisor
+	if retryAfter = c.gateway.AdmitPush(c.feed.storeID, c.clientID, eventCount, size-paidSize+paidSize/repeatCostDivisor); retryAfter == 0 {
+		c.credit = credit
 	}
 	return retryAfter
 }
@@ -85,7 +90,7 @@ func (c *connection) refuseExcessPush(push *wire.Push, retryAfter time.Duration)
 		c.refuseChain(chain, wire.CodeRateLimited, reason, retryAfter)
 		return
 	}
-	c.truncation, c.credit.isRefunded = truncation{chain, push.GetVersions()[0].GetChainIndex()}, true
+	c.truncation = truncation{chain, push.GetVersions()[0].GetChainIndex()}
 	delay := min(retryAfter, maxTruncationDuration)
 	// Without a retry delay, the device would not report the error.
 	time.AfterFunc(delay, func() { c.sendRestart(chain, wire.CodeRateLimited, reason, retryAfter-delay+time.Millisecond) })

@@ -40,3 +40,37 @@ func TestAdmittedPartOfARefusedChainCanStillCommit(t *testing.T) {
 	require.Len(t, f.backend.lastReplay.Load().GetVersions(), 1)
 	require.EqualValues(t, 1, f.backend.getHead().Seq)
 }
+
+// pushChain sends each of batches as a push of chain, and waits until the test's backend has all of them.
+func (d *testDevice) pushChain(f *fixture, chain uint64, batches ...[][]byte) {
+	expectedSeq := f.backend.getHead().Seq
+	for _, records := range batches {
+		push := newPush(records...)
+		push.GetPush().Chain = chain
+		d.send(push)
+		expectedSeq += uint64(len(records))
+	}
+	d.receiveUntil(func(message *wire.ServerMessage) bool {
+		require.Nil(f.t, message.GetRestart())
+		return d.cursor.Seq == expectedSeq
+	})
+}
+
+func TestChainThatTheLeaderEndsIsNotChargedAgain(t *testing.T) {
+	f := startFixture(t, Config{ClientEventRate: 100})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(150, 10)
+	// Each chain resolves ten events, and the next repeats the others in two pushes.
+	for index := range 6 {
+		device.pushChain(f, uint64(index+1), records[10*index:][:5], records[10*index+5:])
+	}
+}
+
+func TestCreditCoversOnlyTheEventsThatPaidForIt(t *testing.T) {
+	f := startFixture(t, Config{ClientEventRate: 100})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(251, 10)
+	device.send(newPush(records[:250]...), newPush(records[250]))
+	time.Sleep(time.Duration(device.waitForRestart().GetRetryAfterMs()) * time.Millisecond)
+
+	device.pushChain(f, 2, append(f.backend.newRecords(249, 10), records[249]))
+	require.Positive(t, f.gateway.AdmitPush(testStoreID, "device", 1, 1))
+}
