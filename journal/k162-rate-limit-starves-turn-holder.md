@@ -6,10 +6,10 @@ Status: fixed
 
 **Cause.** The request for a turn ends the client's wait for the rate ([K150](k150-store-rate-starves-distant-clients.md)), so the push with the token had the smallest burst and got 429. The turn expired during the retry delay, which started pauses.
 
-**Fix.** A push with a token may be 8 s further ahead of the rate. It is still charged. Only the leader can verify a token, so a client gets that once for each push that it makes within the usual burst.
+**Fix.** A push with a token may be 8 s further ahead of the rate. It is still charged. The first version did not verify the token, which was [K186](k186-invalid-token-takes-store-rate.md).
 
-**Tests.** `TestTurnHolderPassesTheRateLimitOfItsStore` failed before the fix. `TestPushLimiterLetsEachAdmittedRequestUseOneTurn` covers the bounds.
+**Tests.** `TestTurnHolderPassesTheRateLimitOfItsStore` failed before the fix.
 
 **Rerun.** The script held, with and without its control: 9 to 14 commits each, and no push with a token was refused.
 
-**Cost.** A store may be 10 s ahead of its rate. A writer that invents tokens under ever new client IDs could keep it there, and so go before the others.
+**Cost.** A store may be 10 s ahead of its rate.

@@ -10,7 +10,10 @@ import (
 
 // NewAppendRequest converts request without copying its events.
 func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request {
-	message := &Append{Records: request.Records, BaseSeq: request.BaseSeq, WaitForTurn: request.WaitForTurn, Turn: request.Turn, Refusal: request.Refusal}
+	message := &Append{
+		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
+		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
+	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlock(*request.Import)
 	}
@@ -34,7 +37,10 @@ func NewDeleteStoreRequest(storeID string) *Request {
 
 // Decode is the inverse of NewAppendRequest.
 func (a *Append) Decode() sequencer.AppendRequest {
-	request := sequencer.AppendRequest{Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), Refusal: a.GetRefusal()}
+	request := sequencer.AppendRequest{
+		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
+		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(),
+	}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())
 	}

@@ -1134,6 +1134,7 @@ type Append struct {
 	Import        *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
 	WaitForTurn   bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
 	Turn          string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	RequiresTurn  bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
 	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1202,6 +1203,13 @@ func (x *Append) GetTurn() string {
 		return x.Turn
 	}
 	return ""
+}
+
+func (x *Append) GetRequiresTurn() bool {
+	if x != nil {
+		return x.RequiresTurn
+	}
+	return false
 }
 
 func (x *Append) GetRefusal() string {
@@ -1436,13 +1444,14 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12!\n" +
 	"\fapplied_term\x18\n" +
 	" \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\xb9\x01\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\xde\x01\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
 	"\x06import\x18\x03 \x01(\v2\x10.lineal.v1.BlockR\x06import\x12\"\n" +
 	"\rwait_for_turn\x18\x04 \x01(\bR\vwaitForTurn\x12\x12\n" +
-	"\x04turn\x18\x05 \x01(\tR\x04turn\x12\x18\n" +
+	"\x04turn\x18\x05 \x01(\tR\x04turn\x12#\n" +
+	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusal\"\xc7\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +

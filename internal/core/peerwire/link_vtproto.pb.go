@@ -1156,6 +1156,16 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
+	if m.RequiresTurn {
+		i--
+		if m.RequiresTurn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Turn) > 0 {
 		i -= len(m.Turn)
 		copy(dAtA[i:], m.Turn)
@@ -1879,6 +1889,9 @@ func (m *Append) SizeVT() (n int) {
 	l = len(m.Turn)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequiresTurn {
+		n += 2
 	}
 	l = len(m.Refusal)
 	if l > 0 {
@@ -4407,6 +4420,26 @@ func (m *Append) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Turn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresTurn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresTurn = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)

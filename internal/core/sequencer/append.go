@@ -104,6 +104,10 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 		a.turns.removeTurn(held)
 		held, turnScope = nil, nil
 	}
+	if held == nil && request.RequiresTurn {
+		a.log.reply(from, AppendResult{Status: AppendTurnInvalid})
+		return
+	}
 	// The events that fill the store may be waiting for this turn. MaxProposedSize bounds the excess.
 	if (held == nil || !a.log.canPropose()) && !a.chains.reserveSize(len(request.Records)) {
 		a.turns.removeTurn(held) // or its expiry would count against the client

@@ -31,6 +31,8 @@ type AppendRequest struct {
 	WaitForTurn bool
 	// Turn is the token from such a rejection.
 	Turn string
+	// RequiresTurn admits the push only if Turn is valid. A leader of release 0.2.0 ignores it.
+	RequiresTurn bool
 	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
 	Refusal string
 }
@@ -54,6 +56,8 @@ const (
 	AppendInvalid
 	// AppendUnavailable means that the store is overloaded or its index is unreadable.
 	AppendUnavailable
+	// AppendTurnInvalid means that a request with RequiresTurn holds no turn that covers its events.
+	AppendTurnInvalid
 )
 
 // Duplicate is the outcome of event Index of an AppendRequest.

@@ -120,19 +120,15 @@ func (g *Gateway) Scheduler() *scheduler.Scheduler { return g.scheduler }
 // AdmitPush charges a push of eventCount events and size bytes to the rate limits
 // of its client and store. It returns 0, or the delay after which to try again.
 func (g *Gateway) AdmitPush(storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
-	return g.countRateRefusal(g.limiter.Admit(time.Now(), storeID, clientID, eventCount, size))
-}
-
-// AdmitTurnPush is AdmitPush for a push with the token of a turn.
-func (g *Gateway) AdmitTurnPush(storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
-	return g.countRateRefusal(g.limiter.AdmitTurn(time.Now(), storeID, clientID, eventCount, size))
-}
-
-func (g *Gateway) countRateRefusal(retryAfter time.Duration) time.Duration {
-	if retryAfter > 0 {
+	if retryAfter = g.limiter.Admit(time.Now(), storeID, clientID, eventCount, size); retryAfter > 0 {
 		g.metrics.refusals.WithLabelValues(wire.CodeRateLimited).Inc()
 	}
 	return retryAfter
+}
+
+// ChargePush counts a push that has committed with its turn although AdmitPush had refused it.
+func (g *Gateway) ChargePush(storeID, clientID string, eventCount, size int) {
+	g.limiter.Charge(time.Now(), storeID, clientID, eventCount, size)
 }
 
 // ConnectionCount returns the number of connected devices.

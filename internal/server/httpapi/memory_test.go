@@ -258,3 +258,17 @@ func TestPushesThatWaitForATurnLeaveRoomForItsHolder(t *testing.T) {
 	// With a token that is not valid, an admitted push gets the leader's rejection.
 	f.requireError(f.send(http.MethodPost, eventsPath, formatBody("holder", 0, "1.1")), http.StatusConflict, wire.CodeServerAhead)
 }
+
+func TestIndependentPushesWaitAmongTheTurnWaiters(t *testing.T) {
+	f := startSmallFixture(t)
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	// Each attempt has a turn that stays unused for up to a second, and a push that may arrive behind it.
+	for index := 0; f.sumMetrics(`lineal_memory_reserved_bytes{use="turn_waiters"}`) < 1_000_000; index++ {
+		require.Less(t, index, 10)
+		body := fmt.Sprintf(`{"client_id":"holder-%d","base_seq":0,"events":[{"id":"a","type":"t","data":1}]}`, index)
+		f.requireError(f.send(http.MethodPost, eventsPath+"?wait_for_turn=true", body), http.StatusConflict, wire.CodeServerAhead)
+		body = strings.Replace(independentPush, "sensor", fmt.Sprint("camera-", index), 1) + strings.Repeat(" ", 300_000)
+		fmt.Fprintf(f.dial(), "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", eventsPath, len(body), body)
+		time.Sleep(200 * time.Millisecond)
+	}
+}

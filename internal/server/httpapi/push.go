@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -24,9 +25,13 @@ const pushMemoryFactor = 4
 // pushElementSize is the peak memory of a short conflict key, or of one member of an event.
 const pushElementSize = 64
 
+// maxWaivedRetryDelay is the longest delay of a rate that the holder of a turn skips, since the turn would expire
+// during it. Only the leader can verify the token, so the push is charged once it has committed.
+const maxWaivedRetryDelay = 9 * time.Second
+
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
-	storeID string
+	storeID, clientID string
 	// reservation is that of the request, and size that of records, in bytes.
 	reservation *memory.Reservation
 	size        int
@@ -35,6 +40,8 @@ type pendingPush struct {
 	results     []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
+	// rateErr is not nil if the push exceeds a rate, and so may commit only with its turn.
+	rateErr error
 }
 
 func (s *Server) servePush(ctx context.Context, current *exchange) error {
@@ -46,21 +53,22 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pending, size := newPendingPush(current.storeID, &push)
-	pending.reservation, pending.size = &current.requestMemory, size
+	pending.clientID, pending.reservation, pending.size = push.ClientID, &current.requestMemory, size
 	if size > eventlog.MaxPushSize {
 		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
 	}
-	admitPush := s.config.Gateway.AdmitPush
-	if push.Turn != "" {
-		admitPush = s.config.Gateway.AdmitTurnPush
-	}
-	if retryAfter := admitPush(current.storeID, push.ClientID, len(push.Events), size); retryAfter > 0 {
-		return &apiwire.Error{
+	if retryAfter := s.config.Gateway.AdmitPush(current.storeID, push.ClientID, len(push.Events), size); retryAfter > 0 {
+		pending.rateErr = &apiwire.Error{
 			Status: http.StatusTooManyRequests, Code: wire.CodeRateLimited, RetryAfter: retryAfter,
 			Message: fmt.Sprintf("client %q or store %q exceeds its push rate", push.ClientID, current.storeID),
 		}
+		if push.Turn == "" || retryAfter > maxWaivedRetryDelay {
+			return pending.rateErr
+		}
+		pending.request.RequiresTurn = true
 	}
-	if push.WaitForTurn && push.Turn == "" {
+	// An independent push waits behind a turn too. A small one takes no room from the holder's body.
+	if push.Turn == "" && (push.WaitForTurn || isIndependent(&push) && current.requestMemory.Size() > 0) {
 		if err := current.moveMemoryToTurnWaiters(); err != nil {
 			return err
 		}
@@ -146,8 +154,13 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		for offset, index := range push.newIndexes {
 			push.results[index].Seq = result.FirstSeq + uint64(offset)
 		}
+		if push.rateErr != nil {
+			s.config.Gateway.ChargePush(push.storeID, push.clientID, len(push.results), push.size)
+		}
 		push.newIndexes = nil
 		return nil
+	case sequencer.AppendTurnInvalid:
+		return push.rateErr
 	case sequencer.AppendDuplicate:
 		return s.resolveDuplicates(ctx, push, result.Duplicates)
 	}

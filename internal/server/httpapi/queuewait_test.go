@@ -58,3 +58,11 @@ func TestTurnHolderPassesTheRateLimitOfItsStore(t *testing.T) {
 	pushed := f.send(http.MethodPost, eventsPath, body)
 	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
 }
+
+func TestInvalidTokenDoesNotPassTheRateLimitOfItsStore(t *testing.T) {
+	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "first", Events: generateEvents(7)})
+	require.NoError(t, err)
+	body := `{"client_id":"job","base_seq":7,"turn":"1.1","events":[{"id":"j","type":"t","data":0}]}`
+	f.requireError(f.send(http.MethodPost, eventsPath, body), http.StatusTooManyRequests, wire.CodeRateLimited)
+}

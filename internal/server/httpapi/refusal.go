@@ -28,6 +28,9 @@ func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, e
 		if len(offsets) == 0 {
 			break
 		}
+		if push.rateErr != nil {
+			return push.rateErr
+		}
 		result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
 		switch {
 		case err != nil:

@@ -143,19 +143,10 @@ func TestPushLimiterServesDistantClientOfASaturatedStore(t *testing.T) {
 	}
 }
 
-func TestPushLimiterLetsEachAdmittedRequestUseOneTurn(t *testing.T) {
+func TestPushLimiterChargesAPushBeyondTheBurst(t *testing.T) {
 	limiter, now := NewPushLimiter(10_000, 100), time.Unix(1, 0)
-	for range 3 {
-		require.Zero(t, limiter.Admit(now, "store", "holder", 1, 0))
-		require.Zero(t, limiter.Admit(now, "store", "bulk", 400, 0))
-		require.Positive(t, limiter.Admit(now, "store", "other", 1, 0))
-		require.Zero(t, limiter.AdmitTurn(now, "store", "holder", 1, 0))
-		require.Positive(t, limiter.AdmitTurn(now, "store", "holder", 1, 0))
-		now = now.Add(time.Minute)
-	}
-	admittedCount := 0
-	for limiter.AdmitTurn(now, "store", strconv.Itoa(admittedCount), 100, 0) == 0 && admittedCount < 100 {
-		admittedCount++
-	}
-	require.Equal(t, 11, admittedCount, "new client IDs with invented tokens")
+	require.Zero(t, limiter.Admit(now, "store", "bulk", 400, 0))
+	limiter.Charge(now, "store", "holder", 400, 0)
+	require.Positive(t, limiter.Admit(now.Add(5*time.Second), "store", "other", 1, 0))
+	require.Zero(t, limiter.Admit(now.Add(7*time.Second), "store", "other", 1, 0))
 }

@@ -11,8 +11,6 @@ const (
 	BytesPerEvent = 4 << 10
 	// burstDuration is how far a sender may run ahead of its rate.
 	burstDuration = 2 * time.Second
-	// turnReserve extends the burst by the longest timeout of a turn.
-	turnReserve = 8 * time.Second
 	// generationSize bounds the state. A sender is forgotten after at least this many others have pushed.
 	generationSize = 1 << 15
 )
@@ -33,8 +31,6 @@ type PushLimiter struct {
 	// events fit its rate. Without strings and lists, a lookup misses the cache only once.
 	current, previous map[uint64]time.Duration
 	waiters           waiters
-	// hasUsedReserve holds the clients whose latest admitted push needed turnReserve.
-	hasUsedReserve map[uint64]bool
 }
 
 // NewPushLimiter takes positive rates, in events per second.
@@ -45,16 +41,15 @@ func NewPushLimiter(clientRate, storeRate float64) *PushLimiter {
 // Admit charges a push of eventCount events and size bytes and returns 0, or
 // charges nothing and returns the delay after which the push may pass.
 func (p *PushLimiter) Admit(now time.Time, storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
-	return p.admitPush(now, storeID, clientID, eventCount, size, 0)
+	return p.admitPush(now, storeID, clientID, eventCount, size, false)
 }
 
-// AdmitTurn is Admit for a push with the token of a turn, which would expire during a retry delay. Only
-// the leader can verify the token, so a client gets the larger burst once for each push within the usual one.
-func (p *PushLimiter) AdmitTurn(now time.Time, storeID, clientID string, eventCount, size int) (retryAfter time.Duration) {
-	return p.admitPush(now, storeID, clientID, eventCount, size, turnReserve)
+// Charge counts a push that has committed although Admit had refused it.
+func (p *PushLimiter) Charge(now time.Time, storeID, clientID string, eventCount, size int) {
+	p.admitPush(now, storeID, clientID, eventCount, size, true)
 }
 
-func (p *PushLimiter) admitPush(now time.Time, storeID, clientID string, eventCount, size int, reserve time.Duration) (retryAfter time.Duration) {
+func (p *PushLimiter) admitPush(now time.Time, storeID, clientID string, eventCount, size int, isForced bool) (retryAfter time.Duration) {
 	clientKey, storeKey := maphash.Comparable(p.seed, senderKey{storeID, clientID}), maphash.Comparable(p.seed, senderKey{storeID: storeID})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -64,15 +59,7 @@ func (p *PushLimiter) admitPush(now time.Time, storeID, clientID string, eventCo
 	elapsed := now.Sub(p.startTime)
 	clientDebt, storeDebt := p.getDebt(elapsed, clientKey), p.getDebt(elapsed, storeKey)
 	storeBurst := p.waiters.getStoreBurst(elapsed, storeKey, clientKey)
-	switch excess := max(clientDebt-burstDuration, storeDebt-storeBurst); {
-	case excess <= 0:
-		delete(p.hasUsedReserve, clientKey)
-	case excess <= reserve && !p.hasUsedReserve[clientKey]:
-		if p.hasUsedReserve == nil || len(p.hasUsedReserve) >= generationSize {
-			p.hasUsedReserve = map[uint64]bool{}
-		}
-		p.hasUsedReserve[clientKey] = true
-	default:
+	if excess := max(clientDebt-burstDuration, storeDebt-storeBurst); excess > 0 && !isForced {
 		// The sender returns with half a burst, enough for several pipelined pushes.
 		if clientDebt > burstDuration {
 			return excess + burstDuration/2
