@@ -68,11 +68,14 @@ func (d *device) run() (err error) {
 	if d.Profile == profileSnapshot {
 		minSnapshotBacklog = snapshotEventCount
 	}
+	// The checker needs the position at which OnConfirmed resumes, before its first call has changed that.
+	opened := make(chan struct{})
 	d.store, err = client.Open(client.Options{
 		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: client.Server{URLs: d.URLs, Dial: d.dialNode},
 		MinSnapshotBacklog: minSnapshotBacklog, StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,
 		OnConfirmed: func(records []client.Record) {
+			<-opened
 			for _, confirmed := range records {
 				d.writeRecord(record{Kind: kindDelivery, Event: summarizeEvent(&confirmed.Event)})
 			}
@@ -85,6 +88,7 @@ func (d *device) run() (err error) {
 		return err
 	}
 	d.writeView()
+	close(opened)
 	go d.writeStatusChanges()
 	d.store.GoOnline()
 	if d.CommitDuration == 0 {

@@ -18,6 +18,9 @@ func (s *Store) deliverEffects() {
 			s.callbackCheckpoint = effects.Checkpoint
 			s.repeatCallback("OnConfirmed", func() { s.options.OnConfirmed(effects.Confirmed) })
 			if s.callbackErr == nil {
+				if s.unreportedCursor != (Cursor{}) {
+					s.notifyChange()
+				}
 				s.callbackCheckpoint, s.unreportedCursor = nil, Cursor{}
 				s.openCheckpoint()
 			}

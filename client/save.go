@@ -174,7 +174,7 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
-		change.header.CallbackCursor = cmp.Or(s.header.CallbackCursor, s.unreportedCursor)
+		change.header.CallbackCursor = s.getCallbackCursor()
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
 		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.own.takeUnsaved()
 		s.savedSeq = change.checkpoint.Cursor.Seq

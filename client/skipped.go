@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,11 @@ import (
 
 // isCallbackBehind reports whether OnConfirmed gets its events from deliverSkippedEvents.
 func (s *Store) isCallbackBehind() bool { return s.header.CallbackCursor != Cursor{} }
+
+// getCallbackCursor returns the position of OnConfirmed if the stored view has passed it, and else the zero value.
+func (s *Store) getCallbackCursor() Cursor {
+	return cmp.Or(s.header.CallbackCursor, s.unreportedCursor)
+}
 
 // resumeSkippedEvents continues after Open. A crash may have left the view behind the callback.
 func (s *Store) resumeSkippedEvents() {

@@ -224,7 +224,7 @@ func TestCommitOfLiveStoreIsDurableWithItsView(t *testing.T) {
 			waitForSeq(t, store, 1)
 			commit(t, store, newClaim(42, "bob"))
 
-			directory, seqs := t.TempDir(), make(chan uint64, 2)
+			directory, seqs := t.TempDir(), make(chan uint64)
 			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
 			reopened := openStore(t, urls, client.Options{
 				Storage: client.SQLite(filepath.Join(directory, filepath.Base(path))), StartOffline: true,
@@ -233,7 +233,10 @@ func TestCommitOfLiveStoreIsDurableWithItsView(t *testing.T) {
 			require.EqualValues(t, 1, reopened.Status().Cursor.Seq)
 			require.Equal(t, 1, reopened.Status().PendingCount)
 			if isCallbackRunning {
+				callbackLag := reopened.Status().CallbackLag
 				require.EqualValues(t, 1, receiveValue(t, seqs))
+				require.EqualValues(t, 1, callbackLag)
+				waitForStatus(t, reopened, func(status client.Status) bool { return status.CallbackLag == 0 })
 			}
 		})
 	}

@@ -68,7 +68,8 @@ type Status struct {
 	IsViewOutdated bool
 	// IsLoadingSnapshot reports the download of a published snapshot, which CatchUpProgress then describes.
 	IsLoadingSnapshot bool
-	// CallbackLag is the number of events by which OnConfirmed is behind Cursor after such a snapshot.
+	// CallbackLag is the number of events by which OnConfirmed is behind Cursor after such a snapshot,
+	// or while the stored view is ahead of its running call.
 	CallbackLag uint64
 	// PendingCount is the number of commits without an outcome.
 	PendingCount int
@@ -96,8 +97,8 @@ func (s *Store) getStatus() Status {
 		PassedEventCount: len(s.passedEvents),
 		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
 	}
-	if s.isCallbackBehind() {
-		status.CallbackLag = core.Cursor.Seq - s.header.CallbackCursor.Seq
+	if cursor := s.getCallbackCursor(); cursor != (Cursor{}) {
+		status.CallbackLag = core.Cursor.Seq - cursor.Seq
 	}
 	if status.IsLoadingSnapshot = s.isLoadingSnapshot; s.isLoadingSnapshot {
 		status.CatchUpProgress = s.computeDownloadShare()
