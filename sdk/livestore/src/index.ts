@@ -103,7 +103,11 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           );
           let connectTime = Infinity;
           const readPage = Effect.tryPromise({
-            try: () => pages.next(),
+            try: async () => {
+              const { value: page } = await pages.next();
+              if (page) pusher.verifyPage(page.events);
+              return page;
+            },
             catch: (error) => {
               if (!signal.aborted) reportError(error);
               pullFailureCount = performance.now() - connectTime > STABLE_DURATION_MS ? 1 : pullFailureCount + 1;
@@ -112,7 +116,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           });
           const items = Stream.repeatEffectOption(
             Effect.gen(function* () {
-              const { value: page } = yield* Effect.tapError(readPage, () => setConnected(false));
+              const page = yield* Effect.tapError(readPage, () => setConnected(false));
               if (!page) {
                 pullFailureCount = 0;
                 return yield* Effect.fail(Option.none());

@@ -63,6 +63,8 @@ export class Pusher {
   #minBaseSeq = 0;
   #pulledCursor: Cursor | undefined;
   #pushedCursor: Cursor | undefined;
+  /** The last event of the latest committed push. */
+  #committedRecord: LogRecord | undefined;
   #urlIndex = 0;
   #failureCount = 0;
 
@@ -122,6 +124,15 @@ export class Pusher {
     this.#changes.notify();
   }
 
+  /** Throws history_mismatch if events replace an acknowledged one. The next push would otherwise commit after them. */
+  verifyPage(events: readonly StoreEvent[]): void {
+    const record = this.#committedRecord;
+    const pulled = record && events.find(({ seqNum }) => seqNum === record.seq);
+    if (!pulled || isSameEvent(pulled, record)) return;
+    const message = `store "${this.#log.endpoint.storeId}" has replaced the acknowledged event at seq ${record.seq}`;
+    throw new LinealError("history_mismatch", message);
+  }
+
   /** Takes the events of a page, which ends at cursor. */
   recordPage(events: readonly StoreEvent[], cursor: Cursor): void {
     this.#pulledCursor = cursor;
@@ -132,7 +143,7 @@ export class Pusher {
     request.progressTime = performance.now();
     const sent = request.attempt.records.at(-1) as LogRecord;
     const pulled = events.find(({ seqNum }) => seqNum === sent.seq);
-    if (pulled && JSON.stringify(pulled) === JSON.stringify(decodeEvent(sent.event))) {
+    if (pulled && isSameEvent(pulled, sent)) {
       // The acknowledgement may be lost, so the next push does not wait for it.
       this.#recordCommit(request.attempt);
       this.#request = undefined;
@@ -182,6 +193,7 @@ export class Pusher {
 
   #recordCommit(attempt: Attempt): void {
     attempt.isCommitted = this.#isHistoryVerified = true;
+    this.#committedRecord = attempt.records.at(-1);
     this.#failureCount = 0;
     this.#minBaseSeq = Math.max(this.#minBaseSeq, attempt.baseSeq + attempt.records.length);
   }
@@ -198,6 +210,10 @@ export class Pusher {
     if (this.#log.isPermanent(error) || (this.#pullState === "none" && roundCount > 0)) attempt.error = error;
     await sleep(retryAfterMs + getBackoffMs(roundCount), this.#closeSignal).catch(() => {});
   }
+}
+
+function isSameEvent(pulled: StoreEvent, sent: LogRecord): boolean {
+  return JSON.stringify(pulled) === JSON.stringify(decodeEvent(sent.event));
 }
 
 /** Aborts request when its response is overdue. A node sends nothing while it holds a request for a turn. */

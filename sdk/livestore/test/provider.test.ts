@@ -225,6 +225,20 @@ test("a pull fails if the log has lost an acknowledged event that was never pull
   expect(errors).toMatchObject([{ code: "history_mismatch" }]);
 });
 
+test("a pull fails if the log has replaced an acknowledged event that was never pulled", async () => {
+  const [storeId, otherStoreId] = [createStoreId(), createStoreId()];
+  await push(await openProvider(storeId, "b", { urls }), createEvent(1, "b"));
+  const errors: unknown[] = [];
+  const provider = await openProvider(storeId, "a", {
+    urls,
+    onError: (error) => errors.push(error),
+    fetch: (url, init) => fetch(init.method === "POST" ? url.replace(storeId, otherStoreId) : url, init),
+  });
+  await push(provider, createEvent(1, "a"));
+  await getFailure(Stream.runDrain(provider.pull(Option.none())));
+  expect(errors).toMatchObject([{ code: "history_mismatch" }]);
+});
+
 test("a success response that is not a node's does not acknowledge a push", async () => {
   const provider = await openProvider(createStoreId(), "a", { urls, fetch: async () => new Response("<html>") });
   expect(await getFailure(provider.push([createEvent(1, "a")]))).toMatchObject({ _tag: "IsOfflineError" });
