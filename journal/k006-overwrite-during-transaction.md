@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Automatic WAL checkpoints are off. A transaction then writes only the WAL, and a change of the main file fails it. The SDK runs a checkpoint after that check: after 32 transactions, or when the WAL grows beyond 2 MiB (Go) or 1 MiB (TypeScript).
 
-A checkpoint changes the metadata itself, so the SDK also reads its latest position before and after one, past SQLite's cache. An independent tester overwrote the file of a device that committed in a loop, 150 times for each SDK. Without this comparison Go missed 3 and TypeScript 4; with it, 0 and 1.
+A checkpoint changes the metadata itself, so the SDK also reads its latest position before and after one, past SQLite's cache. An independent tester overwrote the file of a device that committed in a loop, 150 times for each SDK. Without this comparison Go missed 3 and TypeScript 4; with it, 0 and 1. A second tester repeated that on a busy machine, and Go missed 3 and TypeScript 1, so the comparison narrows the gap by an unknown amount.
 
 **Open.** File metadata cannot tell two writers apart. An overwrite goes unnoticed if it falls between the last check and the checkpoint's writes, or if it changes only the WAL during a transaction. Detecting those would need a checksum of the whole file after each write.
 

@@ -16,3 +16,12 @@ An independent tester of tabs compared these with commit 0ceb210. None is looser
 | `indexeddb.test.ts` | The quota tests no longer retry. The takeover test also checks the stored cursor. The test of the events kept for a recovery also runs with a second tab. Three helpers moved unchanged. | Stricter |
 | `blockPage` | In Firefox it skips Web Locks whose name does not start with `lineal:`. | As strict: those are the new version locks, which name no database. As before, it waits for running transactions, so no test suspends Firefox inside one (K25). |
 | `released-storage.test.ts`, `released_storage_test.go` | They run for both releases with the same assertions. The page deletes the database before it restores a dump. | Stricter |
+
+## Review of two later changes
+
+A second independent tester of the SDKs read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `predicted_seq_own.txt` | A refusal that a lower `seq` would avoid is widened ([K152](k152-event-commits-below-predicted-seq.md)). | The new result is right, and is compared as exactly. The old line also showed that a failure at every probed `seq` is not widened; `predicted_seq_empty_scope.txt` shows that again. |
+| K6 in `sqlite-file.test.ts` | The expected failure became two tests. | Stricter: the expected failure has the same steps and assertion, and the other test is new. |

@@ -53,8 +53,8 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 	if err == nil {
 		startWrite := target.getNextWrite()
 		// An event that its author cannot reduce would stop every device.
-		event, scope := withSeq(&result.record.Event, seq), original.ConflictKeys
-		if seq != 0 && !scope.IsWholeStore() && !scope.Union(event.ConflictKeys).IsEmpty() {
+		event := withSeq(&result.record.Event, seq)
+		if seq != 0 && !original.ConflictKeys.IsWholeStore() {
 			result.seqUse, err = m.probeSeq(target, event)
 		} else {
 			err = target.reduce(m.config.Reduce, event)

@@ -1,7 +1,6 @@
 import type { StoreOptions } from "../api.js";
 import { getMessage } from "../errors.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
-import { isScopeEmpty } from "../eventlog/scope.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
@@ -34,8 +33,7 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
   } catch (error) {
     version = createTombstone(original, "refused", getMessage(error));
   }
-  const hasKeys = original.conflictKeys !== null && ![original.conflictKeys, record.conflictKeys].every(isScopeEmpty);
-  if (!prediction?.wasRead || !hasKeys) return version;
+  if (!prediction?.wasRead || original.conflictKeys === null) return version;
   target.rollBack(startWrite);
   const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction, version.drop !== undefined);
   if (!version.drop) target.reduce(app.reduce, record, prediction);
