@@ -71,7 +71,8 @@ type Options struct {
 	OnOutcome func(outcome Outcome)
 
 	// Start is the initial state of a new storage. An existing storage uses it only for a
-	// rebuild, and for the events that a later RecoverySnapshot adds.
+	// rebuild, and for the events that a later RecoverySnapshot adds. Open fails with ErrInvalid
+	// if Start is a RecoverySnapshot and the storage did not begin with one.
 	Start *Snapshot
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -87,6 +88,15 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 		addEvent(receipt.record.Event, receipt.metadata.GroupID)
 	}
 	return snapshot
+}
+
+// checkRecoveryTarget fails if the existing state would ignore the recovery snapshot that initial describes.
+func checkRecoveryTarget(state, initial *storedState) error {
+	// Without recoveredIDs, the storage may have begun with a recovery of release 0.1.0.
+	if initial.Recovery != nil && state.Recovery == nil && state.recoveredIDs != nil {
+		return fmt.Errorf("the option Start is a recovery snapshot, but the storage exists and did not begin with one: %w", ErrInvalid)
+	}
+	return nil
 }
 
 // addLateEvents saves the events that the old storage received after the recovery snapshot

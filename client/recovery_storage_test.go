@@ -56,6 +56,23 @@ func TestLateCommitIsAddedOnceAfterTheRecoveredEventsAreDiscarded(t *testing.T) 
 	}
 }
 
+func TestStorageWithoutARecoveryRefusesASnapshot(t *testing.T) {
+	old, path := openStore(t, nil, client.Options{}), newPath(t)
+	commit(t, old, newNotes(1)...)
+	options := client.Options{StoreID: storeID, ClientID: old.ClientID(), Storage: client.SQLite(path)}
+	require.NoError(t, openStore(t, nil, options).Close())
+	options.Start = old.RecoverySnapshot()
+	store, err := client.Open(options)
+	if err == nil {
+		require.NoError(t, store.Close())
+	}
+	require.ErrorIs(t, err, client.ErrInvalid)
+
+	// Release 0.1.0 did not record that a storage began with a recovery.
+	deleteProperty(t, path, "recovered_ids")
+	require.NoError(t, openStore(t, nil, options).Close())
+}
+
 func TestRecoveryKeepsARandomClientIDReplaceable(t *testing.T) {
 	for _, clientID := range []string{"", "AliceTablet1"} {
 		old := openStore(t, nil, client.Options{ClientID: clientID})

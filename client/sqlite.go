@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -70,6 +71,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		} else {
 			t.migrateSchema(version)
 			state = t.loadState(initial.storeID)
+			t.err = cmp.Or(t.err, checkRecoveryTarget(state, initial))
 			t.adoptClientID(state, initial)
 			d.views.loadViews(t, state, initial.reducerVersion)
 		}
@@ -163,9 +165,7 @@ func (t *sqliteTransaction) createState(state *storedState) {
 	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
 	t.saveProperty(identityProperty, state.origin)
 	t.saveProperty(recoveryProperty, state.Recovery)
-	if state.recoveredIDs != nil {
-		t.saveProperty(recoveredIDsProperty, state.recoveredIDs)
-	}
+	t.saveProperty(recoveredIDsProperty, state.recoveredIDs)
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record, pending.Metadata)

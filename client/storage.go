@@ -92,8 +92,8 @@ func newStoredState(options *Options) (*storedState, error) {
 	state.origin = identityOrigin{
 		IsChosen: state.hasClientIDOption && options.ClientID != recovery.RandomClientID, FormerClientID: recovery.FormerClientID,
 	}
+	state.recoveredIDs = eventstream.IDList{}
 	if start.Recovery != nil {
-		state.recoveredIDs = eventstream.IDList{}
 		for _, event := range start.Pending {
 			state.recoveredIDs.Append(event.ID)
 		}

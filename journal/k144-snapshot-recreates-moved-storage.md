@@ -8,7 +8,7 @@ An independent tester of the SDKs found it. A TypeScript app closed its store, t
 
 **Fix.** `StorageBackend.open` fails for a new storage unless it gets initial rows, and the mark passes none. Go already checked that the file exists.
 
-Refusing a recovery snapshot for an existing storage without a recovery was rejected: by reading, a storage that 0.1.0 has recovered is such a storage.
+Refusing a recovery snapshot for an existing storage without a recovery was rejected: by reading, a storage that 0.1.0 has recovered is such a storage. [K183](k183-existing-storage-ignores-snapshot.md) refuses it for the storages that later releases create.
 
 **Test.** "the snapshot of a closed store does not create its moved file (driver) again" and, in the browsers, "its deleted database" failed without the fix. The script and its control hold.
 

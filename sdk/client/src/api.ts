@@ -99,7 +99,10 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    */
   readonly onOutcome?: ((outcome: Outcome<Events>) => unknown) | undefined;
 
-  /** The initial state of a new storage. An existing one uses it only for a rebuild, or to continue a recovery. */
+  /**
+   * The initial state of a new storage. An existing one uses it only for a rebuild, or to continue a recovery.
+   * A recovery snapshot is `invalid` for a storage that did not begin with one.
+   */
   readonly start?: Snapshot<Events> | undefined;
   /** The number of missing events from which the device looks for a snapshot. The default is 10,000, and Infinity means never. */
   readonly minSnapshotBacklog?: number | undefined;

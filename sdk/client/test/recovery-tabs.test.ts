@@ -3,6 +3,7 @@ import { describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
+import { refuseAdditions, syncStore } from "./support/tab-state.js";
 
 const [getOldNode, getNewNode] = [shareNode("--allowed-origins=*"), shareNode("--allowed-origins=*")];
 const MISMATCH = { state: "stopped", code: "history_mismatch" };
@@ -36,6 +37,41 @@ describeBrowsers(({ loadPage }) => {
       await recoverStore(page);
     }
     expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
+  });
+
+  test.each(["close", "commit"])("after a mismatch at a full quota, a %s keeps the uploaded events", async (step) => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url, true] as const);
+    await commitNote(page);
+    const freeSpace = await refuseAdditions(page);
+    await syncStore(page);
+    await page.evaluate(
+      ([oldHost, newHost]) => {
+        tab.store.goOffline();
+        globalThis.WebSocket = class extends WebSocket {
+          constructor(url: string | URL, protocols?: string | string[]) {
+            super(String(url).replace(oldHost, newHost), protocols);
+          }
+        };
+        tab.store.goOnline();
+      },
+      [new URL(getOldNode().url).host, new URL(getNewNode().url).host] as const,
+    );
+    await expect.poll(() => getState(page)).toEqual(MISMATCH);
+    await expect.poll(() => page.evaluate(() => tab.store.getStatus().isOwner)).toBe(false);
+    await freeSpace();
+    await (step === "close" ? page.evaluate(() => tab.store.close()) : commitNote(page));
+    expect(await page.evaluate(() => tab.store.query((view) => view.get("count")))).toBe(step === "close" ? 1 : 2);
+    await recoverStore(page);
+    // A full quota discards own events after a second.
+    const unrecoverableCount = await page.evaluate(() => tab.store.getStatus().unrecoverableCount);
+    expect(await readServerLog(storeId, getNewNode().url)).toHaveLength(
+      (step === "close" ? 1 : 2) - unrecoverableCount,
+    );
+
+    await page.reload();
+    await openStore(page, storeId, getNewNode().url);
+    expect(await getState(page)).toEqual(MISMATCH);
   });
 
   test("the snapshot of a closed store does not create its deleted database again", async () => {

@@ -353,6 +353,20 @@ function omitIdentityField(storage: StorageBackend, field: string): StorageBacke
   return { ...storage, open: (rows) => storage.open({ ...rows, device: (rows?.device ?? []).map(omitField) }) };
 }
 
+test("a storage that began without a recovery refuses a snapshot, unless an earlier release created it", async () => {
+  const [storeId, storage, releasedStorage] = [createStoreId(), createStorage(), createStorage()];
+  const open = (options: object) =>
+    openDevice(storeId, "http://127.0.0.1:1", { clientId: "tablet", startOffline: true, ...options });
+  const old = await open({});
+  await old.commitAll([createOrder(1)]);
+  const start = old.getRecoverySnapshot();
+  await (await open({ storage })).close();
+  await expect(open({ storage, start })).rejects.toMatchObject({ code: "invalid" });
+  await open({ storage });
+  await (await open({ storage: omitIdentityField(releasedStorage, "recoveredIds") })).close();
+  await open({ storage: releasedStorage, start });
+});
+
 test.each(["none", "recoveredIds"])("a late commit is added once after discards, with %s missing", async (field) => {
   const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
   const old = await openDevice(storeId, node.url);

@@ -164,6 +164,11 @@ export async function encodeInitialRows(
   };
 }
 
+export async function readStoredCursor(database: Database): Promise<string | undefined> {
+  const { view } = await new SavedState(database, 0).runTransaction([], undefined, false);
+  return view.at(-1)?.header?.cursor;
+}
+
 /** Tracks the rows of a log that are worth keeping: the last, and before it enough for minWeight. */
 class LogIndex {
   lastKey = 0;

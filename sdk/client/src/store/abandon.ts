@@ -3,7 +3,7 @@
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import type { Database } from "../storage/database.js";
-import { createIdentityBatch, SavedState } from "../storage/saved-state.js";
+import { createIdentityBatch, readStoredCursor } from "../storage/saved-state.js";
 import type { DeviceRuntime } from "./runtime.js";
 
 /** The writes of marks, by store ID. */
@@ -24,8 +24,8 @@ export function abandonStorage(runtime: DeviceRuntime): void {
     const database = await runtime.options.storage.open();
     try {
       // It may also have replaced the storage with another.
-      const { view } = await new SavedState(database, 0).runTransaction([], undefined, false);
-      if (view.at(-1)?.header?.cursor === formatCursor(runtime.replica.machine.cursor)) await markDatabase(database);
+      const expectedCursor = runtime.saver.storedCursor ?? formatCursor(runtime.replica.machine.cursor);
+      if ((await readStoredCursor(database)) === expectedCursor) await markDatabase(database);
     } finally {
       await database.close();
     }

@@ -1,5 +1,5 @@
 import type { Store, StoreOptions } from "../api.js";
-import { wrapError } from "../errors.js";
+import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -58,6 +58,12 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
     if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
+    // Without recoveredIds, the storage may have begun with a recovery of release 0.1.0.
+    if (options.start?.recovery && !rows.recovery && rows.identity.recoveredIds)
+      throw new LinealError(
+        "invalid",
+        "start is a recovery snapshot, but the storage exists and did not begin with one",
+      );
     const identity = await adoptIdentity(state, rows.identity, options, isOwner);
     const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
     const marks = new EventMarks();
@@ -133,9 +139,9 @@ async function parseStart(
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validatePositiveInteger("start.reducerVersion", start.reducerVersion ?? reducerVersion);
   const recoveredIds = new IdList();
-  for (const id of ids) recoveredIds.append(id);
+  if (history) for (const id of ids) recoveredIds.append(id);
   const isChosen = clientId === chosenClientId && clientId !== randomClientId;
-  const identity = { storeId, clientId, isChosen, formerClientId, recoveredIds: history && recoveredIds.ranges };
+  const identity = { storeId, clientId, isChosen, formerClientId, recoveredIds: recoveredIds.ranges };
   const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
   if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];
   return {

@@ -209,7 +209,7 @@ export class DeviceRuntime {
     term.signal.addEventListener("abort", () => {
       this.#syncer = undefined;
       this.#ownerLink = INITIAL_LINK;
-      if (this.stopSignal.aborted) return;
+      if (this.stopSignal.aborted) return this.saver.keepDeferredState();
       reloaded = this.saver.reload();
       // This tab has ignored the link state of its successor so far.
       this.#tabs.send({ kind: "ping" });

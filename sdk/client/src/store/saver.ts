@@ -1,7 +1,7 @@
 import type { Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { type Database, OwnershipLostError } from "../storage/database.js";
-import { type LoadedRows, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
+import { type LoadedRows, readStoredCursor, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
@@ -34,12 +34,16 @@ export class Saver {
   error: LinealError | undefined;
   /** The bytes of the commits that are not yet in the replica. */
   unsavedSize = 0;
+  /** The storage's cursor at the call of keepDeferredState. */
+  storedCursor: string | undefined;
   #commits: Commit[] = [];
   #isCheckpointDue = false;
   #isReloadDue = false;
   #isClaimDue = false;
   /** Whether a tab with a newer reducer has opened the storage. */
   #isSuperseded = false;
+  /** Whether sync has stopped with checkpoints that have not fit. */
+  #isAheadOfStorage = false;
   #checkpointTimer: Timer | undefined;
   #quotaTimer: Timer | undefined;
   /** Whether the quota has refused a commit, of any tab, since the last retry. */
@@ -72,6 +76,18 @@ export class Saver {
   reload(): Promise<void> {
     this.#isReloadDue = true;
     return this.refresh();
+  }
+
+  /**
+   * Follows the last term. If its checkpoints have not fit, a reload would discard the only local record
+   * of the uploaded events, which a recovery snapshot needs.
+   */
+  keepDeferredState(): void {
+    if (!this.state.database.hasDeferredCheckpoint) return;
+    this.#isAheadOfStorage = true;
+    this.runExclusively(async (database) => {
+      this.storedCursor = await readStoredCursor(database);
+    });
   }
 
   /**
@@ -130,7 +146,7 @@ export class Saver {
     this.#isCheckpointDue = false;
     if (!(await this.#saveChanges(commits, checkpoint))) {
       this.host.onOwnershipLost();
-      this.#isReloadDue = true;
+      this.#isReloadDue = !this.#isAheadOfStorage;
       await this.#saveChanges(commits, undefined);
     }
   }
@@ -148,7 +164,7 @@ export class Saver {
       rows = await this.state.runTransaction(
         commits,
         checkpoint,
-        this.host.isOwner() || this.#isSuperseded,
+        this.host.isOwner() || this.#isSuperseded || this.#isAheadOfStorage,
         claimedVersion,
       );
       newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
