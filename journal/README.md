@@ -1,11 +1,18 @@
 # Journal
 
-Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, the fix with its failed attempts, its test and its cost. Names such as G4 are [promises](../repro/promises.md). K1 to K110 were known in version 0.2.0. The other files each record a design decision, with its options and measurements.
+Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, the fix with its failed attempts, its test and its cost. Names such as G4 are [promises](../repro/promises.md). K1 to K110 were known in version 0.2.0, and K138 is unused. The other files each record a design decision, with its options and measurements.
 
 | Bug | Status | Subject |
 |---|---|---|
-| [K1](k001-late-push-under-former-client-id.md) | **partly fixed** | An event could apply twice after `clientId` replaced a random ID |
+| [K1](k001-late-push-under-former-client-id.md) | fixed | An event could apply twice after `clientId` replaced a random ID |
 | [K2](k002-push-ids-shared-between-clusters.md) | fixed | A resumed `push` stored duplicates after a push to another cluster |
+| [K3](k003-full-quota-discards-uncounted-events.md) | **partly fixed** | Events that a full quota discarded were missing from `unrecoverableCount` |
+| [K4](k004-owner-without-stored-term.md) | fixed | At a full quota, a former owner tab was not fenced |
+| [K5](k005-sqlite-lock-across-network-namespaces.md) | **partly fixed** | Two Node.js processes in different network namespaces could both own a SQLite file |
+| [K6](k006-overwrite-during-transaction.md) | **partly fixed** | An overwrite of a device's SQLite file during a transaction went unnoticed |
+| [K7](k007-older-tab-decides-newer-commit.md) | fixed | An older reducer could decide the commit of a suspended tab with a newer one |
+| [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
+| [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
 | [K10](k010-second-history-after-empty-start.md) | **partly fixed** | Initial nodes that started empty acknowledged a second history |
 | [K11](k011-old-disks-on-a-majority.md) | **partly fixed** | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
 | [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
@@ -14,12 +21,26 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K15](k015-infinite-numbers-and-gateway-errors.md) | **partly fixed** | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
 | [K16](k016-livestore-erases-pending-events.md) | fixed | `reportsBackendIdMismatch` erased pending events |
 | [K17](k017-late-commit-omitted.md) | fixed | A later recovery snapshot silently omits a commit of the old storage |
+| [K18](k018-store-scope-livelock.md) | **partly fixed** | In store scope, a depot committed almost nothing while its nodes lacked bandwidth |
+| [K19](k019-overload-of-the-nodes.md) | **open** | The full fleet has never passed, and overloaded nodes starve devices |
+| [K20](k020-running-majority-waits.md) | **open** | A partition with a running majority waits for a missing node |
+| [K21](k021-leader-change-restarts-slow-wait.md) | fixed | Each leader change restarted a slow link's wait |
+| [K22](k022-http-writers-on-a-delayed-node.md) | **open** | HTTP writers that keep using a delayed node wait over 30 s on a contended store |
+| [K23](k023-unused-turns-block-writers.md) | fixed | Unused turns under new client IDs blocked a store's writers |
+| [K24](k024-commits-refused-after-upload.md) | fixed | Firefox refused commits for over 60 s after a full quota had been uploaded |
+| [K25](k025-stopped-tab-blocks-commits.md) | **open** | A tab that is stopped inside a transaction blocks the other tabs' commits |
 | [K26](k026-replacement-waits-for-reads.md) | fixed | One slow read stalled a node's Raft writes while a replica was replaced |
 | [K27](k027-wiped-node-with-departed-seeds.md) | fixed | A wiped node whose `--join` named only removed nodes could not start |
+| [K28](k028-lagging-stream-starves-writes.md) | **partly fixed** | A lagging stream downloaded events again and starved the device's writes |
 | [K29](k029-reducer-needs-lazy-events.md) | fixed | A reducer that needs its author's earlier lazy events delays a replay |
 | [K30](k030-conflict-blocks-later-commits.md) | **open** | One real conflict in a recovery blocks later commits for 1 to 24 hours |
 | [K31](k031-livestore-writers-wait-for-turns.md) | **open** | With 300 LiveStore writers, 115 to 147 had no commit in 20 s |
+| [K32](k032-unexplained-stall-and-exits.md) | fixed | An unexplained stall, silent exits and a timeout |
+| [K33](k033-large-blocks-exceed-budget.md) | **partly fixed** | Large blocks exceed a small budget, and stalled streams delay other stores' reads |
+| [K34](k034-active-stores-exceed-their-share.md) | fixed | Only restores waited for the release of active stores, and snapshots took untraced memory |
+| [K35](k035-imports-bypass-push-window.md) | fixed | Imports and replays bypassed the window for large pushes |
 | [K36](k036-jwks-accepts-token-without-audience.md) | fixed | A node with a JWKS URL accepted the provider's tokens without `aud` |
+| [K37](k037-local-user-takes-sqlite-lock.md) | **partly fixed** | Any local user could block the opening of a Node.js SQLite file |
 | [K38](k038-documents-disagree.md) | fixed | Pages of the manual disagreed |
 | [K39](k039-snapshot-worker-exits-in-upgrade.md) | fixed | The snapshot worker exited when it met a 0.1.0 node |
 | [K40](k040-stream-skips-events.md) | fixed | A live stream and `lineal tail` silently skipped batches |
@@ -33,11 +54,14 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K48](k048-second-data-loss-stale-relay.md) | fixed | After a second `accept-data-loss`, a node served the lost history |
 | [K49](k049-livestore-misses-history-mismatch.md) | fixed | A LiveStore client ahead of a restored server got no `history_mismatch` |
 | [K50](k050-atomic-commit-split.md) | fixed | A TypeScript device that catches up shows part of an atomic commit |
-| [K51](k051-copy-with-new-client-id.md) | **partly fixed** | A copied file that got a new client ID applied its pending events twice |
+| [K51](k051-copy-with-new-client-id.md) | fixed | A copied file that got a new client ID applied its pending events twice |
+| [K52](k052-resumed-tab-applies-twice.md) | fixed | After a full quota, a resumed tab applied its commits twice |
 | [K53](k053-recovery-loses-start-view.md) | fixed | A recovery loses the app's start view |
 | [K54](k054-recovery-drops-before-dependency.md) | fixed | A recovered event is dropped while the log still lacks its dependency |
 | [K55](k055-recovery-splits-atomic-commit.md) | **partly fixed** | A recovery commits part of an atomic commit |
 | [K56](k056-refusal-reported-as-drop.md) | fixed | Under contention, a refusal is reported as a drop |
+| [K57](k057-tab-receipts-lose-outcomes.md) | fixed | A suspended tab's receipts lost their outcomes |
+| [K58](k058-false-conflict-after-key-eviction.md) | fixed | With a small memory budget, independent pushes got a false conflict |
 | [K59](k059-filtered-stream-never-ends-event.md) | fixed | A filtered pending stream never ends an event whose replacement leaves the filter |
 | [K60](k060-bounded-reader-passes-head.md) | fixed | A reader's bounded stream passes its initial head after a failure |
 | [K61](k061-turn-holders-oversize-commit.md) | fixed | Valid pushes of turn holders made the leader discard its intact replica as damaged |
@@ -46,10 +70,17 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K64](k064-assert-interrupted-by-restart.md) | fixed | A restart during `assert-disk-current` left partitions that it could not resume |
 | [K65](k065-reset-partition-unreachable.md) | fixed | A partition that `accept-data-loss --gone` had recreated was reachable only through its leader |
 | [K66](k066-stale-peer-address.md) | fixed | A wiped node dialed its peers' former addresses and never recovered |
+| [K67](k067-distant-node-never-promoted.md) | fixed | A distant node was not promoted again while a store was busy |
+| [K68](k068-endless-handovers-to-distant-node.md) | fixed | Handovers to a distant node never ended |
+| [K69](k069-refill-livelock-on-slow-link.md) | fixed | The refill of an empty disk never ended at 20 Mbit/s |
+| [K70](k070-large-retry-overloaded.md) | fixed | With the smallest memory budget, the retry of a large push got 503 for ever |
+| [K71](k071-wide-turn-blocks-other-keys.md) | fixed | A turn with over 1,024 keys blocked all other keys |
+| [K72](k072-independent-event-waits.md) | **partly fixed** | An independent event waited for a whole-store turn, and got 503 from a healthy node |
 | [K73](k073-push-paused-node.md) | fixed | `lineal push` neither failed over nor failed while a node was paused |
 | [K74](k074-drop-blocks-outcomes-after-restore.md) | fixed | A drop from before a restore blocks all later outcomes |
 | [K75](k075-stopped-on-removed-event.md) | fixed | A device stays stopped on a malformed event that a restore has removed |
 | [K76](k076-recovery-fixes-random-client-id.md) | fixed | After a recovery, a random client ID cannot be replaced |
+| [K77](k077-resumed-tab-stays-connecting.md) | fixed | A former owner tab stayed `connecting` after it resumed |
 | [K78](k078-replay-without-seq.md) | **partly fixed** | Stale edits commit if the reducer stores `seq` |
 | [K79](k079-removed-initial-nodes-second-history.md) | fixed | Removed initial nodes that started empty acknowledged a second history beside the running cluster |
 | [K80](k080-store-cursor-reveals-foreign-stores.md) | fixed | List cursors named the stores outside the token's prefix |
@@ -74,31 +105,88 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K99](k099-deleted-store-serves-marks.md) | fixed | `GET marks` answered 200 for a deleted store |
 | [K100](k100-close-repeats-callbacks.md) | fixed | After a clean `close`, TypeScript repeats completed callbacks and never makes later ones |
 | [K101](k101-slow-callback-freezes-tabs.md) | fixed | A slow `onConfirmed` freezes the other tabs |
+| [K102](k102-stopped-tab-cancels-go-offline.md) | fixed | After a reducer error, a second tab cancelled `goOffline` and `startOffline` |
+| [K103](k103-receipt-waits-block-event-loop.md) | fixed | Concurrent `receipt.wait()` calls blocked the event loop for a quadratic time |
 | [K104](k104-livestore-example-duplicates-row.md) | fixed | The example of `docs/livestore.md` duplicated a row after a rebase |
 | [K105](k105-second-data-loss-unreachable.md) | fixed | After a second `accept-data-loss`, a ready node could not reach the partition |
+| [K106](k106-slow-turn-holder-blocks-store.md) | fixed | One slow HTTP writer held a store all the time |
+| [K107](k107-idle-store-state-exceeds-budget.md) | fixed | The state of idle stores exceeded the memory budget |
+| [K108](k108-large-block-on-slow-link.md) | **partly fixed** | A push of 4 MB never reached a device at 200 kbit/s |
+| [K109](k109-live-device-starves-behind-backlogs.md) | fixed | A live device starved while 300 others uploaded their backlogs |
 | [K110](k110-deletion-discards-only-replica.md) | fixed | Deleting a damaged store on a single node stopped its partition, and `accept-data-loss` emptied the intact stores |
 | [K111](k111-recovery-reproduces-old-history.md) | fixed | A recovery that reproduces the lost history strands the recovered storage's commits |
 | [K112](k112-expired-certificate-prevents-failover.md) | fixed | One node's expired certificate stopped the command line and the Go SDK's HTTP reads |
 | [K113](k113-node-without-keys-refuses-valid-tokens.md) | fixed | A node that started during a JWKS outage was ready and answered 401 to valid tokens |
 | [K114](k114-migrated-storage-adopts-client-id.md) | **partly fixed** | A migrated storage with a chosen ID of 12 characters is taken over by another client |
+| [K115](k115-large-push-stops-slow-cluster.md) | fixed | One large push over a slow link stopped the other stores |
 | [K116](k116-large-block-unreadable-over-slow-link.md) | fixed | A node without a replica could never read a large block over a slow link to its peers |
 | [K117](k117-missing-format-marker.md) | fixed | A node that lost Pebble's format marker failed every start, and was not rebuilt |
 | [K118](k118-turn-waiters-lock-out-turn-holder.md) | fixed | HTTP pushes that waited for a turn kept its holder from pushing |
 | [K119](k119-filtered-stream-blocks-sync.md) | fixed | A filtered pending stream blocks the page for 10 s |
+| [K120](k120-passed-events-lost-on-takeover.md) | fixed | A tab lost `passedEvents` when it became the owner |
 | [K121](k121-stream-hangs-after-reducer-error.md) | fixed | A Go stream of a store that a reducer error has stopped never ends |
 | [K122](k122-backup-behind-nginx-fails-with-paused-node.md) | fixed | A backup through nginx failed while one node was paused |
 | [K123](k123-address-change-beside-failed-node.md) | fixed | A node that changed its address while another was down stopped the cluster for good |
 | [K124](k124-https-redirect-to-http.md) | fixed | The SDKs followed an HTTP redirect from https to http |
 | [K125](k125-old-disk-revives-single-replica.md) | fixed | With one replica, the old disk of a drained node revived its moved partitions |
 | [K126](k126-livestore-void-event-applies-twice.md) | fixed | A LiveStore event without args applied twice after a restart |
+| [K127](k127-log-catch-up-collapses-on-slow-link.md) | fixed | The catch-up from the log collapsed on a slow link |
 | [K128](k128-sole-replica-waits-for-unrelated-node.md) | **open** | With one replica, a restarted node's partitions wait for the node of the metadata group |
 | [K129](k129-feed-ends-on-deposed-leaders-heads.md) | fixed | The change feed ended on a deposed leader's heads, and showed a deleted store as live |
 | [K130](k130-nginx-hides-cut-response-from-http-1-0.md) | fixed | Through nginx, a cut response looked complete to an HTTP/1.0 client |
 | [K131](k131-independent-event-waits-after-reopen.md) | fixed | After a restart, an event without conflicts waited for the whole catch-up |
 | [K132](k132-livestore-stalls-after-restore.md) | fixed | A LiveStore event stayed pending after a restore, without an error |
-| [K133](k133-restart-waits-for-unrelated-node.md) | **open** | Two voters that restart together, one on an empty disk, wait for failed nodes |
+| [K133](k133-restart-waits-for-unrelated-node.md) | **partly fixed** | Two voters that restart together, one on an empty disk, wait for failed nodes |
 | [K134](k134-drain-returns-early.md) | fixed | `drain` reported a node as drained, and the advised `remove` was refused |
 | [K135](k135-push-rerun-after-other-success.md) | fixed | A rerun of `push` stored its lines twice if another push had succeeded in between |
 | [K136](k136-refusal-through-old-gateway.md) | fixed | During an upgrade, a refusal was reported as a drop |
-| [K137](k137-copy-commits-dropped-event.md) | **open** | A copy of a file with another client ID commits an event that was dropped |
-| [K139](k139-seq-probe-hangs-reducer.md) | **partly fixed** | A reducer with a loop up to `seq` hung the device |
+| [K137](k137-copy-commits-dropped-event.md) | fixed | A copy of a file with another client ID commits an event that was dropped |
+| [K139](k139-seq-probe-hangs-reducer.md) | fixed | A reducer with a loop up to `seq` hung the device |
+| [K140](k140-lookup-clears-added-keys.md) | fixed | A conflict lookup could clear keys that it had not looked up |
+| [K141](k141-rate-limit-discards-queued-events.md) | fixed | At its rate limit, a contended store committed a third of that rate |
+| [K142](k142-client-ids-move-thresholds.md) | fixed | New client IDs moved a store's thresholds, and let a silent device hold the queue |
+| [K143](k143-push-rerun-stays-refused.md) | fixed | After `event_refused`, every rerun of `push` was refused |
+| [K144](k144-snapshot-recreates-moved-storage.md) | fixed | A recovery snapshot of a closed store created its moved file again, and the recovery lost every event |
+| [K145](k145-second-recovery-drops-before-dependency.md) | fixed | A second recovery dropped an acknowledged event without waiting for its dependency |
+| [K146](k146-late-commit-dropped-before-dependency.md) | fixed | A late commit of the old storage was dropped without waiting for its dependency |
+| [K147](k147-recovery-repeats-events-of-copy.md) | fixed | A recovery committed again the events that a copy had pushed as another client |
+| [K148](k148-old-disk-after-data-loss.md) | **partly fixed** | After `accept-data-loss`, an old disk revived a partition that had moved or grown |
+| [K149](k149-assertion-with-old-disks.md) | fixed | `assert-disk-current` did not end the wait of disks that are older than their peer files |
+| [K150](k150-store-rate-starves-distant-clients.md) | fixed | At a store's rate limit, the nearest clients took the whole rate |
+| [K151](k151-reset-waits-for-gone-nodes.md) | fixed | A restart during `accept-data-loss --gone` left partitions waiting for the gone nodes |
+| [K152](k152-event-commits-below-predicted-seq.md) | fixed | An event committed below its predicted `seq`, where its reducer failed on every device |
+| [K153](k153-repair-of-two-nodes.md) | fixed | The repair of two damaged nodes stopped partitions |
+| [K154](k154-unrelated-push-deletes-saved-ids.md) | fixed | An unrelated `push` deleted the saved IDs of a failed one |
+| [K155](k155-backup-start-fails-behind-nginx.md) | fixed | The first request of `backup` failed behind nginx while a node was paused |
+| [K156](k156-non-utf8-arguments-replaced.md) | fixed | The command line replaced the bytes of arguments that were not UTF-8 |
+| [K157](k157-admin-ignores-unknown-fields.md) | fixed | The admin endpoints ignored unknown fields and parameters |
+| [K158](k158-unavailable-stores-fill-the-lane.md) | fixed | Reads of unavailable stores blocked the history of all others |
+| [K159](k159-learner-keeps-half-a-substitution.md) | fixed | A power loss and a lost disk during an assertion left no electable replica |
+| [K160](k160-catch-up-splits-atomic-commit.md) | fixed | Catch-up cut a large atomic commit, and views showed a part of it |
+| [K161](k161-pauses-of-other-keys-add-up.md) | fixed | The pauses after slow turns on different keys added up |
+| [K162](k162-rate-limit-starves-turn-holder.md) | fixed | At a store's rate limit, HTTP writers could not use their turns |
+| [K163](k163-independent-push-starves-behind-backlogs.md) | fixed | An HTTP push with empty scopes starved behind the devices' backlogs |
+| [K164](k164-refused-commit-ends-own-log.md) | fixed | After one refused commit, a tab kept no event for a recovery |
+| [K165](k165-resumed-tab-loses-uploaded-commits.md) | fixed | At a full quota, a resumed tab's view lost the owner's uploaded commits |
+| [K166](k166-full-released-storage-refuses-commits.md) | fixed | A full browser storage of release 0.2.0 never freed space |
+| [K167](k167-firefox-storage-fails-after-quota.md) | fixed | In Firefox, a full quota could fail a tab's storage until it was reopened |
+| [K168](k168-nginx-refuses-dot-segments.md) | fixed | Nginx refused the requests for a store ID such as `../../../x` |
+| [K169](k169-push-rerun-needs-outcomes.md) | fixed | A rerun of `push` failed against nodes of 0.1.0 |
+| [K170](k170-large-message-hides-slow-node.md) | fixed | Large messages hid a node's slow network |
+| [K171](k171-large-push-fails-on-slow-detour.md) | fixed | A large push over a slow detour got 503 on every attempt |
+| [K172](k172-backup-overloads-slow-links.md) | fixed | `backup` and `restore` failed on slow links between the nodes |
+| [K173](k173-truncated-log-of-single-node.md) | fixed | A single node silently lost the events of a truncated write-ahead log |
+| [K174](k174-liveness-probe-aborts-repair.md) | fixed | The liveness probe aborted every long repair |
+| [K175](k175-restore-keeps-substitution-watermark.md) | fixed | After a restore of all disks, a restart waited for an excluded node |
+| [K176](k176-four-replicas-need-another-assertion.md) | **open** | With four replicas, each restart needs another `assert-disk-current` |
+| [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
+| [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
+| [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
+| [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
+| [K181](k181-eviction-starves-slow-writer.md) | fixed | The release of idle state forgot a missed turn, and a slow HTTP writer starved |
+| [K185](k185-ready-during-catch-up-after-failover.md) | fixed | A failover made a node ready while it was still catching up |
+| [K186](k186-invalid-token-takes-store-rate.md) | fixed | Pushes with an invalid token took a store's whole rate |
+| [K187](k187-independent-pushes-lock-out-turn-holder.md) | fixed | Pushes with empty scopes kept a turn's holder from pushing |
+| [K188](k188-rate-credit-for-new-events.md) | fixed | A WebSocket client could exceed the rates |
+| [K189](k189-refused-events-are-charged-again.md) | fixed | Each refused event made a backlog count against the rates again |
+| [K193](k193-callback-lag-after-reopen.md) | fixed | Go reported no `CallbackLag` while `OnConfirmed` repeated events before the cursor |

@@ -10,7 +10,9 @@ Status: open
 | Beside six busy loops, 1,350 devices, offered 10,000 | 4,400 to 12,700; drained within 30 s | 75 s, and 34 to 73 s in five shorter runs |
 | The same with version 0.2.0, two shorter runs | 4,200 to 12,500 | 13 s after 30 s of overload, and 32 s after 50 s |
 
-So the total rate did not collapse, and the backlog drained when the load fell. But single devices starve, and the store with 100 devices fell from about 1,000 to 18 events/s. **Version 0.2.0 did better in both of its runs.** The noise allows no attribution to a commit; the comparison needs a quiet machine.
+So the total rate did not collapse, and the backlog drained when the load fell. But single devices starve, and the store with 100 devices fell from about 1,000 to 18 events/s. Version 0.2.0 did better in both of its runs, which suggested a regression.
+
+A quiet machine of 32 cores did not confirm that. In three alternating runs of the script, the longest wait was 59.7, 7.5 and 9.7 s with 0.2.0, and 7.9, 9.5 and 6.6 s at 24b18f9. So the script passes there, and fails where the devices lack processors too.
 
 **What was seen.** Commits took 0.7 to 2.4 s on average, and some stores confirmed nothing for 10 s or more. A starved device was connected and had no error, while its store's other devices committed. Nothing refuses pushes for their delay: the queues are bounded by bytes, which this load does not reach. The timeout of an offer is at most 8 s.
 
@@ -20,4 +22,4 @@ So the total rate did not collapse, and the backlog drained when the load fell. 
 
 **Next.** Refuse new pushes while commits take seconds, so that the admitted ones finish within the offers' timeouts.
 
-`repro/overload/starvation-on-confined-nodes` is expected to fail.
+`repro/overload/starvation-on-confined-nodes` is expected to fail on a busy machine.

@@ -1,6 +1,6 @@
 # K32: an unexplained stall, silent exits and a timeout
 
-Status: partly fixed
+Status: fixed, as far as it can be reproduced
 
 **Found** in the project's own measurements. Their logs were not kept. For each observation, a mechanism with the same symptom was reproduced at 0ceb210, but none is proven to be the original cause.
 

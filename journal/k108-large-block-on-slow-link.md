@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Catch-up sends a block of over 512 KiB in parts, until the link has shown that it carries it within 2 s. The first version cut at any event, which was [K160](k160-catch-up-splits-atomic-commit.md). The idle timeout also grows by the time that a large message takes at 64 kbit/s. A device that loses a large live frame gets its events through catch-up.
 
-**Still open** for the SDKs of 0.2.0 and earlier. They would show each part, so they get one client's consecutive events in one message, and wait only 2 minutes for it. The script fails with the Go SDK of 0.2.0, as it did with that release's node. The present SDKs have no such limit.
+**Still open** for the SDKs of 0.2.0 and earlier. They would show each part, so they get one client's consecutive events in one message, and wait only 2 minutes for it. The script fails with the Go SDK of 0.2.0, as it did with that release's node. The present SDKs have no such limit. `TestKnownBugOldDevicePassesALargeBlockOfOneClient` shows it.
 
 **Limit.** One event is never split. An SDK waits 2 minutes for a block, so an event of 1 MiB that does not compress needs about 70 kbit/s.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 )
@@ -20,25 +21,34 @@ func (b *testBackend) newClientRecords(clientCount, recordCount, size int) (reco
 	return records
 }
 
+func checkProgressAcrossDisconnects(t *testing.T, clientCount int, acceptsPartial bool) {
+	f := startFixture(t, Config{})
+	f.backend.commit(false, f.backend.newClientRecords(clientCount, 16/clientCount, 100_000)...)
+	// Each connection lasts for one block, and reports no progress that would show a fast link.
+	for cursor := startCursor; cursor != f.backend.getHead(); {
+		device, hello := f.dial(), newHello(cursor, "")
+		device.cursor, hello.GetHello().AcceptsPartialBlocks = cursor, acceptsPartial
+		device.send(hello)
+		for device.cursor == cursor {
+			require.LessOrEqual(t, device.receive().SizeVT(), minSplitSize)
+		}
+		cursor = device.cursor
+		require.NoError(t, device.conn.CloseNow())
+	}
+}
+
 func TestDeviceThatKeepsDisconnectingPassesALargeBlock(t *testing.T) {
 	// A device that resumes after partial blocks must pass the events of a single client too.
 	for _, clientCount := range []int{16, 1} {
 		t.Run(fmt.Sprint("clientCount=", clientCount), func(t *testing.T) {
-			f := startFixture(t, Config{})
-			f.backend.commit(false, f.backend.newClientRecords(clientCount, 16/clientCount, 100_000)...)
-			// Each connection lasts for one block, and reports no progress that would show a fast link.
-			for cursor := startCursor; cursor != f.backend.getHead(); {
-				device, hello := f.dial(), newHello(cursor, "")
-				device.cursor, hello.GetHello().AcceptsPartialBlocks = cursor, clientCount == 1
-				device.send(hello)
-				for device.cursor == cursor {
-					require.LessOrEqual(t, device.receive().SizeVT(), minSplitSize)
-				}
-				cursor = device.cursor
-				require.NoError(t, device.conn.CloseNow())
-			}
+			checkProgressAcrossDisconnects(t, clientCount, clientCount == 1)
 		})
 	}
+}
+
+func TestKnownBugOldDevicePassesALargeBlockOfOneClient(t *testing.T) {
+	knownbug.ExpectFailure(t, "K108")
+	checkProgressAcrossDisconnects(t, 1, false)
 }
 
 func TestStructuredStreamKeepsACommitInOneMessageForAnOldDevice(t *testing.T) {
