@@ -16,4 +16,4 @@ Hedging the first attempt too was rejected: it would repeat every slow upload.
 `TestAnyRequestIsHedgedAfterASilentAttemptOnOneAddress` failed without the fix. It uses the call that `restore` uses. In the tester's script all 60 backups succeeded, with and without the trigger.
 
 ## Cost
-The first attempt can still wait 15 s. After it, a request is sent up to 7 times within 13 s.
+The first attempt can still wait 15 s. After it, a request is sent up to 7 times within 13 s. That broke [large uploads](k194-hedged-uploads-fill-slow-link.md), and the fix missed [`status` and `admin`](k190-status-fails-behind-nginx.md).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -28,7 +29,9 @@ type adminCommand struct {
 
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.
 func (f *clientFlags) callAdmin(ctx context.Context, method, path string, body, result any) error {
-	client, err := f.newClient()
+	// These two change many groups in several steps, which concurrent copies could interleave.
+	isGroupReset := path == "accept-data-loss" || strings.HasSuffix(path, "assert-disk-current")
+	client, err := f.buildClient(!isGroupReset)
 	if err != nil {
 		return err
 	}

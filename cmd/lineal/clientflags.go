@@ -20,7 +20,12 @@ type clientFlags struct {
 	RetryTimeout time.Duration `default:"${retry_timeout=30s}" help:"Fail after this long without progress. A negative value retries for ever."`
 }
 
-func (f *clientFlags) newClient() (*apiclient.Client, error) {
+func (f *clientFlags) newClient() (*apiclient.Client, error) { return f.buildClient(false) }
+
+// newHedgingClient is for the commands whose retry timeout ends with their first silent attempt.
+func (f *clientFlags) newHedgingClient() (*apiclient.Client, error) { return f.buildClient(true) }
+
+func (f *clientFlags) buildClient(hedgesFirstAttempt bool) (*apiclient.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	if f.CAFile != "" {
@@ -30,7 +35,9 @@ func (f *clientFlags) newClient() (*apiclient.Client, error) {
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: authorities}
 	}
-	return apiclient.New(apiclient.Config{URLs: f.URL, HTTPClient: &http.Client{Transport: transport}, GetToken: f.getToken, RetryTimeout: f.RetryTimeout})
+	return apiclient.New(apiclient.Config{
+		URLs: f.URL, HTTPClient: &http.Client{Transport: transport}, GetToken: f.getToken, RetryTimeout: f.RetryTimeout, HedgesFirstAttempt: hedgesFirstAttempt,
+	})
 }
 
 func (f *clientFlags) getToken(context.Context) (string, error) {

@@ -17,7 +17,7 @@ type deleteStoreCommand struct {
 
 func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error {
 	if !c.Yes {
-		client, err := admin.Client.newClient()
+		client, err := admin.Client.newHedgingClient()
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func (c *markEventCommand) Run(ctx context.Context, admin *adminCommand) error {
 }
 
 func (c *markEventCommand) previewEvent(ctx context.Context, admin *adminCommand) error {
-	client, err := admin.Client.newClient()
+	client, err := admin.Client.newHedgingClient()
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,12 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dustin/go-humanize"
@@ -24,6 +30,27 @@ func TestCommandsAddressUnusualStoreIDs(t *testing.T) {
 		f.requireFailure("has 3 events", "", "admin", "delete-store", "--", storeID)
 		f.mustRun("", "admin", "delete-store", "--yes", "--", storeID)
 		assert.Contains(t, f.mustRun("", "status", "--", storeID), "deleted", storeID)
+	}
+}
+
+func TestOperatorCommandsPassASilentNodeBehindALoadBalancer(t *testing.T) {
+	f := startClientFixture(t, nil)
+	target, err := url.Parse(f.URL(0))
+	require.NoError(t, err)
+	for _, arguments := range [][]string{{"status"}, {"admin", "delete-store", "crew", "--yes"}, {"admin", "mark-event", "depot", "1"}} {
+		var requestCount atomic.Int64
+		balancer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) > 2 {
+				httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
+			<-request.Context().Done()
+		}))
+		t.Cleanup(balancer.Close)
+		if _, err := f.run("", append(arguments, "--url", balancer.URL)...); err != nil {
+			require.ErrorContains(t, err, "has no event with seq 1")
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	RetryTimeout time.Duration
 	// SilenceTimeout ends an attempt that transfers no byte. The default is 15 s.
 	SilenceTimeout time.Duration
+	// HedgesFirstAttempt repeats a late request to a single URL without waiting for SilenceTimeout.
+	HedgesFirstAttempt bool
 	// OnRetry is called with the cause of each retry.
 	OnRetry func(err error)
 }
@@ -159,8 +161,14 @@ func (c *Client) fetchJSON(ctx context.Context, request call, result any) error 
 
 // send returns a successful response, or an *apiwire.Error for an error status.
 func (a *attempt) send(ctx context.Context, request call) (*http.Response, error) {
-	if a.sendHedged != nil && request.holdDuration == 0 {
+	switch {
+	case a.sendHedged == nil || request.holdDuration > 0:
+	case len(request.body) <= maxHedgedBodySize:
 		return a.sendHedged(ctx, a, request)
+	default:
+		if err := a.probeAddress(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return a.sendOnce(ctx, request)
 }

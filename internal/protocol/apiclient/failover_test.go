@@ -69,3 +69,40 @@ func TestAnyRequestIsHedgedAfterASilentAttemptOnOneAddress(t *testing.T) {
 	})
 	require.NoError(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
 }
+
+// callWithLargeBody returns the number of uploads, of which the first silentCount get no response.
+func callWithLargeBody(t *testing.T, silentCount int64, serveProbe http.HandlerFunc) (int64, error) {
+	var uploadCount, activeCount atomic.Int64
+	const silenceTimeout = time.Second
+	client := newTestClient(t, Config{SilenceTimeout: silenceTimeout, RetryTimeout: 2 * silenceTimeout}, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			serveProbe(response, request)
+			return
+		}
+		// The handler of the previous attempt may not have noticed its end yet.
+		assert.LessOrEqual(t, activeCount.Add(1), int64(2), "concurrent uploads")
+		defer activeCount.Add(-1)
+		if uploadCount.Add(1) <= silentCount {
+			holdRequest(response, request)
+		}
+		fmt.Fprint(response, "{}")
+	})
+	err := client.CallJSON(t.Context(), http.MethodPost, "/", make([]byte, 64<<10), nil)
+	return uploadCount.Load(), err
+}
+
+func TestLargeUploadPassesASilentNodeWithoutConcurrentCopies(t *testing.T) {
+	t.Parallel()
+	_, err := callWithLargeBody(t, 4, respondWith(http.StatusOK, "ok"))
+	require.NoError(t, err)
+}
+
+func TestSilentUploadsAreBounded(t *testing.T) {
+	t.Parallel()
+	uploadCount, err := callWithLargeBody(t, 100, holdRequest)
+	require.ErrorContains(t, err, "no progress after 2 attempts")
+	assert.EqualValues(t, 1, uploadCount)
+
+	_, err = callWithLargeBody(t, 100, respondWith(http.StatusOK, "ok"))
+	require.ErrorContains(t, err, "no progress")
+}

@@ -17,6 +17,8 @@ const (
 	hedgeDelayFactor = 4
 	minHedgeDelay    = 200 * time.Millisecond
 	maxHedgeCount    = 6
+	// Concurrent copies of a larger body would starve each other on a slow link.
+	maxHedgedBodySize = 8 << 10
 )
 
 // decayingMaximum is not an average, because a node answers at once from its own replicas, however slow its links are.
@@ -96,6 +98,18 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 			}
 		}
 	}
+}
+
+// probeAddress fails only if no node at the address answers. Otherwise another attempt may reach one that does.
+func (a *attempt) probeAddress(ctx context.Context) error {
+	response, err := a.sendHedged(ctx, a, call{method: http.MethodGet, path: "/healthz"})
+	if err == nil {
+		response.Body.Close()
+	} else if _, isResponse := errors.AsType[*apiwire.Error](err); !isResponse {
+		return err
+	}
+	a.isProbeAnswered = true
+	return nil
 }
 
 // cancellingBody ends the context of its request when it is closed.

@@ -38,7 +38,8 @@ type attempt struct {
 	// sendHedged, if not nil, sends the requests.
 	sendHedged func(context.Context, *attempt, call) (*http.Response, error)
 	// hasProgressed restarts the backoff and the retry timeout.
-	hasProgressed bool
+	hasProgressed   bool
+	isProbeAnswered bool
 }
 
 // PreferURL makes the next attempts start at url, if that is one of Config.URLs.
@@ -52,9 +53,8 @@ func (c *Client) PreferURL(url string) {
 // progress for Config.RetryTimeout.
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
 	var firstFailureTime time.Time
-	var failureCount, untrustedCount int
+	var failureCount, untrustedCount, silentCount int
 	var refusal tokenRefusal
-	var hasTimedOut bool
 	successCount := c.successCount.Load()
 	for {
 		urlIndex := c.urlIndex.Load()
@@ -63,7 +63,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))],
 		}
 		// A single address may be a load balancer, which can choose the silent node again.
-		if hasTimedOut && len(c.config.URLs) == 1 {
+		if (silentCount > 0 || c.config.HedgesFirstAttempt) && len(c.config.URLs) == 1 {
 			current.sendHedged = c.sendHedged
 		}
 		err := current.run(ctx, refusal, operation)
@@ -78,7 +78,11 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			return ctx.Err()
 		}
 		_, isSilent := errors.AsType[silenceError](err)
-		hasTimedOut = hasTimedOut || isSilent
+		if isSilent {
+			// A request that is too large to hedge gets as many attempts, one after another.
+			silentCount++
+			current.hasProgressed = current.hasProgressed || current.isProbeAnswered && silentCount <= maxHedgeCount
+		}
 		// Behind a load balancer, a silent node gets some attempts of an operation while the others succeed.
 		if latestCount := c.successCount.Load(); isSilent && latestCount != successCount {
 			successCount, current.hasProgressed = latestCount, true
