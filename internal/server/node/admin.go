@@ -116,7 +116,16 @@ func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
 // findRequestedNode returns the member that the request's path names.
 func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	nodeID, err := strconv.ParseUint(request.PathValue("node"), 10, 64)
-	if _, isMember := a.placement.Load().FindNode(nodeID); err != nil || !isMember {
+	_, isMember := a.placement.Load().FindNode(nodeID)
+	if err == nil && !isMember {
+		// This node's map may predate the addition. The controller's answer brings the current one.
+		result, err := a.membership.submitRequest(request.Context(), placement.ActionDescribe, placement.Node{})
+		if err != nil {
+			return 0, fmt.Errorf("look up node %d: %w", nodeID, err)
+		}
+		_, isMember = result.Map.FindNode(nodeID)
+	}
+	if err != nil || !isMember {
 		return 0, newNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
 	}
 	return nodeID, nil

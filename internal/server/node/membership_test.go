@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -148,6 +150,22 @@ func TestSingleNodeGrowsAndNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
 	c.Restart(2)
 	writes.verify(t, c, 0, 1, 2)
 	require.Len(t, c.Node(2).Cluster.DescribeCluster(t.Context()).Nodes, 3)
+}
+
+func TestEveryNodeKnowsANodeThatWasJustAdded(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{IsInMemory: true, PartitionCount: 1})
+	callAdmin := func(index int, path string, body any) error {
+		client, err := apiclient.New(apiclient.Config{URLs: []string{c.URL(index % 3)}, RetryTimeout: testcluster.Timeout})
+		require.NoError(t, err)
+		return client.CallJSON(t.Context(), http.MethodPost, node.AdminPrefix+path, body, nil)
+	}
+	for index := range 6 {
+		added := placement.Node{ID: uint64(10 + index), PeerAddress: fmt.Sprint("127.0.0.1:", 1+index)}
+		require.NoError(t, callAdmin(index, "nodes", added))
+		require.NoError(t, callAdmin(index+1, fmt.Sprintf("nodes/%d/remove", added.ID), nil))
+	}
+	require.ErrorContains(t, callAdmin(0, "nodes/99/drain", nil), "HTTP 404")
 }
 
 func TestJoinWithTheIDOfAnotherNodeIsRefused(t *testing.T) {
