@@ -1,6 +1,6 @@
 # K154: an unrelated `push` deleted the saved IDs of a failed one
 
-Status: fixed
+Status: partly fixed
 
 An independent tester of the operator's tools found it. The fix of [K94](k094-push-discards-new-event.md) caused it, and no release had it. A push stored 1,024 lines and failed on its last one. Another file with the same last line was pushed. The unchanged rerun stored the 1,024 again.
 
@@ -23,6 +23,8 @@ Equal events have no identity, so these sequences stay ambiguous. Lines with IDs
 
 ## Test
 `TestPushWithAnEqualLastLineKeepsTheSavedIDs` in `cmd/lineal` and `TestEachLineOfInterleavedPushesIsStoredOnce` in `pushstate` failed without the fix. The second runs 30 seeds of failed, corrected, unrelated and repeated pushes; 1,500 passed once. The tester's script and those of K2, K73, K93 and K94 hold, with and without their triggers.
+
+`TestKnownBugUnrelatedPushOfEqualLinesCountsAsARerun` in `pushstate` has the three sequences under Limits, and is expected to fail.
 
 ## Cost
 The file of a push whose rerun deleted or changed lines can stay for 30 days.

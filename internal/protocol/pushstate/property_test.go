@@ -23,6 +23,16 @@ type storeModel struct {
 
 // runPush sends a line for each of types. A failing push reports some lines, and commits at least those.
 func (m *storeModel) runPush(path string, types []string, fails bool) (storedCount int) {
+	reportedCount, storedCount := len(types)-1, len(types)
+	if fails {
+		reportedCount = max(len(types)-1-m.random.IntN(3), m.random.IntN(len(types)))
+		storedCount = reportedCount + m.random.IntN(len(types)-reportedCount+1)
+	}
+	m.storeLines(path, types, reportedCount, storedCount, fails)
+	return storedCount
+}
+
+func (m *storeModel) storeLines(path string, types []string, reportedCount, storedCount int, fails bool) {
 	push := Push{StoreID: "crew", URLs: []string{"http://a"}, Path: path, HasAnyEvent: func(_ string, ids []string) (bool, error) {
 		return slices.ContainsFunc(ids, func(id string) bool { return m.typesByID[id] != "" }), nil
 	}}
@@ -32,11 +42,6 @@ func (m *storeModel) runPush(path string, types []string, fails bool) (storedCou
 	state := New(push)
 	require.NoError(m.t, state.Begin(m.directory))
 	defer state.Close()
-	reportedCount, storedCount := len(types)-1, len(types)
-	if fails {
-		reportedCount = max(len(types)-1-m.random.IntN(3), m.random.IntN(len(types)))
-		storedCount = reportedCount + m.random.IntN(len(types)-reportedCount+1)
-	}
 	m.history = append(m.history, fmt.Sprintf("%q %v: fails %t, reported %d, stored %d", path, types, fails, reportedCount, storedCount))
 	require.NoError(m.t, state.RecordProgress(reportedCount))
 	for index, eventType := range types[:storedCount] {
@@ -45,7 +50,6 @@ func (m *storeModel) runPush(path string, types []string, fails bool) (storedCou
 	if !fails {
 		completePush(m.t, state)
 	}
-	return storedCount
 }
 
 // Three jobs share some lines. Each pushes its input until it succeeds, and then repeats it or has another.
