@@ -14,4 +14,4 @@ If the store refuses an ID that came from an interrupted push, the command draws
 `TestRerunWithTheRightReplacesRefusedIDs` in `cmd/lineal` failed without the fix. The tester's script holds, with and without its trigger.
 
 ## Cost
-One request and one fsync for each refused event.
+One request and one fsync for each refused event. Since [K192](k192-rerun-after-refusal-is-silent.md), that is left only after a kill or a push of 0.2.0.

@@ -92,7 +92,7 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 		results, err := c.pushEvents(ctx, client, headSeq, events)
 		for apiwire.HasCode(err, wire.CodeEventRefused) {
 			if err := replaceRefusedID(state, addedCount+duplicateCount, events, err); err != nil {
-				return err
+				return errors.Join(err, state.DiscardDrawnIDs(addedCount+duplicateCount))
 			}
 			results, err = c.pushEvents(ctx, client, headSeq, events)
 		}

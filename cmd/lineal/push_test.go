@@ -39,14 +39,15 @@ func (f *clientFixture) requireStored(storeID, expectedLines string) {
 	require.True(f.t, slices.Equal(expected, actual), "store %q has %d events that differ from the %d expected", storeID, len(actual), len(expected))
 }
 
-// startStalledPush returns once the node has committed request number requestNumber, whose response the command never gets.
+// startStalledPush returns once the node has committed or refused request number requestNumber, whose response the command never gets.
 func (f *clientFixture) startStalledPush(requestNumber int64, input string, arguments ...string) (interrupt func(os.Signal)) {
 	target, err := url.Parse(f.URL(0))
 	require.NoError(f.t, err)
 	proxy, committed, exited := httputil.NewSingleHostReverseProxy(target), make(chan struct{}), make(chan error, 1)
 	var requestCount atomic.Int64
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if strings.HasSuffix(response.Request.URL.Path, "/events") && response.StatusCode == http.StatusOK && requestCount.Add(1) == requestNumber {
+		isFinal := response.StatusCode == http.StatusOK || response.StatusCode == http.StatusForbidden
+		if strings.HasSuffix(response.Request.URL.Path, "/events") && isFinal && requestCount.Add(1) == requestNumber {
 			close(committed)
 			<-response.Request.Context().Done()
 		}

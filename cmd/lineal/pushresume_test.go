@@ -143,6 +143,38 @@ func TestRerunWithTheRightReplacesRefusedIDs(t *testing.T) {
 	require.Equal(t, listPayloads(lines), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
 }
 
+func TestRerunAfterARefusalSendsEachBatchOnce(t *testing.T) {
+	t.Parallel()
+	f := startRightsFixture(t, t.TempDir())
+	target, err := url.Parse(f.URL(0))
+	require.NoError(t, err)
+	var pushCount atomic.Int64
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		if request.SetURL(target); strings.HasSuffix(request.In.URL.Path, "/events") {
+			pushCount.Add(1)
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	narrowToken, fullToken := f.mintToken("--right=write", "--event-type=other"), f.mintToken("--right=write")
+	lines := formatAnonymousLines(1, 20)
+	for range 2 {
+		f.requireFailure("event_refused", lines, "push", "crew", "--token", narrowToken, "--url", proxy.URL)
+	}
+	f.mustRun(lines, "push", "crew", "--token", fullToken, "--url", proxy.URL)
+	require.EqualValues(t, 3, pushCount.Load())
+	require.Equal(t, listPayloads(lines), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
+}
+
+// The command is killed before it learns of the refusal, so it leaves refused IDs.
+func TestRerunAfterAKillReplacesRefusedIDs(t *testing.T) {
+	t.Parallel()
+	f := startRightsFixture(t, t.TempDir())
+	lines, fullToken := formatAnonymousLines(1, 3), f.mintToken("--right=write")
+	f.startStalledPush(1, lines, "crew", "--token", f.mintToken("--right=write", "--event-type=other"))(os.Kill)
+	f.mustRun(lines, "push", "crew", "--token", fullToken)
+	require.Equal(t, listPayloads(lines), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
+}
+
 func TestRerunResumesOnANodeWithoutOutcomes(t *testing.T) {
 	f := startClientFixture(t, nil)
 	target, err := url.Parse(f.URL(0))

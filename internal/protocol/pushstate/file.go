@@ -88,11 +88,15 @@ func (f *stateFile) save() error {
 		headerText, _ := json.Marshal(f.header) // Its fields cannot fail.
 		content = slices.Concat(f.progress.encode(), headerText, []byte("\n"))
 	}
-	content = slices.Grow(content, len(f.entries)*entrySize)
-	for _, current := range f.entries {
+	return atomicfile.Replace(f.path, appendEntries(content, f.entries))
+}
+
+func appendEntries(content []byte, entries []entry) []byte {
+	content = slices.Grow(content, len(entries)*entrySize)
+	for _, current := range entries {
 		content = append(append(content, current.digest[:]...), current.id[:]...)
 	}
-	return atomicfile.Replace(f.path, content)
+	return content
 }
 
 // load reads only the progress unless readsEntries.

@@ -169,11 +169,30 @@ func (s *State) ReplaceRefusedID(lineIndex int) (isReplaced bool, err error) {
 		return false, nil
 	}
 	rand.Read(id[:])
-	// The file ends with the entries, and each entry with its ID.
-	if _, err = s.handle.Seek(-int64((len(s.own.entries)-1-lineIndex)*entrySize+len(id)), io.SeekEnd); err == nil {
-		_, err = s.handle.Write(id[:])
+	return true, s.writeEntries(lineIndex, lineIndex+1)
+}
+
+// DiscardDrawnIDs follows the refusal of the batch that starts at firstIndex. No request can commit the
+// IDs that this push drew from there on, and a rerun would need a request to replace each refused one.
+func (s *State) DiscardDrawnIDs(firstIndex int) error {
+	if s.handle == nil {
+		return nil
 	}
-	return true, cmp.Or(err, s.handle.Sync())
+	for index := firstIndex; index < len(s.own.entries); index++ {
+		if id := &s.own.entries[index].id; !s.isTaken[*id] {
+			*id = ID{}
+		}
+	}
+	return s.writeEntries(firstIndex, len(s.own.entries))
+}
+
+// writeEntries overwrites a range of the entries, with which the file ends.
+func (s *State) writeEntries(startIndex, endIndex int) error {
+	_, err := s.handle.Seek(-int64((len(s.own.entries)-startIndex)*entrySize), io.SeekEnd)
+	if err == nil {
+		_, err = s.handle.Write(appendEntries(nil, s.own.entries[startIndex:endIndex]))
+	}
+	return cmp.Or(err, s.handle.Sync())
 }
 
 // ExitWithSuccess follows the last result, and returns only on an error. It gives up the IDs as late as
