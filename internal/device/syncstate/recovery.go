@@ -28,6 +28,7 @@ type Recovery struct {
 	// StartTime is when Config.RecoveryTimeout began.
 	StartTime time.Time `json:"start_time"`
 	// BlockTime is when a waiting event first blocked a commit that was made after StartTime.
+	// It is cleared once no recovered event is pending.
 	BlockTime time.Time `json:"block_time,omitzero"`
 	// Anchor is the position in the old history after which Awaited is complete. It
 	// is nil once the new history has passed through it.
@@ -150,6 +151,9 @@ func (m *Machine) takeRecovery(now time.Time) *Recovery {
 	}
 	if m.hasBeenLive && !r.HasReachedHead {
 		r.HasReachedHead, r.hasChanged = true, true
+	}
+	if !r.BlockTime.IsZero() && !slices.ContainsFunc(m.pending.events, (*pendingEvent).isRecovered) {
+		r.BlockTime, r.hasChanged = time.Time{}, true
 	}
 	// Until the timeout, a later snapshot may add events that must wait.
 	if r.isAwaiting() && !m.isRecoveredEventNext() && !now.Before(r.StartTime.Add(m.config.RecoveryTimeout)) {

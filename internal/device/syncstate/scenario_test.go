@@ -106,6 +106,10 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: metadata})
 			s.machine.CommitToGroup(record.Event, metadata.GroupID)
 		}
+	case "commit-late":
+		for _, record := range parseEvents(c.words) {
+			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event})
+		}
 	case "connect":
 		s.machine.Connect(s.now, "")
 	case "dial":

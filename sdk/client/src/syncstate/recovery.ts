@@ -13,8 +13,8 @@ const MIN_BLOCK_TIMEOUT_MS = 3_600_000;
 export interface Recovery {
   /** When recoveryTimeoutMs began, in Unix milliseconds. */
   readonly startTime: number;
-  /** When a waiting event first blocked a commit that was made after startTime. */
-  readonly blockTime?: number;
+  /** When a waiting event first blocked a commit that was made after startTime, until no recovered event is pending. */
+  readonly blockTime?: number | undefined;
   /** The position in the old history after which awaited is complete, until the new history passes through it. */
   readonly anchor?: Cursor | undefined;
   /** The events that the new history has not shown yet. */
@@ -122,6 +122,8 @@ export class RecoveryProgress {
   /** Completes state, and reports whether it has changed since the last call. */
   takeChange(hasBeenLive: boolean, unixTime: number): boolean {
     if (hasBeenLive && !this.state.hasReachedHead) this.state = { ...this.state, hasReachedHead: true };
+    if (this.state.blockTime !== undefined && !this.pending.events.some(isRecovered))
+      this.state = { ...this.state, blockTime: undefined };
     const { anchor, awaited, startTime } = this.state;
     // Until the timeout, a later snapshot may add events that must wait.
     const isFinished = !isRecovered(this.pending.events[0]) && unixTime >= startTime + this.timeoutMs;

@@ -95,6 +95,9 @@ class Scenario {
         }
         break;
       }
+      case "commit-late":
+        for (const record of parseEvents(command.words)) this.#saved.pending.push({ record, metadata: {} });
+        break;
       case "connect":
         this.#hello = machine.createHello("");
         machine.attach(this.#hello);
