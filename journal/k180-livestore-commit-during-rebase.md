@@ -26,7 +26,12 @@ It occurs without Lineal. With LiveStore's `makeMockSyncBackend`, one pulled eve
 ## What stays open
 In a worker, the provider has only the leader. Fault 1 happens in the other thread, and the leader never learns of the removed commit. Every rollback runs that code, so no order or timing of pages avoids it. An extra empty rebase would resend the commit, but has the same interval, and cannot repair the view. `guardAdapter` therefore installs `SessionGuard` in the app's thread. With `LeaderGuard` alone, the script's log had 197 and 31 of 300 notes in two runs.
 
-No test runs the web adapter, or several sessions on one leader.
+## The web adapter
+These runs used `makePersistedAdapter` in Chromium, with 100 commits in each tab. They are not in the suite.
+
+- Three browsers without `guardAdapter` lost commits in 1 of 2 runs. Two tabs without it stopped on `UNIQUE constraint failed`, with no sync backend at all.
+- With the first `guardAdapter`, a second tab shut down without an error. Effect's worker runner keys requests by an ID that each tab counts by itself, so the cancellation after one tab's rejected push interrupts another tab's request. `guardAdapter` now repeats an interrupted push or pull; the leader rejects a push that it has already applied. "a guarded session repeats the requests that a shared worker interrupts" fails without that.
+- After that, 7 of 7 runs held, with up to three browsers or three tabs. No run closed the leader's tab.
 
 ## Failed attempts
 - One lock that made each page wait for the session held the script, but could not work across threads.

@@ -3,13 +3,15 @@
 import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
 import { type Adapter, type ClientSession, isRejectedPushError, type SyncState } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { Duration, Effect, Fiber, FiberRef, Stream } from "@livestore/utils/effect";
+import { Cause, Duration, Effect, Exit, Fiber, FiberRef, Stream } from "@livestore/utils/effect";
 
 type SeqNum = EventSequenceNumber.Client.Composite;
 
 interface Update {
   readonly payload: typeof SyncState.PayloadUpstream.Type;
 }
+
+const startTask = Effect.promise(() => yieldToEventLoop());
 
 /** Keeps the fiber from yielding until the scope closes. A session's rebase sleeps five times for 0 ms. */
 const disableYields = Effect.clockWith((clock) => {
@@ -28,7 +30,6 @@ export class SessionGuard {
 
   /** Makes the session apply each update within a task of its own, in which the app cannot commit. */
   pull<Failure>(updates: Stream.Stream<Update, Failure>): Stream.Stream<Update, Failure> {
-    const startTask = Effect.promise(() => yieldToEventLoop());
     const recordUpdate = ({ payload }: Update) => {
       this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
       this.#updates.notify();
@@ -71,16 +72,27 @@ export function guardAdapter(adapter: Adapter): Adapter {
     Effect.map(adapter(options), (session): ClientSession => {
       const guard = new SessionGuard();
       const { leaderThread } = session;
-      // A rebase waits for the interruption of a push, which must not depend on another thread.
-      const pushDetached: typeof leaderThread.events.push = (batch) =>
-        Effect.forkDaemon(Effect.exit(leaderThread.events.push(batch))).pipe(
+      // The web adapter's shared worker confuses the request IDs of tabs, so that a failed request of one tab can
+      // interrupt another tab's. The session would shut down without an error.
+      const sendPush: typeof leaderThread.events.push = (batch) =>
+        // A rebase waits for the interruption of a push, which must not depend on another thread.
+        Effect.forkDaemon(leaderThread.events.push(batch).pipe(Effect.exit)).pipe(
           Effect.flatMap(Fiber.join),
-          Effect.flatten,
+          Effect.flatMap((exit) =>
+            Exit.isFailure(exit) && Cause.isInterruptedOnly(exit.cause)
+              ? Effect.zipRight(startTask, sendPush(batch))
+              : exit,
+          ),
+        );
+      // The session pulls again when the stream ends.
+      const pullUpdates: typeof leaderThread.events.pull = (options) =>
+        Stream.catchAllCause(leaderThread.events.pull(options), (cause) =>
+          Cause.isInterruptedOnly(cause) ? Stream.execute(startTask) : Stream.failCause(cause),
         );
       const events: typeof leaderThread.events = {
         ...leaderThread.events,
-        pull: (options) => guard.pull(leaderThread.events.pull(options)),
-        push: (batch) => guard.push(batch, pushDetached),
+        pull: (options) => guard.pull(pullUpdates(options)),
+        push: (batch) => guard.push(batch, sendPush),
       };
       return { ...session, leaderThread: { ...leaderThread, events } };
     });
