@@ -184,9 +184,13 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
 | [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
 | [K181](k181-eviction-starves-slow-writer.md) | fixed | The release of idle state forgot a missed turn, and a slow HTTP writer starved |
+| [K182](k182-stop-at-full-quota-loses-events.md) | fixed | After a mismatch at a full quota, a store forgot acknowledged events before its recovery snapshot |
+| [K183](k183-existing-storage-ignores-snapshot.md) | **partly fixed** | An existing storage silently ignored a recovery snapshot |
+| [K184](k184-empty-scope-fails-by-seq.md) | fixed | An event with an empty scope committed at a `seq` on which its reducer failed |
 | [K185](k185-ready-during-catch-up-after-failover.md) | fixed | A failover made a node ready while it was still catching up |
 | [K186](k186-invalid-token-takes-store-rate.md) | fixed | Pushes with an invalid token took a store's whole rate |
 | [K187](k187-independent-pushes-lock-out-turn-holder.md) | fixed | Pushes with empty scopes kept a turn's holder from pushing |
 | [K188](k188-rate-credit-for-new-events.md) | fixed | A WebSocket client could exceed the rates |
 | [K189](k189-refused-events-are-charged-again.md) | fixed | Each refused event made a backlog count against the rates again |
 | [K193](k193-callback-lag-after-reopen.md) | fixed | Go reported no `CallbackLag` while `OnConfirmed` repeated events before the cursor |
+| [K195](k195-livestore-pushes-after-replaced-event.md) | fixed | After a restore, a LiveStore event committed without the event before it |

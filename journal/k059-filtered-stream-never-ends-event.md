@@ -11,3 +11,5 @@ An independent tester of the SDKs found it. The stream gave `pending, rollback` 
 **Tests.** `spec/scenarios/stream_filter.txt` for both SDKs. The model of `TestConsumerFollowsDevice` had excused the missing message, and now requires it. Both failed without the fix. The original script: `pending, rollback, confirmed` in both SDKs; the control holds.
 
 **Cost.** A consumer with a filter and pending events can get a confirmed event outside its filter.
+
+**The checker of recorded requests** had required both that every shown event ends and that a filtered stream confirms only matching events. No message satisfies both for such a replacement, because it also compares each `dropped` with the log. It now leaves exactly that confirmation out of the filter's digest (9c0f32f).
