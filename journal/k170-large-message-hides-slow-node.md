@@ -1,6 +1,6 @@
 # K170: large messages hid a node's slow network
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of replication, as a regression of [K115](k115-large-push-stops-slow-cluster.md). Only one of three nodes was slow:
 
@@ -16,7 +16,12 @@ Status: fixed
 
 **Failed attempt.** Scoring only the blocked links left five nodes without a commit for over 30 s, because small probes still passed on the slow node's other links. Those links now count with the delay of their own tests.
 
-**Limits.** One blocked link evicts nobody while another is free, so a large push through a slow node delays that node's traffic to one peer. Beside a node of 0.2.0, the slow leader was replaced after 6.5 s, in one run. When a 4 MB entry fills a real 5 Mbit/s queue that drops packets, its sender is usually evicted once the first copy has arrived, also if all links are that slow: in 4 of 5 runs before this fix and 3 of 5 after it, and the other two also had elections. A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s.
+**Limits.** One blocked link evicts nobody while another is free, so a large push through a slow node delays that node's traffic to one peer. Beside a node of 0.2.0, the slow leader was replaced after 6.5 s, in one run.
+
+**Open.**
+
+- A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s, where 1 s is promised. The kernel goes on sending from the socket's buffer, and those bytes count as contact. Ignoring them would bring K115 back. `TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate` measures 4.5 s of simulated time.
+- When a 4 MB entry fills a real 5 Mbit/s queue that drops packets, its sender is usually evicted once the first copy has arrived, also if all links are that slow: in 4 of 5 runs before this fix and 3 of 5 after it, and the other two also had elections. This has no test, because the suite's links drop no packets when they are full.
 
 **Test.** `TestFollowersReplaceASlowLeaderBehindALargeEntry` took 41 s without the fix, against a limit of 25 s. `TestSlowNodeIsEvictedBehindLargeMessages` and `TestLargeMessagesAloneEvictNobody` cover the rules.
 

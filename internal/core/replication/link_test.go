@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -53,6 +54,25 @@ func TestLargeEntryCrossesASlowLinkOnceWithoutAnElection(t *testing.T) {
 			require.Equal(t, electionCount, leader.Host.Counters().ElectionCount+follower.Host.Counters().ElectionCount)
 		})
 	}
+}
+
+// The network goes on delivering the entry, as the kernel does from a socket's buffer, and its bytes count as contact.
+func TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "K170")
+	const entrySize, rate = 2 << 20, 5_000_000 / 8
+	c, groups := startIdleCluster(t, 1, 1)
+	paused := c.FindLeader(0)
+	first, second := findFollowers(c, paused)
+	first.ReceiveRate, second.ReceiveRate = rate, rate
+	writeEvents(c, groups, 1, entrySize)
+	paused.Pause(time.Minute)
+	failoverDuration := c.RunUntil(10*time.Second, func() error {
+		if first.Host.LeaderCount()+second.Host.LeaderCount() == 0 {
+			return fmt.Errorf("node %d has no successor", paused.ID)
+		}
+		return nil
+	})
+	require.Less(t, failoverDuration, replication.DefaultPeerTimeout*3/2)
 }
 
 func TestReturningNodeCatchesUpAtTheRateOfItsLink(t *testing.T) {
