@@ -17,3 +17,13 @@ A tester of replication, who wrote none of these tests, compared each with its f
 | 525254c | As strict. `testcluster` overrides no threshold. Only the slow disk's test, which that commit added, sets 300 ms. |
 | 2943c83 | As strict, and it covers more intervals. The idle period restarts at most once. That commit also deleted `TestTwoEmptyDisksDoNotStartSecondHistory`. `TestGroupStopsUntilTheDisksOfItsMajorityReturn` has the same safety assertions, and expects the stop that R6 promises instead of a refill. |
 | 4f93987 | One assertion was still missing: a cut soon after a brief one gets its detour within 900 ms. It is restored, and passes. |
+
+## Tests on a starved machine
+
+Two tests failed in one run with `-race`, at a load of about 80 on 32 cores.
+
+**`TestPushDuplicates`** got a 503 from a cluster without faults. It failed again in one of four runs of its package that shared four cores. There a write to an in-memory disk took 1.9 s, and the nodes lost contact with each other, so the 503 was the documented answer. The threshold for a slow node was not the cause. Pushes without retries got no 503 in 12 runs of 8 s with a handover attempted every 40 ms, nor in 12 runs with repeated pauses of the whole process for 1.5 s.
+
+`testcluster.Options.IsFaultFree` now adds 1 min to the timeouts between nodes and sets the threshold for a slow node to 1 min. A test that sets it fails if it stops a node or disturbs a link. Seven tests of `httpapi` use it, and the same four runs then passed. Their assertions are unchanged: `TestPushDuplicates`, `TestPushWithTurnsStarvesNoWriter`, `TestReadRangesAndFilters`, `TestFilteredStreamResumesFromEveryCursor`, `TestImportResumes`, `TestConcurrentEqualImportsSucceed` and `TestEveryNodeServesABlockThatOneReplicaHasSealed`.
+
+**`TestAssertionResumesBesideAnExcludedNodeAndLasts`** failed in its setup, before any assertion of a disk. One group had excluded node 2, whose log did not hold that change yet. The test then stopped node 3, one of the two voters, which is the wait of [K20](k020-running-majority-waits.md). A stall of node 2 is the likely reason for the exclusion; that run was not reproduced. `TestWatermarkFilesStopAMajorityOfOldDisks` failed in the same way under load, after the exclusion of a node that had just restarted. `WaitUntilReady` asked each replica only about itself, and each node only until it had once been ready. It now needs one pass in which all nodes are ready, and no running node is a learner or lags in any leader's view. No limit changed.

@@ -52,8 +52,8 @@ type Config struct {
 	ObserveCommit func(latency time.Duration)
 	// ObserveReset is optional; see relay.Relay.
 	ObserveReset func(partition, epochStart uint64)
-	// MinOutlierDelay is optional; see health.Config.
-	MinOutlierDelay time.Duration
+	// MinOutlierDelay and MinTimeoutExtension are optional; see health.Config.
+	MinOutlierDelay, MinTimeoutExtension time.Duration
 	// CountDevices is optional; see health.Node.
 	CountDevices func() (count int, isFull bool)
 	// TakeSegmentCounts is optional; see health.Node.
@@ -149,7 +149,8 @@ func New(now time.Time, config Config) (*Engine, error) {
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset
 	e.health = health.NewMonitor(now, health.Config{
-		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random, MinOutlierDelay: config.MinOutlierDelay,
+		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random,
+		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension,
 	})
 	e.health.SetMembers(current.Nodes())
 	e.fenceEarlierEpochs(now)

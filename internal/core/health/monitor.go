@@ -46,6 +46,8 @@ type Config struct {
 	Random      *rand.Rand
 	// MinOutlierDelay is the delay below which a node is never slow. 0 selects DefaultMinOutlierDelay.
 	MinOutlierDelay time.Duration
+	// MinTimeoutExtension is the lower bound of Verdict.TimeoutExtension.
+	MinTimeoutExtension time.Duration
 }
 
 // Monitor is the health state of one node.
@@ -105,6 +107,7 @@ func (m *Monitor) Tick(now time.Time) bool {
 	m.deviceCount, m.isFull = m.config.Node.CountDevices()
 	m.measureDelays()
 	m.updateTimeoutExtension()
+	m.timeoutExtension = max(m.timeoutExtension, m.config.MinTimeoutExtension)
 	m.judgeNode()
 	for _, probed := range m.orderedLinks {
 		m.probeLink(now, probed)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -37,6 +38,9 @@ type Options struct {
 	SpareNodeCount int
 	// IsInMemory replaces the disks with file systems that support CutPower.
 	IsInMemory bool
+	// IsFaultFree extends the timeouts between nodes by Timeout, so that a node whose goroutines lack
+	// processor time does not count as failed. The test fails if it stops a node or disturbs a link.
+	IsFaultFree bool
 	// Configure is called before every start of a node.
 	Configure func(*node.Config)
 }
@@ -79,7 +83,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	t.Cleanup(func() {
 		for index := range c.members {
-			c.Stop(index)
+			require.NoError(t, c.closeNode(index), "node %d", index+1)
 		}
 	})
 	for index := range options.NodeCount {
@@ -87,6 +91,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	c.WaitUntilReady()
 	return c
+}
+
+func (c *Cluster) requireFaultsAllowed() {
+	c.t.Helper()
+	require.False(c.t, c.options.IsFaultFree, "a test that injects a fault must not set Options.IsFaultFree")
 }
 
 // URL returns the address of a node for clients. It survives restarts.
@@ -117,6 +126,13 @@ func (c *Cluster) Stop(index int) {
 
 // TryStop is like Stop but returns the node's failure.
 func (c *Cluster) TryStop(index int) error {
+	if c.Node(index) != nil {
+		c.requireFaultsAllowed()
+	}
+	return c.closeNode(index)
+}
+
+func (c *Cluster) closeNode(index int) error {
 	stopped := c.members[index].running
 	if stopped == nil {
 		return nil
@@ -182,6 +198,10 @@ func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) 
 		MemoryBudget: 256 << 20, Logger: slog.New(slog.NewTextHandler(newLogWriter(c.t), nil)).With("node", index+1),
 	}
 	config.Replication.CreationDelay = time.Millisecond
+	if c.options.IsFaultFree {
+		// A quarter of ExclusionDelay bounds the extension of the election timeout.
+		config.MinOutlierDelay, config.MinTimeoutExtension, config.Replication.ExclusionDelay = Timeout, Timeout, 4*Timeout
+	}
 	if started.memory != nil {
 		config.FileSystem = started.memory
 	}
@@ -211,11 +231,15 @@ func (c *Cluster) Isolate(index int) { c.setIsolated(index, true) }
 
 // LimitRate limits each connection from one node to another to bytesPerSecond, or ends the limit if that is 0.
 func (c *Cluster) LimitRate(fromIndex, toIndex int, bytesPerSecond int64) {
+	c.requireFaultsAllowed()
 	c.members[toIndex].peerPorts[fromIndex].rate.Store(bytesPerSecond)
 }
 
 // Cut silently discards what one node sends to another.
-func (c *Cluster) Cut(fromIndex, toIndex int) { c.members[toIndex].peerPorts[fromIndex].setCut(true) }
+func (c *Cluster) Cut(fromIndex, toIndex int) {
+	c.requireFaultsAllowed()
+	c.members[toIndex].peerPorts[fromIndex].setCut(true)
+}
 
 // Heal undoes every Isolate and Cut.
 func (c *Cluster) Heal() {
@@ -225,6 +249,7 @@ func (c *Cluster) Heal() {
 }
 
 func (c *Cluster) setIsolated(index int, isIsolated bool) {
+	c.requireFaultsAllowed()
 	for otherIndex, other := range c.members {
 		other.peerPorts[index].setCut(isIsolated)
 		c.members[index].peerPorts[otherIndex].setCut(isIsolated)
@@ -234,14 +259,30 @@ func (c *Cluster) setIsolated(index int, isIsolated bool) {
 // WaitUntilReady waits until every replica on a running node votes and has a leader.
 func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
-	for _, checked := range c.members {
-		if checked.running != nil {
-			c.WaitUntil(func(ctx context.Context) error {
-				status, err := checked.running.Status.DescribeNode(ctx)
-				return errors.Join(err, status.Replicas.CheckSettled())
-			})
+	c.WaitUntil(func(ctx context.Context) error {
+		for _, checked := range c.members {
+			if checked.running == nil {
+				continue
+			}
+			status, err := checked.running.Status.DescribeNode(ctx)
+			if err := errors.Join(err, status.Replicas.CheckSettled(), c.checkFollowers(status)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// checkFollowers uses the leader's view, because a replica does not know of its exclusion until it has received that entry.
+func (c *Cluster) checkFollowers(status node.Status) error {
+	for _, replica := range status.TroubledReplicas {
+		for _, nodeID := range slices.Concat(replica.Learners, replica.LaggingNodes) {
+			if index := int(nodeID) - 1; index < len(c.members) && c.Node(index) != nil {
+				return fmt.Errorf("node %d runs, but is a learner or lags in group %d", nodeID, replica.Group)
+			}
 		}
 	}
+	return nil
 }
 
 // FindLeader waits until a node that has contact with a majority leads a store, and returns its index.

@@ -43,7 +43,7 @@ func TestCompressedTailHasNoPermanentURL(t *testing.T) {
 }
 
 func TestEveryNodeServesABlockThatOneReplicaHasSealed(t *testing.T) {
-	f := startFixture(t, 4, func(config *node.Config) {
+	f := startFaultFreeFixture(t, 4, func(config *node.Config) {
 		config.ReplicaCount = 4
 		config.Storage.CheckpointInterval, config.Storage.ActivePeriod = 100*time.Millisecond, 100*time.Millisecond
 		if config.NodeID == 1 {

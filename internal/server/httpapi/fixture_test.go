@@ -32,8 +32,18 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, nodeCount int, configure func(*node.Config)) *fixture {
+	return startFixtureWithOptions(t, testcluster.Options{NodeCount: nodeCount, Configure: configure})
+}
+
+// startFaultFreeFixture is for a test of several nodes that injects no fault and does not repeat a request after a 503.
+func startFaultFreeFixture(t *testing.T, nodeCount int, configure func(*node.Config)) *fixture {
+	return startFixtureWithOptions(t, testcluster.Options{NodeCount: nodeCount, Configure: configure, IsFaultFree: true})
+}
+
+func startFixtureWithOptions(t *testing.T, options testcluster.Options) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: 2, IsInMemory: true, Configure: configure})}
+	options.PartitionCount, options.IsInMemory = 2, true
+	f := &fixture{t: t, Cluster: testcluster.Start(t, options)}
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), 2*testcluster.Timeout)
 	t.Cleanup(cancel)

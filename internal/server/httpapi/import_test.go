@@ -39,7 +39,7 @@ func encodeBlocks(blocks ...eventlog.Block) string {
 }
 
 func TestImportResumes(t *testing.T) {
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	events := generateEvents(3000)
 	require.NoError(t, f.importEvents(0, events[:700]))
 	// A retry may cut its blocks elsewhere than the first attempt.
@@ -57,7 +57,7 @@ func TestImportResumes(t *testing.T) {
 
 // A delayed attempt can overlap its retry.
 func TestConcurrentEqualImportsSucceed(t *testing.T) {
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	events := generateEvents(8000)
 	var importers errgroup.Group
 	for range 2 {

@@ -46,7 +46,7 @@ func TestPushAndReadFormats(t *testing.T) {
 }
 
 func TestPushDuplicates(t *testing.T) {
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	require.Equal(t, http.StatusOK, f.push("c", 0, "a", "b").status)
 	assert.JSONEq(t, `{"results":[{"id":"a","seq":1,"duplicate":true},{"id":"b","seq":2,"duplicate":true}]}`, f.push("c", 0, "a", "b").body)
 
@@ -89,7 +89,7 @@ func TestPushOfDroppedEvent(t *testing.T) {
 
 func TestPushWithTurnsStarvesNoWriter(t *testing.T) {
 	const writerCount, pushCount = 8, 5
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	var writers errgroup.Group
 	for writerIndex := range writerCount {
 		writers.Go(func() error {

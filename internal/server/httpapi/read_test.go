@@ -28,7 +28,7 @@ func selectEvents(events []eventlog.Event, isSelected func(eventlog.Event) bool)
 }
 
 func TestReadRangesAndFilters(t *testing.T) {
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	events := f.fillStore(1600)
 	for _, bounds := range [][2]uint64{{0, 1600}, {3, 4}, {490, 1590}, {1595, 1600}, {1600, 1600}} {
 		forward := apiwire.Query{AfterSeq: &bounds[0], UntilSeq: &bounds[1]}
@@ -169,7 +169,7 @@ func TestIdleStreamSendsKeepAlives(t *testing.T) {
 
 // Every cursor that a filtered reader gets, also as it turns live, resumes exactly.
 func TestFilteredStreamResumesFromEveryCursor(t *testing.T) {
-	f := startFixture(t, 3, nil)
+	f := startFaultFreeFixture(t, 3, nil)
 	events := generateEvents(1300)
 	require.NoError(t, f.importEvents(0, events[:1200]))
 	var writer errgroup.Group

@@ -48,6 +48,8 @@ type Config struct {
 	RebuildDelay time.Duration
 	// MinOutlierDelay is the delay of processors, disk or network below which the node never counts as slow.
 	MinOutlierDelay time.Duration
+	// MinTimeoutExtension is added to the timeouts between nodes, as under overload. Only tests set it.
+	MinTimeoutExtension time.Duration
 	// SteersDevices redirects each SDK device to a node that holds its store, which halves
 	// the bytes between 32 nodes (journal/relaying.md). It bypasses a load balancer, so
 	// turn it on only if devices can reach every node's URL.

@@ -122,7 +122,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
-		MinOutlierDelay: config.MinOutlierDelay, CountDevices: n.clients.gateway.MeasureOccupancy,
+		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
