@@ -145,6 +145,9 @@ func (a adminAPI) serveLossAcceptance(request *http.Request) (any, error) {
 	if err := decodeAdminBody(request, &decoded); err != nil {
 		return nil, err
 	}
+	if err := checkCallerIsConnected(request); err != nil {
+		return nil, err
+	}
 	return a.recovery.AcceptDataLoss(request.Context(), decoded)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/wistera/lineal/internal/server/httpapi"
 )
 
-const maxAdminBodySize = 64 << 10
+const (
+	maxAdminBodySize = 64 << 10
+	// closeDetectionDelay lets the HTTP server read the end of a connection that directly follows a request.
+	closeDetectionDelay = 100 * time.Millisecond
+)
 
 // refuseParameters keeps a guessed option, such as dry_run, from being ignored.
 func refuseParameters(next http.Handler) http.Handler {
@@ -42,10 +47,23 @@ func decodeAdminBody(request *http.Request, result any) error {
 	return nil
 }
 
-// refuseFields is for an endpoint that takes no body.
+// checkCallerIsConnected follows decodeAdminBody if the order of requests matters. After a pause or a
+// partition, a node receives requests that their callers have abandoned, and may have reversed since.
+func checkCallerIsConnected(request *http.Request) error {
+	select {
+	case <-request.Context().Done():
+	case <-time.After(closeDetectionDelay):
+	}
+	return request.Context().Err()
+}
+
+// refuseFields is for an endpoint that takes no body. Each of them changes the state of nodes.
 func refuseFields(handle func(*http.Request) (any, error)) func(*http.Request) (any, error) {
 	return func(request *http.Request) (any, error) {
 		if err := decodeAdminBody(request, &struct{}{}); err != nil {
+			return nil, err
+		}
+		if err := checkCallerIsConnected(request); err != nil {
 			return nil, err
 		}
 		return handle(request)
