@@ -121,7 +121,11 @@ func (l *loop) dispatchOutput(output engine.Output) {
 	}
 	if output.Health != nil {
 		l.transport.TimeoutExtension.Store(int64(output.Health.TimeoutExtension))
-		l.transport.DiscardsLiveBacklog.Store(output.Health.State == health.Evicted)
+		var evictionNumber uint64
+		if output.Health.State == health.Evicted {
+			evictionNumber = output.Health.EvictionCount
+		}
+		l.transport.EvictionNumber.Store(evictionNumber)
 		l.health.publishVerdict(output.Health)
 	}
 	l.observeMembership(output.Placement, output.Results)

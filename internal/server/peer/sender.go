@@ -42,6 +42,8 @@ type sender struct {
 	// isDraining holds from Drain until drained is signaled.
 	isDraining atomic.Bool
 	drained    chan struct{}
+	// discardedEviction is the last Transport.EvictionNumber under which a backlog was discarded.
+	discardedEviction atomic.Uint64
 
 	mutex     sync.Mutex
 	queue     frameBuffer
@@ -261,12 +263,18 @@ func (s *sender) renewDeadlines(connection net.Conn, hasOutstandingPing bool) er
 func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[ping]) error {
 	minRoundTrip := s.transport.pingTimeouts[s.class]
 	var pong [1]byte
+	// ignoredEviction is the eviction under which the latest reply, a report of progress, renewed no deadline, or 0.
+	var ignoredEviction uint64
 	for {
 		if _, err := connection.Read(pong[:]); err != nil {
+			if ignoredEviction != 0 {
+				s.discardedEviction.Store(ignoredEviction)
+			}
 			return fmt.Errorf("wait for the answer to a ping: %w", err)
 		}
-		if pong[0] != replyPong {
-			if s.class == ClassLive && s.transport.DiscardsLiveBacklog.Load() {
+		if ignoredEviction = 0; pong[0] != replyPong {
+			if eviction := s.transport.EvictionNumber.Load(); s.class == ClassLive && eviction > s.discardedEviction.Load() {
+				ignoredEviction = eviction
 				continue
 			}
 			if pong[0] == replyPartialFrame {

@@ -97,9 +97,10 @@ type Transport struct {
 	Counters Counters
 	// TimeoutExtension is a time.Duration that prolongs the timeouts of pings.
 	TimeoutExtension atomic.Int64
-	// DiscardsLiveBacklog makes a ping on ClassLive time out even while the peer reads the messages
-	// ahead of it. It is for a node whose work the others take over sooner than its backlog would arrive.
-	DiscardsLiveBacklog atomic.Bool
+	// EvictionNumber is 0, or identifies the node's current eviction. Once for each eviction and peer, a ping on ClassLive
+	// times out even while the peer reads the messages ahead of it, because the others take over sooner than those would
+	// arrive. A second backlog shows that they cannot.
+	EvictionNumber atomic.Uint64
 
 	config     Config
 	ctx        context.Context

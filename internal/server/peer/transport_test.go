@@ -319,13 +319,14 @@ func TestMessageThatOutlastsThePingTimeoutArrives(t *testing.T) {
 			require.NoError(t, err)
 			receiver.Serve(slowListener{listener})
 			sender.peerAddress.Store(listener.Addr().String())
-			sender.DiscardsLiveBacklog.Store(discardsBacklog)
-
-			require.True(t, sender.Send(2, ClassLive, make(rawMessage, size)))
 			if discardsBacklog {
+				sender.EvictionNumber.Store(1)
+				require.True(t, sender.Send(2, ClassLive, make(rawMessage, size)))
 				receive(t, sender.unreachable)
-				return
 			}
+
+			// The same eviction discards no second backlog.
+			require.True(t, sender.Send(2, ClassLive, make(rawMessage, size)))
 			require.Len(t, receive(t, receiver.received[ClassLive]), size)
 			require.Empty(t, sender.unreachable)
 			require.True(t, hasInboundReport.Load())
