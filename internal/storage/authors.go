@@ -74,7 +74,7 @@ func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.Even
 			}
 			authorsByPrefix[source.Prefix] = authors
 		}
-		query.IsFound = false
+		query.IsFound, query.IsAlias = false, true
 		for _, clientID := range authors {
 			if clientID != key.ClientID {
 				copies.Events, aliases = append(copies.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: clientID, ID: key.ID}}), append(aliases, query)

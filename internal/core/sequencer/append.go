@@ -80,7 +80,7 @@ func (a *appender) rejectDuplicateRecords(from Origin, records []eventlog.Record
 			a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: err.Error()})
 			return true
 		}
-		if isFound {
+		if isFound || a.index.isStoredAlias(records[index].Key()) {
 			duplicates = append(duplicates, Duplicate{index, outcome})
 		}
 	}

@@ -72,6 +72,12 @@ func (x *logIndex) findItemOutcome(pushed *item) (outcome eventlog.Outcome, isFo
 	return x.findOutcome(eventlog.NewAliasKey(key))
 }
 
+// isStoredAlias reports whether the log has the alias key, even without its outcome. It is valid where findOutcome is.
+func (x *logIndex) isStoredAlias(key eventlog.EventKey) bool {
+	result := x.lookups.findResult(key)
+	return result != nil && result.IsAlias
+}
+
 // requireReplayOfAliasedItems makes each group with an alias wait for a replay. items have no outcomes.
 func (x *logIndex) requireReplayOfAliasedItems(items []*item) {
 	for offset, pushed := range items {

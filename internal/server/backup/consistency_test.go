@@ -69,6 +69,21 @@ func TestRestoreKeepsAnAliasAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, target.Node(0).Maintenance.VerifyReplicas(t.Context()))
 }
 
+func TestRepeatedRestoreWritesAnAliasWithoutItsOutcomeOnce(t *testing.T) {
+	target := startFixture(t, 1, 1)
+	aliasKey := eventlog.NewAliasKey(eventlog.EventKey{ClientID: "random-id-01", ID: "prefix-00001.1"})
+	// The tombstone that the alias refers to would be on a later page.
+	page := &backupwire.Page{Fragments: []*backupwire.Fragment{{
+		StoreId: "crew", EndHash: eventlog.StartCursor("crew").Hash, Tombstones: []*backupwire.EventKey{backupwire.EncodeEventKey(aliasKey)},
+	}}}
+	for range 3 {
+		require.NoError(t, target.client.CallMessage(t.Context(), backupwire.RestorePath, backupwire.ContentType, page, &backupwire.RestoreResult{}))
+	}
+	require.NoError(t, target.Node(0).Maintenance.VerifyReplicas(t.Context()))
+	_, manifest := target.createBackup()
+	assert.EqualValues(t, 1, manifest.TombstoneCount)
+}
+
 func TestRefusalThatVersion020RestoredWithoutItsTombstoneIsNoDamage(t *testing.T) {
 	cluster := startFixture(t, 1, 1)
 	cluster.appendTombstone(eventlog.NewRefusalKey(refusedKey), "")

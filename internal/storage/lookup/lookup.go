@@ -33,6 +33,8 @@ type EventQuery struct {
 	Outcome      eventlog.Outcome
 	RecordHash   xxh3.Uint128
 	CounterLimit uint64
+	// IsAlias reports a stored alias. During a restore its outcome may be missing, and IsFound is then false.
+	IsAlias bool
 }
 
 // ConflictQuery asks for the latest event from AfterSeq+1 to UntilSeq, and not in

@@ -62,6 +62,7 @@ func (l *Log) RunLookup(batch *lookup.Batch) {
 		}
 		if key, isAlias := eventlog.ParseAliasKey(query.Key); isAlias && query.IsFound {
 			query.Outcome, query.IsFound = l.findCopy(key)
+			query.IsAlias = true
 		}
 	}
 	for index := range batch.Conflicts {
