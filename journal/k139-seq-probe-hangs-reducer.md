@@ -8,7 +8,7 @@ An independent tester of the fixes found it. The fix of K78 caused it, and no re
 
 **Fix.** That run may access the view twice as often as the first probe, plus 256 times. The next access fails it, which widens the version.
 
-A loop that never accesses the view, or that catches the failure, cannot be interrupted. So the reducer is first timed with `seq` plus 2^11, 2^21, 2^31 and 2^41. If the shortest of three runs takes over 1 ms plus four times the duration for `seq + 1`, the probes end and the version is widened. That result is reused ten times for each millisecond of the slow run. The clock can only widen a version, which is always safe. The simulator passes none, and stays deterministic.
+A loop that never accesses the view, or that catches the failure, cannot be interrupted. So the reducer is first timed with `seq` plus 2^11, 2^21, 2^31 and 2^41, or in smaller steps if it is slow ([K198](k198-seq-timing-blocks-device.md)). If the shortest of three runs takes over 1 ms plus four times the duration for `seq + 1`, the probes end and the version is widened. That result is reused ten times for each millisecond of the slow run. The clock can only widen a version, which is always safe. The simulator passes none, and stays deterministic.
 
 | Rejected | Reason |
 |---|---|

@@ -6,10 +6,12 @@ import (
 )
 
 // A reducer's loop up to distantSeq cannot be interrupted unless it accesses the view. So the reducer is
-// first timed with values that approach distantSeq, each of which can take about 1,000 times as long as the last.
-var seqOffsets = [...]uint64{1 << 11, 1 << 21, 1 << 31, 1 << 41}
-
+// first timed with values that approach distantSeq.
 const (
+	firstSeqOffset = 1 << 11
+	// Each value exceeds the last by the factor at which such a loop would take targetRunDuration, within these bounds.
+	minGrowthFactor, maxGrowthFactor = 16, 1024
+	targetRunDuration                = time.Second
 	// A run is slow beyond minSlowDuration plus slowFactor times the duration for the next Seq.
 	minSlowDuration = time.Millisecond
 	slowFactor      = 4
@@ -44,7 +46,7 @@ func (g *loopGuard) detectLoop(getTime func() time.Time, seq uint64, reduce func
 		return shortest
 	}
 	limit := minSlowDuration
-	for _, offset := range seqOffsets {
+	for offset := uint64(firstSeqOffset); offset < distantSeq/2; {
 		duration := measureDuration(seq+offset, limit)
 		if duration > limit && limit == minSlowDuration {
 			limit += slowFactor * measureDuration(seq+1, 0)
@@ -53,6 +55,7 @@ func (g *loopGuard) detectLoop(getTime func() time.Time, seq uint64, reduce func
 			g.skipCount = int(duration / durationPerSkip)
 			return true
 		}
+		offset = (seq + offset) * uint64(min(max(targetRunDuration/max(duration, 1), minGrowthFactor), maxGrowthFactor))
 	}
 	return false
 }

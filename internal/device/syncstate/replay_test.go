@@ -170,6 +170,19 @@ func TestReducerMayLoopUpToSeqWithoutTheView(t *testing.T) {
 	}
 }
 
+func TestLoopUpToSeqIsDetectedWithinSecondsInALongLog(t *testing.T) {
+	for _, seq := range []uint64{1000, 100_000, 1_000_000, 5_000_000} {
+		for _, baseDuration := range []time.Duration{0, 20 * time.Millisecond} {
+			var elapsed time.Duration
+			isLoop := new(loopGuard).detectLoop(func() time.Time { return now.Add(elapsed) }, seq, func(seq uint64) {
+				elapsed += baseDuration + time.Duration(seq)*10*time.Nanosecond
+			})
+			require.True(t, isLoop)
+			require.Less(t, elapsed, 4*time.Second, "seq %d, base duration %v", seq, baseDuration)
+		}
+	}
+}
+
 func TestSlowOrPreemptedReducerIsNoLoop(t *testing.T) {
 	pushEvent, _ := newTimedMachine(t, func(uint64) time.Duration { return 20 * time.Millisecond })
 	require.Nil(t, pushEvent().GetOriginalScope())

@@ -1,6 +1,11 @@
 // A reducer's loop up to the distant seq cannot be interrupted unless it accesses the view. So the reducer is
-// first timed with values that approach that seq, each of which can take about 1,000 times as long as the last.
-const SEQ_OFFSETS = [2 ** 11, 2 ** 21, 2 ** 31, 2 ** 41];
+// first timed with values that approach that seq. END_SEQ_OFFSET is about half of it.
+const FIRST_SEQ_OFFSET = 2 ** 11;
+const END_SEQ_OFFSET = 1.5e15;
+// Each value exceeds the last by the factor at which such a loop would take TARGET_RUN_DURATION_MS, within these bounds.
+const MIN_GROWTH_FACTOR = 16;
+const MAX_GROWTH_FACTOR = 1024;
+const TARGET_RUN_DURATION_MS = 1000;
 // A run is slow beyond MIN_SLOW_DURATION_MS plus SLOW_FACTOR times the duration for the next seq.
 const MIN_SLOW_DURATION_MS = 1;
 const SLOW_FACTOR = 4;
@@ -30,12 +35,16 @@ export class LoopGuard {
       return shortestMs;
     };
     let limitMs = MIN_SLOW_DURATION_MS;
-    return SEQ_OFFSETS.some((offset) => {
+    for (let offset = FIRST_SEQ_OFFSET; offset < END_SEQ_OFFSET;) {
       const durationMs = measureDurationMs(offset, limitMs);
       if (durationMs > limitMs && limitMs === MIN_SLOW_DURATION_MS) limitMs += SLOW_FACTOR * measureDurationMs(1, 0);
-      if (durationMs <= limitMs) return false;
-      this.#skipCount = durationMs * SKIPS_PER_MS;
-      return true;
-    });
+      if (durationMs > limitMs) {
+        this.#skipCount = durationMs * SKIPS_PER_MS;
+        return true;
+      }
+      const factor = Math.floor(TARGET_RUN_DURATION_MS / durationMs);
+      offset = (seq + offset) * Math.min(Math.max(factor, MIN_GROWTH_FACTOR), MAX_GROWTH_FACTOR);
+    }
+    return false;
   }
 }
