@@ -126,6 +126,11 @@ func (g *Gateway) AdmitPush(storeID, clientID string, eventCount, size int) (ret
 	return retryAfter
 }
 
+// ReserveRateWaiver lets a push that AdmitPush has refused try its turn, or returns nil. Call release after any ChargePush.
+func (g *Gateway) ReserveRateWaiver(storeID, clientID string, eventCount, size int) (release func()) {
+	return g.limiter.ReserveWaiver(time.Now(), storeID, clientID, eventCount, size)
+}
+
 // ChargePush counts a push that has committed with its turn although AdmitPush had refused it.
 func (g *Gateway) ChargePush(storeID, clientID string, eventCount, size int) {
 	g.limiter.Charge(time.Now(), storeID, clientID, eventCount, size)

@@ -88,3 +88,13 @@ func TestInvalidStructuredUploadIsRefused(t *testing.T) {
 	}
 	require.Zero(t, f.backend.getHead().Seq)
 }
+
+func TestDeviceWithoutPartialBlocksGetsStructuredBlocks(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.backend.commit(false, f.backend.newRecords(40, 5000)...)
+	device, hello := f.dial(), newHello(startCursor, "")
+	device.cursor, hello.GetHello().StructureVersion = startCursor, structure.Version
+	device.send(hello)
+	blockCount, _ := device.countStructuredMessages()
+	require.Positive(t, blockCount)
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -24,10 +23,6 @@ const pushMemoryFactor = 4
 
 // pushElementSize is the peak memory of a short conflict key, or of one member of an event.
 const pushElementSize = 64
-
-// maxWaivedRetryDelay is the longest delay of a rate that the holder of a turn skips, since the turn would expire
-// during it. Only the leader can verify the token, so the push is charged once it has committed.
-const maxWaivedRetryDelay = 9 * time.Second
 
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
@@ -62,9 +57,15 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 			Status: http.StatusTooManyRequests, Code: wire.CodeRateLimited, RetryAfter: retryAfter,
 			Message: fmt.Sprintf("client %q or store %q exceeds its push rate", push.ClientID, current.storeID),
 		}
-		if push.Turn == "" || retryAfter > maxWaivedRetryDelay {
+		if push.Turn == "" {
 			return pending.rateErr
 		}
+		// The turn would expire during the delay. Only the leader can verify the token, so the push is charged once it has committed.
+		release := s.config.Gateway.ReserveRateWaiver(current.storeID, push.ClientID, len(push.Events), size)
+		if release == nil {
+			return pending.rateErr
+		}
+		defer release()
 		pending.request.RequiresTurn = true
 	}
 	// An independent push waits behind a turn too. A small one takes no room from the holder's body.

@@ -2,7 +2,10 @@ package httpapi_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -65,4 +69,38 @@ func TestInvalidTokenDoesNotPassTheRateLimitOfItsStore(t *testing.T) {
 	require.NoError(t, err)
 	body := `{"client_id":"job","base_seq":7,"turn":"1.1","events":[{"id":"j","type":"t","data":0}]}`
 	f.requireError(f.send(http.MethodPost, eventsPath, body), http.StatusTooManyRequests, wire.CodeRateLimited)
+}
+
+// startLimitedTurn returns the token of a turn for the key "a", in a store that is about debtS seconds ahead of its rate.
+func startLimitedTurn(t *testing.T, debtS int) (f *fixture, token string) {
+	f = startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	events := generateEvents(debtS - 1)
+	for index := range events {
+		events[index].ConflictKeys = []string{"a"}
+	}
+	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "holder", WaitForTurn: true, Events: events})
+	rejection, isRejection := errors.AsType[*apiwire.Error](err)
+	require.True(t, isRejection, err)
+	require.NotEmpty(t, rejection.Turn)
+	return f, rejection.Turn
+}
+
+func formatTurnPush(token, key string, baseSeq, dataSize int) string {
+	return fmt.Sprintf(`{"client_id":"holder","base_seq":%d,"turn":%q,"events":[{"id":"h","type":"t","data":%q,"conflict_keys":[%q]}]}`,
+		baseSeq, token, strings.Repeat("x", dataSize), key)
+}
+
+func TestTurnHolderIsChargedBeyondTheRateLimit(t *testing.T) {
+	f, token := startLimitedTurn(t, 8)
+	pushed := f.send(http.MethodPost, eventsPath, formatTurnPush(token, "a", 1, 100*admission.BytesPerEvent))
+	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
+	retryAfterS, err := strconv.Atoi(f.send(http.MethodPost, eventsPath, independentPush).header.Get("Retry-After"))
+	require.NoError(t, err)
+	require.Greater(t, retryAfterS, 60)
+}
+
+func TestTurnHolderFarBeyondTheRateLimitIsRefused(t *testing.T) {
+	f, token := startLimitedTurn(t, 20)
+	f.requireError(f.send(http.MethodPost, eventsPath, formatTurnPush(token, "a", 1, 1)), http.StatusTooManyRequests, wire.CodeRateLimited)
 }

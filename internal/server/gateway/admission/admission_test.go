@@ -150,3 +150,23 @@ func TestPushLimiterChargesAPushBeyondTheBurst(t *testing.T) {
 	require.Positive(t, limiter.Admit(now.Add(5*time.Second), "store", "other", 1, 0))
 	require.Zero(t, limiter.Admit(now.Add(7*time.Second), "store", "other", 1, 0))
 }
+
+func TestPushLimiterBoundsConcurrentWaivers(t *testing.T) {
+	// The first limiter's clients share the store's rate, and the second has one client.
+	for clientCount, limiter := range map[int]*PushLimiter{100: NewPushLimiter(10_000, 100), 1: NewPushLimiter(100, 10_000)} {
+		now := time.Unix(1, 0)
+		require.Zero(t, limiter.Admit(now, "store", "0", 100, 0))
+		var releases []func()
+		for index := range 100 {
+			if release := limiter.ReserveWaiver(now, "store", strconv.Itoa(index%clientCount), 100, 0); release != nil {
+				releases = append(releases, release)
+			}
+		}
+		require.Len(t, releases, 10)
+		require.Zero(t, limiter.Admit(now, "store", "0", 1, 0), "an unverified token delays no other push")
+		for _, release := range releases {
+			release()
+		}
+		require.Empty(t, limiter.reserved)
+	}
+}

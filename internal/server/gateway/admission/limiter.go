@@ -11,6 +11,8 @@ const (
 	BytesPerEvent = 4 << 10
 	// burstDuration is how far a sender may run ahead of its rate.
 	burstDuration = 2 * time.Second
+	// maxWaivedDebt extends the burst by the longest timeout of a turn.
+	maxWaivedDebt = burstDuration + 8*time.Second
 	// generationSize bounds the state. A sender is forgotten after at least this many others have pushed.
 	generationSize = 1 << 15
 )
@@ -31,11 +33,13 @@ type PushLimiter struct {
 	// events fit its rate. Without strings and lists, a lookup misses the cache only once.
 	current, previous map[uint64]time.Duration
 	waiters           waiters
+	// reserved maps a sender's hash to the cost of its pushes that hold a waiver.
+	reserved map[uint64]time.Duration
 }
 
 // NewPushLimiter takes positive rates, in events per second.
 func NewPushLimiter(clientRate, storeRate float64) *PushLimiter {
-	return &PushLimiter{clientRate: clientRate, storeRate: storeRate, seed: maphash.MakeSeed(), current: map[uint64]time.Duration{}}
+	return &PushLimiter{clientRate: clientRate, storeRate: storeRate, seed: maphash.MakeSeed(), current: map[uint64]time.Duration{}, reserved: map[uint64]time.Duration{}}
 }
 
 // Admit charges a push of eventCount events and size bytes and returns 0, or
@@ -44,13 +48,49 @@ func (p *PushLimiter) Admit(now time.Time, storeID, clientID string, eventCount,
 	return p.admitPush(now, storeID, clientID, eventCount, size, false)
 }
 
+// ReserveWaiver is for a push with the token of a turn that Admit has refused. It returns nil if a sender
+// is beyond maxWaivedDebt. Until release, the push counts only against other waivers, since its token may be invalid.
+func (p *PushLimiter) ReserveWaiver(now time.Time, storeID, clientID string, eventCount, size int) (release func()) {
+	clientKey, storeKey := p.hashSenders(storeID, clientID)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	elapsed := now.Sub(p.startTime)
+	if max(p.getDebt(elapsed, clientKey)+p.reserved[clientKey], p.getDebt(elapsed, storeKey)+p.reserved[storeKey]) > maxWaivedDebt {
+		return nil
+	}
+	clientCost, storeCost := p.computeCosts(eventCount, size)
+	p.addReservedCost(clientKey, clientCost)
+	p.addReservedCost(storeKey, storeCost)
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.addReservedCost(clientKey, -clientCost)
+		p.addReservedCost(storeKey, -storeCost)
+	}
+}
+
+func (p *PushLimiter) addReservedCost(key uint64, cost time.Duration) {
+	if p.reserved[key] += cost; p.reserved[key] == 0 {
+		delete(p.reserved, key)
+	}
+}
+
+func (p *PushLimiter) hashSenders(storeID, clientID string) (clientKey, storeKey uint64) {
+	return maphash.Comparable(p.seed, senderKey{storeID, clientID}), maphash.Comparable(p.seed, senderKey{storeID: storeID})
+}
+
+func (p *PushLimiter) computeCosts(eventCount, size int) (clientCost, storeCost time.Duration) {
+	cost := float64(max(1, eventCount, size/BytesPerEvent)) * float64(time.Second)
+	return time.Duration(cost / p.clientRate), time.Duration(cost / p.storeRate)
+}
+
 // Charge counts a push that has committed although Admit had refused it.
 func (p *PushLimiter) Charge(now time.Time, storeID, clientID string, eventCount, size int) {
 	p.admitPush(now, storeID, clientID, eventCount, size, true)
 }
 
 func (p *PushLimiter) admitPush(now time.Time, storeID, clientID string, eventCount, size int, isForced bool) (retryAfter time.Duration) {
-	clientKey, storeKey := maphash.Comparable(p.seed, senderKey{storeID, clientID}), maphash.Comparable(p.seed, senderKey{storeID: storeID})
+	clientKey, storeKey := p.hashSenders(storeID, clientID)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.startTime.IsZero() {
@@ -69,9 +109,9 @@ func (p *PushLimiter) admitPush(now time.Time, storeID, clientID string, eventCo
 		return retryAfter
 	}
 	p.waiters.recordAdmission(clientKey)
-	cost := float64(max(1, eventCount, size/BytesPerEvent)) * float64(time.Second)
-	p.current[clientKey] = elapsed + clientDebt + time.Duration(cost/p.clientRate)
-	p.current[storeKey] = elapsed + storeDebt + time.Duration(cost/p.storeRate)
+	clientCost, storeCost := p.computeCosts(eventCount, size)
+	p.current[clientKey] = elapsed + clientDebt + clientCost
+	p.current[storeKey] = elapsed + storeDebt + storeCost
 	if len(p.current) >= generationSize {
 		p.previous, p.current = p.current, map[uint64]time.Duration{}
 	}
