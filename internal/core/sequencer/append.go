@@ -99,14 +99,14 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 	}
 	link, items := a.links.byClient.getLink(now, records[0].ClientID), make([]*item, len(records))
 	held, turnScope := a.turns.redeemTurn(now, request.Turn, link), scope
+	if held == nil && request.RequiresTurn {
+		a.log.reply(from, AppendResult{Status: AppendTurnInvalid})
+		return
+	}
 	if held != nil && !held.scopes.covers(scope) {
 		// The replay chose other keys and may do so each time, so only the whole store ensures progress.
 		a.turns.removeTurn(held)
 		held, turnScope = nil, nil
-	}
-	if held == nil && request.RequiresTurn {
-		a.log.reply(from, AppendResult{Status: AppendTurnInvalid})
-		return
 	}
 	// The events that fill the store may be waiting for this turn. MaxProposedSize bounds the excess.
 	if (held == nil || !a.log.canPropose()) && !a.chains.reserveSize(len(request.Records)) {

@@ -56,7 +56,7 @@ const (
 	AppendInvalid
 	// AppendUnavailable means that the store is overloaded or its index is unreadable.
 	AppendUnavailable
-	// AppendTurnInvalid means that a request with RequiresTurn holds no turn that covers its events.
+	// AppendTurnInvalid means that a request with RequiresTurn holds no turn.
 	AppendTurnInvalid
 )
 

@@ -104,3 +104,8 @@ func TestTurnHolderFarBeyondTheRateLimitIsRefused(t *testing.T) {
 	f, token := startLimitedTurn(t, 20)
 	f.requireError(f.send(http.MethodPost, eventsPath, formatTurnPush(token, "a", 1, 1)), http.StatusTooManyRequests, wire.CodeRateLimited)
 }
+
+func TestTurnHolderWithOtherKeysGetsANewTurnAtTheRateLimit(t *testing.T) {
+	f, token := startLimitedTurn(t, 8)
+	f.requireError(f.send(http.MethodPost, eventsPath+"?wait_for_turn=true", formatTurnPush(token, "b", 0, 1)), http.StatusConflict, wire.CodeServerAhead)
+}
