@@ -30,6 +30,6 @@ Another model that wrote none of these changes judged them.
 |---|---|
 | `TestPushLimiterChargesAPushBeyondTheBurst`, for `TestPushLimiterLetsEachAdmittedRequestUseOneTurn` (6441845) | Weaker. The earlier test bounded how far pushes with tokens may run ahead, and showed that they are charged. No test did that any more, and the bound was broken ([K201](k201-concurrent-turns-exceed-rate.md)). Restored by `TestPushLimiterBoundsConcurrentWaivers`, `TestTurnHolderFarBeyondTheRateLimitIsRefused` and `TestTurnHolderIsChargedBeyondTheRateLimit`. Each fails without its rule. |
 | `connectStructured` (9886f5d) | The change was needed, but then no test required structured blocks for a device of 0.2.0. Restored by `TestDeviceWithoutPartialBlocksGetsStructuredBlocks`, the only test of catch-up that fails if such a device gets none. |
-| The checker's rule "G7 drop has a conflict" (f558dc1) | Too loose. By reading, the alarm can be false: a view may show a pending replay with a key that its confirmed version lacks. The record was not kept, so that case is unverified. But the change excused any drop after a pending `rekey` event, even if its condition held in the log. Now the dropped event must have a key that a replay can add, and its condition must be false in the log. |
+| The checker's rule "G7 drop has a conflict" (f558dc1) | Too loose. The alarm can be false: a view may show a pending replay with a key that its confirmed version lacks. The first record was not kept, but a workload with more `rekey` events gave one such drop in 733, whose condition was false in the log. But the change excused any drop after a pending `rekey` event, even if its condition held in the log. Now the dropped event must have a key that a replay can add, and its condition must be false in the log. |
 
 That rule was weak before too. In one run, an earlier own event that was not confirmed would have excused 1,093 of 1,241 drops, whatever the log held. After f558dc1, 1,181 were excused.
