@@ -23,7 +23,7 @@ The leader decides, because both identities meet in its order (`internal/core/se
 `GET authors/{prefix}` also listed the client IDs of annotations. It no longer does.
 
 ## Limits
-The leader, the gateway and both devices need this version. Otherwise the checks on the device apply alone (K51), which is why they stay. An export has no tombstones, and so no aliases. Release 0.2.0 cannot restore a backup that has an alias.
+The leader, the gateway and both devices need this version. Otherwise the checks on the device apply alone (K51), which is why they stay. An export has no tombstones, and so no aliases ([K207](k207-imported-copy-applies-twice.md)). Release 0.2.0 cannot restore a backup that has an alias.
 
 A writer who predicts the ID of an event that a device with a random ID later inherits can make it count as dropped, as it already could make it count as confirmed.
 
