@@ -11,7 +11,7 @@ The request waited in the paused node's socket. Its handler submitted the change
 The end of the connection directly follows such a request. So the endpoints that drain, activate, remove, assert or accept a loss wait 0.1 s, and change nothing if the caller has left by then.
 
 ## Limits
-A proxy can deliver the request late and keep its connection open. A node can also be paused just after the wait. To close both, a request would have to name the state that it changes, and the controller would have to compare it. That changes the endpoints and the messages between nodes, and was not attempted.
+A proxy can deliver the request late and keep its connection open. A node can also be paused just after the wait. To close both, a request would have to name the state that it changes, and the controller would have to compare it. That changes the endpoints and the messages between nodes, and was not attempted. [K204](k204-cut-off-node-repeats-admin-request.md) has two further cases.
 
 ## Test
 `TestAbandonedAdminRequestIsNotExecuted` in `internal/server/node` failed without the fix. With it, the node stayed active in 4 of 4 runs with a paused process, one through nginx. `TestKnownBugDelayedDrainReversesALaterActivation` has the proxy, and is expected to fail.

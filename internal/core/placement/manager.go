@@ -139,6 +139,16 @@ func (m *Manager) Submit(requestID uint64, request Request) {
 	m.sendRequests()
 }
 
+// Cancel stops repeating the request with requestID, and reports its Result if that is still due.
+// A copy that was already sent can still take effect.
+func (m *Manager) Cancel(requestID uint64) {
+	if index := slices.IndexFunc(m.requests, func(pending pendingRequest) bool { return pending.callerID == requestID }); index >= 0 {
+		err := fmt.Errorf("%s: cancelled: %w", m.requests[index].request.Action, ErrUnavailable)
+		m.effects.Results = append(m.effects.Results, Result{RequestID: requestID, Err: err})
+		m.requests = slices.Delete(m.requests, index, index+1)
+	}
+}
+
 // MarkNodesGone passes nodeIDs to the Host.
 func (m *Manager) MarkNodesGone(nodeIDs []uint64) { m.host.MarkNodesGone(nodeIDs) }
 

@@ -266,3 +266,19 @@ func TestOneOfTwoVotersIsNotRemovedWhileOnlyTheControllerMissesIt(t *testing.T) 
 	c.Run(2 * time.Second)
 	require.ErrorContains(t, c.results[0].Err, "still counts on it")
 }
+
+func TestCancelledRequestIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 1})
+	c.Run(3 * time.Second)
+	sender := c.GetNode(c.FindLeader(replication.MetadataGroup).ID%4 + 1)
+	c.Isolate(sender.ID, true, true)
+	getManager(sender).Submit(0, placement.Request{Action: placement.ActionDrain, Node: placement.Node{ID: 4}})
+	c.Run(time.Second)
+	getManager(sender).Cancel(0)
+	c.HealLinks()
+	c.Run(15 * time.Second)
+	target, _ := getManager(sender).Map().FindNode(4)
+	require.Equal(t, placement.NodeActive, target.State)
+	require.ErrorIs(t, c.results[0].Err, placement.ErrUnavailable)
+}

@@ -110,6 +110,9 @@ func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
 	}
+	if err := checkCallerIsConnected(request); err != nil {
+		return nil, err
+	}
 	return a.membership.ChangeNode(request.Context(), placement.ActionJoin, added)
 }
 

@@ -213,6 +213,10 @@ func (m *Membership) submitRequest(ctx context.Context, action placement.Action,
 		m.loop.engine.Manager.Submit(requestID, placement.Request{Action: action, Node: target})
 	})
 	result, err := receiveResult(ctx, m.environment, results)
+	if err != nil {
+		// The caller may have succeeded through another node, and a repetition could reverse its next request.
+		m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.Cancel(requestID) })
+	}
 	if errors.Is(result.Err, placement.ErrUnavailable) {
 		return result, fmt.Errorf("%w: %w", result.Err, backend.ErrUnavailable)
 	}
