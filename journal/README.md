@@ -156,7 +156,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K151](k151-reset-waits-for-gone-nodes.md) | fixed | A restart during `accept-data-loss --gone` left partitions waiting for the gone nodes |
 | [K152](k152-event-commits-below-predicted-seq.md) | fixed | An event committed below its predicted `seq`, where its reducer failed on every device |
 | [K153](k153-repair-of-two-nodes.md) | fixed | The repair of two damaged nodes stopped partitions |
-| [K154](k154-unrelated-push-deletes-saved-ids.md) | fixed | An unrelated `push` deleted the saved IDs of a failed one |
+| [K154](k154-unrelated-push-deletes-saved-ids.md) | **partly fixed** | An unrelated `push` deleted the saved IDs of a failed one |
 | [K155](k155-backup-start-fails-behind-nginx.md) | fixed | The first request of `backup` failed behind nginx while a node was paused |
 | [K156](k156-non-utf8-arguments-replaced.md) | fixed | The command line replaced the bytes of arguments that were not UTF-8 |
 | [K157](k157-admin-ignores-unknown-fields.md) | fixed | The admin endpoints ignored unknown fields and parameters |
@@ -172,7 +172,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K167](k167-firefox-storage-fails-after-quota.md) | fixed | In Firefox, a full quota could fail a tab's storage until it was reopened |
 | [K168](k168-nginx-refuses-dot-segments.md) | fixed | Nginx refused the requests for a store ID such as `../../../x` |
 | [K169](k169-push-rerun-needs-outcomes.md) | fixed | A rerun of `push` failed against nodes of 0.1.0 |
-| [K170](k170-large-message-hides-slow-node.md) | fixed | Large messages hid a node's slow network |
+| [K170](k170-large-message-hides-slow-node.md) | **partly fixed** | Large messages hid a node's slow network |
 | [K171](k171-large-push-fails-on-slow-detour.md) | fixed | A large push over a slow detour got 503 on every attempt |
 | [K172](k172-backup-overloads-slow-links.md) | fixed | `backup` and `restore` failed on slow links between the nodes |
 | [K173](k173-truncated-log-of-single-node.md) | fixed | A single node silently lost the events of a truncated write-ahead log |
@@ -188,9 +188,25 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K183](k183-existing-storage-ignores-snapshot.md) | **partly fixed** | An existing storage silently ignored a recovery snapshot |
 | [K184](k184-empty-scope-fails-by-seq.md) | fixed | An event with an empty scope committed at a `seq` on which its reducer failed |
 | [K185](k185-ready-during-catch-up-after-failover.md) | fixed | A failover made a node ready while it was still catching up |
-| [K186](k186-invalid-token-takes-store-rate.md) | fixed | Pushes with an invalid token took a store's whole rate |
+| [K186](k186-invalid-token-takes-store-rate.md) | **partly fixed** | Pushes with an invalid token took a store's whole rate |
 | [K187](k187-independent-pushes-lock-out-turn-holder.md) | fixed | Pushes with empty scopes kept a turn's holder from pushing |
 | [K188](k188-rate-credit-for-new-events.md) | fixed | A WebSocket client could exceed the rates |
 | [K189](k189-refused-events-are-charged-again.md) | fixed | Each refused event made a backlog count against the rates again |
+| [K190](k190-status-fails-behind-nginx.md) | fixed | `status` and `admin` failed behind nginx while a node was paused |
+| [K191](k191-added-node-not-found.md) | fixed | `admin remove` did not find a node that had just been added |
+| [K192](k192-rerun-after-refusal-is-silent.md) | fixed | After `event_refused`, each rerun of `push` was silent for 100 s |
 | [K193](k193-callback-lag-after-reopen.md) | fixed | Go reported no `CallbackLag` while `OnConfirmed` repeated events before the cursor |
+| [K194](k194-hedged-uploads-fill-slow-link.md) | fixed | The hedged copies of an upload filled a slow link |
 | [K195](k195-livestore-pushes-after-replaced-event.md) | fixed | After a restore, a LiveStore event committed without the event before it |
+| [K196](k196-earlier-block-ends-late-wait.md) | fixed | An earlier wait's blocked commit ended the wait of a late commit |
+| [K197](k197-repeated-restore-writes-alias-again.md) | fixed | After a restore that was interrupted twice, every backup failed |
+| [K198](k198-seq-timing-blocks-device.md) | fixed | In a long log, timing a loop up to `seq` blocked the device for minutes |
+| [K199](k199-evicted-node-discards-needed-entry.md) | fixed | An evicted node discarded the same large entry for ever |
+| [K200](k200-abandoned-admin-request-executes.md) | **partly fixed** | A node executed an abandoned admin request after its pause |
+| [K201](k201-concurrent-turns-exceed-rate.md) | fixed | Concurrent pushes with valid tokens put a store minutes ahead of its rate |
+| [K202](k202-rekeyed-turn-starves-at-rate-limit.md) | fixed | At a store's rate limit, a writer whose replay changed its keys starved |
+| [K203](k203-forbidden-retry-reports-wrong-kind.md) | fixed | The retry of a dropped event with a forbidden type reported the wrong kind |
+| [K204](k204-cut-off-node-repeats-admin-request.md) | **partly fixed** | A cut-off node repeated an abandoned `drain`, and a paused one executed an abandoned `add` |
+| [K205](k205-livestore-leader-tab-closes.md) | **open** | Closing the tab of LiveStore's leader loses the later commits of another tab |
+| [K206](k206-livestore-gap-stops-pull.md) | **open** | A LiveStore database with a gap in its pending events silently stops pulling |
+| [K207](k207-imported-copy-applies-twice.md) | **open** | After an export and an import, a copy of a file commits an event again |

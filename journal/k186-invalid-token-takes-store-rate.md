@@ -1,6 +1,6 @@
 # K186: pushes with an invalid token took a store's whole rate
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the queue's fixes. With `--store-event-rate 100`, one writer sent the token of no turn, under a new client ID each time. Five other writers made no commit in 35 s, in 2 of 2 runs. Without the token, they made 20 to 27 each.
 
