@@ -12,4 +12,4 @@ Status: partly fixed
 
 **Rerun.** The script held, with and without its control: 21 to 29 commits each.
 
-**Cost.** Such a push reaches the leader before its refusal, and counts in the metric of refusals even if it commits. A leader of 0.2.0 ignores the flag, so the bug can occur until a rolling upgrade ends. Through an upgraded node with two peers of 0.2.0, the other writers made no commit in one run.
+**Cost.** Such a push reaches the leader before its refusal, and counts in the metric of refusals even if it commits. A leader of 0.2.0 ignores the flag, so the bug can occur until a rolling upgrade ends. Through an upgraded node with two peers of 0.2.0, the other writers made no commit in 3 of 3 runs of [`repro/serving/invalid-token-during-upgrade`](../repro/serving/invalid-token-during-upgrade/README.md).
