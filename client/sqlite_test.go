@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bufio"
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -224,18 +225,23 @@ func TestCommitOfLiveStoreIsDurableWithItsView(t *testing.T) {
 			waitForSeq(t, store, 1)
 			commit(t, store, newClaim(42, "bob"))
 
-			directory, seqs := t.TempDir(), make(chan uint64)
+			directory, seqs := t.TempDir(), make(chan uint64, 2)
+			callbackContext, endCallback := context.WithCancel(t.Context())
+			defer endCallback()
 			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
 			reopened := openStore(t, urls, client.Options{
 				Storage: client.SQLite(filepath.Join(directory, filepath.Base(path))), StartOffline: true,
-				OnConfirmed: func(records []client.Record) { seqs <- records[0].Seq },
+				OnConfirmed: func(records []client.Record) {
+					seqs <- records[0].Seq
+					<-callbackContext.Done()
+				},
 			})
 			require.EqualValues(t, 1, reopened.Status().Cursor.Seq)
 			require.Equal(t, 1, reopened.Status().PendingCount)
 			if isCallbackRunning {
-				callbackLag := reopened.Status().CallbackLag
 				require.EqualValues(t, 1, receiveValue(t, seqs))
-				require.EqualValues(t, 1, callbackLag)
+				require.EqualValues(t, 1, reopened.Status().CallbackLag)
+				endCallback()
 				waitForStatus(t, reopened, func(status client.Status) bool { return status.CallbackLag == 0 })
 			}
 		})

@@ -130,7 +130,9 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
 		case isPart:
 			data = appendBlock(nil, wire.EncodeBlock(block.Compress()), isPartial)
 		default:
-			prefix, data = delivery.EncodeBlock(c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block))
+			// A shared block can have another end.
+			block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
+			prefix, data = delivery.EncodeBlock(block)
 		}
 		u.mutex.Lock()
 		u.window.RecordSend(time.Now(), block.End.Seq, len(data))

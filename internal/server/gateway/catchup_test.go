@@ -23,3 +23,15 @@ func TestDeviceThatJoinsAStaleFeedBecomesLiveWithIt(t *testing.T) {
 	f.backend.getListener().OnStatus(nil)
 	second.receiveUntil(func(*wire.ServerMessage) bool { return len(second.queue.Entries) == 1 })
 }
+
+func TestCatchUpContinuesAfterASharedBlockThatEndsEarlier(t *testing.T) {
+	f := startFixture(t, Config{})
+	// The live device keeps the events in the feed's tail. The next one leaves a compressed copy of the first half.
+	live := f.connect(startCursor, "")
+	live.waitUntilLive()
+	for range 2 {
+		f.backend.commit(false, f.backend.newRecords(5, 10_000)...)
+		live.waitUntilLive()
+		f.connect(startCursor, "").waitUntilLive()
+	}
+}
