@@ -180,8 +180,8 @@ func TestDeletedStoreStopsSync(t *testing.T) {
 }
 
 // The reply timer of a push fires late, often by more than a round trip on loopback.
+// It is serial, because a heartbeat that other tests delay by 0.25 s causes a dial too.
 func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
-	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
 	const deviceCount = 32
 	var dialCount atomic.Int64

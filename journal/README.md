@@ -210,3 +210,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K205](k205-livestore-leader-tab-closes.md) | **open** | Closing the tab of LiveStore's leader loses the later commits of another tab |
 | [K206](k206-livestore-gap-stops-pull.md) | **open** | A LiveStore database with a gap in its pending events silently stops pulling |
 | [K207](k207-imported-copy-applies-twice.md) | **open** | After an export and an import, a copy of a file commits an event again |
+| [K208](k208-quadratic-reducer-blocks-device.md) | **open** | Timing a reducer that is quadratic in `seq` blocks the device for over a minute |
+| [K209](k209-catch-up-skips-after-shared-block.md) | fixed | A catch-up left a gap after a shared block, and devices had to connect again |

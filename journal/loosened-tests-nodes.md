@@ -27,3 +27,7 @@ Two tests failed in one run with `-race`, at a load of about 80 on 32 cores.
 `testcluster.Options.IsFaultFree` now adds 1 min to the timeouts between nodes and sets the threshold for a slow node to 1 min. A test that sets it fails if it stops a node or disturbs a link. Seven tests of `httpapi` use it, and the same four runs then passed. Their assertions are unchanged: `TestPushDuplicates`, `TestPushWithTurnsStarvesNoWriter`, `TestReadRangesAndFilters`, `TestFilteredStreamResumesFromEveryCursor`, `TestImportResumes`, `TestConcurrentEqualImportsSucceed` and `TestEveryNodeServesABlockThatOneReplicaHasSealed`.
 
 **`TestAssertionResumesBesideAnExcludedNodeAndLasts`** failed in its setup, before any assertion of a disk. One group had excluded node 2, whose log did not hold that change yet. The test then stopped node 3, one of the two voters, which is the wait of [K20](k020-running-majority-waits.md). A stall of node 2 is the likely reason for the exclusion; that run was not reproduced. `TestWatermarkFilesStopAMajorityOfOldDisks` failed in the same way under load, after the exclusion of a node that had just restarted. `WaitUntilReady` asked each replica only about itself, and each node only until it had once been ready. It now needs one pass in which all nodes are ready, and no running node is a learner or lags in any leader's view. No limit changed.
+
+## Tests that stalled beside others
+
+Under `-race` on a saturated machine, a turn of 1 s expired in two tests of the rate limit, a slow link's push got 503, and late heartbeats caused extra dials in `TestAnsweredPushKeepsIdleConnection`. Those tests now run serially, and `.ci/run` tests one package for each four cores. Their limits, workloads and assertions are unchanged.

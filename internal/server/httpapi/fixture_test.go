@@ -42,6 +42,11 @@ func startFaultFreeFixture(t *testing.T, nodeCount int, configure func(*node.Con
 
 func startFixtureWithOptions(t *testing.T, options testcluster.Options) *fixture {
 	t.Parallel()
+	return startSerialFixture(t, options)
+}
+
+// startSerialFixture is for a test that must use a turn within 1 s, which the parallel tests can delay for longer.
+func startSerialFixture(t *testing.T, options testcluster.Options) *fixture {
 	options.PartitionCount, options.IsInMemory = 2, true
 	f := &fixture{t: t, Cluster: testcluster.Start(t, options)}
 	var cancel context.CancelFunc

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
@@ -50,8 +51,12 @@ func TestIndependentPushDoesNotOutwaitALostMajority(t *testing.T) {
 	require.Less(t, time.Since(startTime), apiwire.MaxTurnWait/4)
 }
 
+func startRateLimitedFixture(t *testing.T) *fixture {
+	return startSerialFixture(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) { config.Gateway.StoreEventRate = 1 }})
+}
+
 func TestTurnHolderPassesTheRateLimitOfItsStore(t *testing.T) {
-	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	f := startRateLimitedFixture(t)
 	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
 	events := generateEvents(8)
 	events[0].ConflictKeys = nil
@@ -64,7 +69,7 @@ func TestTurnHolderPassesTheRateLimitOfItsStore(t *testing.T) {
 }
 
 func TestInvalidTokenDoesNotPassTheRateLimitOfItsStore(t *testing.T) {
-	f := startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	f := startRateLimitedFixture(t)
 	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "first", Events: generateEvents(7)})
 	require.NoError(t, err)
 	body := `{"client_id":"job","base_seq":7,"turn":"1.1","events":[{"id":"j","type":"t","data":0}]}`
@@ -73,7 +78,7 @@ func TestInvalidTokenDoesNotPassTheRateLimitOfItsStore(t *testing.T) {
 
 // startLimitedTurn returns the token of a turn for the key "a", in a store that is about debtS seconds ahead of its rate.
 func startLimitedTurn(t *testing.T, debtS int) (f *fixture, token string) {
-	f = startFixture(t, 1, func(config *node.Config) { config.Gateway.StoreEventRate = 1 })
+	f = startRateLimitedFixture(t)
 	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
 	events := generateEvents(debtS - 1)
 	for index := range events {

@@ -27,6 +27,7 @@ func buildLargePush(eventCount int) string {
 	return `{"client_id":"camera","base_seq":1,"events":[` + events[1:] + `]}`
 }
 
+// requireLargePush is for serial tests. Parallel ones would take the processor time that the link's rate needs.
 func requireLargePush(t *testing.T, c *testcluster.Cluster, index, eventCount int) {
 	body := buildLargePush(eventCount)
 	// A stall of the machine may cause an election. Every attempt has to cross the link again.
@@ -42,7 +43,6 @@ func requireLargePush(t *testing.T, c *testcluster.Cluster, index, eventCount in
 
 // The push takes 4.7 s to the leader, and then a similar time to the only follower.
 func TestLargePushOverASlowLinkIsAcknowledged(t *testing.T) {
-	t.Parallel()
 	const eventCount, rate = 4, 680 << 10
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
 	c.Stop(2)
@@ -56,7 +56,6 @@ func TestLargePushOverASlowLinkIsAcknowledged(t *testing.T) {
 
 // The push takes 1.7 s on each link of the detour, and its events as long on the way back.
 func TestLargePushOverASlowDetourIsAcknowledged(t *testing.T) {
-	t.Parallel()
 	const eventCount, rate = 2, 940 << 10
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
 	appendEvent(c, 0, "small")
