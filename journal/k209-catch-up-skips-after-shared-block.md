@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `TestCatchUpContinuesAfterASharedBlockThatEndsEarlier` failed without the fix.
 
+**Rerun.** In three runs of `degraded_node.json`, the silent leader's window had 0.93 to 1.0 s.
+
 **Cost.** None.
