@@ -109,11 +109,15 @@ func TestClientIDReplacesARandomOne(t *testing.T) {
 	require.ErrorContains(t, waitForState(t, random, client.StateForbidden).LastError, random.ClientID())
 	boundID.Store(new(random.ClientID()))
 	waitForStatus(t, random, func(status client.Status) bool { return errors.Is(status.LastError, client.ErrCallback) })
+	require.NoError(t, random.Close())
+	// A commit in that store would have stored its view, and so the confirmation.
+	options.StartOffline = true
+	random = openStore(t, nil, options)
 	commit(t, random, newEvent("note", "never pushed"))
 	require.NoError(t, random.Close())
 
 	boundID.Store(new("phone"))
-	options.ClientID, options.OnConfirmed = "phone", nil
+	options.ClientID, options.OnConfirmed, options.StartOffline = "phone", nil, false
 	corrected := openStore(t, nil, options)
 	require.Equal(t, 2, corrected.Status().PendingCount)
 	require.NoError(t, corrected.Close())

@@ -25,3 +25,7 @@ A second independent tester of the SDKs read these.
 |---|---|---|
 | `predicted_seq_own.txt` | A refusal that a lower `seq` would avoid is widened ([K152](k152-event-commits-below-predicted-seq.md)). | The new result is right, and is compared as exactly. The old line also showed that a failure at every probed `seq` is not widened; `predicted_seq_empty_scope.txt` shows that again. |
 | K6 in `sqlite-file.test.ts` | The expected failure became two tests. | Stricter: the expected failure has the same steps and assertion, and the other test is new. |
+
+## `TestClientIDReplacesARandomOne`
+
+It relies on a failing callback to keep a confirmed event pending in the storage. Since the fix of K9, the test's second commit stored that confirmation, and the test failed in 2 of 64 runs. That commit is now made after an offline reopen, which restores the scenario. The assertions are unchanged, and 96 of 96 runs passed. Nobody else has checked this change.
