@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import type { Locator, Page } from "playwright-core";
-import { describe, expect, onTestFinished, test } from "vitest";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../../sdk/client/test/support/browser.js";
 import { createTemporaryDirectory, findUnusedUrl, TestNode } from "../../../sdk/client/test/support/server.js";
 import type { BoardConfig } from "../src/config.js";
@@ -309,18 +309,22 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
       await alice.clickJobButton(title, "Claim");
       await alice.clickJobButton(title, "Arrive");
       const description = alice.root.locator(".description", { hasText: `${title}” to On site` });
-      const offsets = await description.evaluate((element) => {
-        const [walker, range] = [document.createTreeWalker(element, NodeFilter.SHOW_TEXT), new Range()];
-        const offsets: number[] = [];
-        while (walker.nextNode()) {
-          for (let index = 0; index < (walker.currentNode as Text).length; index++) {
-            range.setStart(walker.currentNode, index);
-            range.setEnd(walker.currentNode, index + 1);
-            offsets.push(range.getBoundingClientRect().left);
+      const measureOffsets = () =>
+        description.evaluate((element) => {
+          // The confirmation replaces the pending row, and a detached row has no layout.
+          if (!element.isConnected) throw new Error("the row was replaced");
+          const [walker, range] = [document.createTreeWalker(element, NodeFilter.SHOW_TEXT), new Range()];
+          const offsets: number[] = [];
+          while (walker.nextNode()) {
+            for (let index = 0; index < (walker.currentNode as Text).length; index++) {
+              range.setStart(walker.currentNode, index);
+              range.setEnd(walker.currentNode, index + 1);
+              offsets.push(range.getBoundingClientRect().left);
+            }
           }
-        }
-        return offsets;
-      });
+          return offsets;
+        });
+      const offsets = await vi.waitFor(measureOffsets, { timeout: 60_000 });
       const titleOffsets = offsets.splice("Alice set “".length, title.length);
       expect(titleOffsets.at(-1)).toBeLessThan(titleOffsets[1] as number);
       expect(offsets).toEqual(offsets.toSorted((left, right) => left - right));
