@@ -16,7 +16,7 @@ A loop that never accesses the view, or that catches the failure, cannot be inte
 | A timeout around the run | JavaScript cannot end a synchronous call, and an abandoned goroutine would spin for ever. |
 | No probe, by widening more | See [K78](k078-replay-without-seq.md). |
 
-**Limits.** The bound assumes that the duration grows at most linearly. Each step can then take about 1 s, three times. A quadratic loop that takes under 1 ms at one step can take minutes at the next.
+**Limits.** These steps assumed a linear duration; [K208](k208-quadratic-reducer-blocks-device.md) has replaced them.
 
 **Tests.** `TestReducerMayLoopUpToSeq` and `TestReducerMayLoopUpToSeqWithoutTheView` in `internal/device/syncstate`, the latter also in `client`, and the tests of loops in `view.test.ts` fail without the fix. `TestSlowOrPreemptedReducerIsNoLoop` covers false alarms. The tester's script holds, with and without its trigger.
 

@@ -1,6 +1,7 @@
 package syncstate
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -8,10 +9,14 @@ import (
 // A reducer's loop up to distantSeq cannot be interrupted unless it accesses the view. So the reducer is
 // first timed with values that approach distantSeq.
 const (
-	firstSeqOffset = 1 << 11
-	// Each value exceeds the last by the factor at which such a loop would take targetRunDuration, within these bounds.
-	minGrowthFactor, maxGrowthFactor = 16, 1024
-	targetRunDuration                = time.Second
+	// Each value exceeds the last by the factor at which maxLoopDepth nested loops would take targetRunDuration.
+	maxLoopDepth      = 4
+	targetRunDuration = time.Second
+	minGrowthFactor   = 2
+	// Below smallSeqLimit, even an exponential duration can still be short, so each value is only smallSeqStep higher.
+	smallSeqLimit, smallSeqStep = 128, 4
+	// Noise can hide an increase of a duration divided by noiseDivisor.
+	noiseDivisor = 16
 	// A run is slow beyond minSlowDuration plus slowFactor times the duration for the next Seq.
 	minSlowDuration = time.Millisecond
 	slowFactor      = 4
@@ -45,17 +50,28 @@ func (g *loopGuard) detectLoop(getTime func() time.Time, seq uint64, reduce func
 		}
 		return shortest
 	}
-	limit := minSlowDuration
-	for offset := uint64(firstSeqOffset); offset < distantSeq/2; {
-		duration := measureDuration(seq+offset, limit)
-		if duration > limit && limit == minSlowDuration {
-			limit += slowFactor * measureDuration(seq+1, 0)
-		}
+	seq++
+	baseDuration := measureDuration(seq, minSlowDuration)
+	limit := minSlowDuration + slowFactor*baseDuration
+	for seq = chooseNextSeq(seq, baseDuration, 0); seq < distantSeq; {
+		duration := measureDuration(seq, limit)
 		if duration > limit {
 			g.skipCount = int(duration / durationPerSkip)
 			return true
 		}
-		offset = (seq + offset) * uint64(min(max(targetRunDuration/max(duration, 1), minGrowthFactor), maxGrowthFactor))
+		seq = chooseNextSeq(seq, duration, baseDuration)
 	}
 	return false
+}
+
+// chooseNextSeq follows a run with seq that took duration, of which constantDuration does not depend on seq.
+func chooseNextSeq(seq uint64, duration, constantDuration time.Duration) uint64 {
+	if seq < smallSeqLimit {
+		return seq + smallSeqStep
+	}
+	// A coarse clock reports 0 for a run of up to minSlowDuration.
+	duration = cmp.Or(duration, minSlowDuration)
+	loopDuration := max(duration-constantDuration, duration/noiseDivisor, min(duration, minSlowDuration), 1)
+	factor := max(math.Pow(float64(targetRunDuration)/float64(loopDuration), 1.0/maxLoopDepth), minGrowthFactor)
+	return uint64(math.Ceil(float64(seq) * factor))
 }

@@ -2,6 +2,7 @@ package syncstate
 
 import (
 	"errors"
+	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -181,6 +182,29 @@ func TestLoopUpToSeqIsDetectedWithinSecondsInALongLog(t *testing.T) {
 			require.Less(t, elapsed, 4*time.Second, "seq %d, base duration %v", seq, baseDuration)
 		}
 	}
+}
+
+func TestSuperlinearDurationIsDetectedWithinSeconds(t *testing.T) {
+	// The part of the duration that grows like getCost is loopDuration at seq.
+	checkDetection := func(name string, seq uint64, getCost func(seq float64) float64) {
+		for _, baseDuration := range []time.Duration{time.Microsecond, 20 * time.Millisecond} {
+			for loopDuration := time.Nanosecond; loopDuration < 20*time.Millisecond; loopDuration *= 3 {
+				var elapsed time.Duration
+				isLoop := new(loopGuard).detectLoop(func() time.Time { return now.Add(elapsed) }, seq, func(probedSeq uint64) {
+					growth := getCost(float64(probedSeq)) / getCost(float64(seq))
+					elapsed += baseDuration + time.Duration(min(float64(loopDuration)*growth, float64(time.Hour)))
+				})
+				require.True(t, isLoop)
+				require.Less(t, elapsed, 4*time.Second, "%s, seq %d, duration %v + %v", name, seq, baseDuration, loopDuration)
+			}
+		}
+	}
+	for _, seq := range []uint64{10, 3000, 5_000_000} {
+		checkDetection("quadratic", seq, func(seq float64) float64 { return seq * seq })
+		checkDetection("cubic", seq, func(seq float64) float64 { return seq * seq * seq })
+		checkDetection("quartic", seq, func(seq float64) float64 { return seq * seq * seq * seq })
+	}
+	checkDetection("exponential", 10, math.Exp2)
 }
 
 func TestSlowOrPreemptedReducerIsNoLoop(t *testing.T) {

@@ -14,3 +14,24 @@ test.each([1000, 100_000, 1_000_000, 5_000_000])("a loop up to seq %d is detecte
     expect(elapsedMs).toBeLessThan(4000);
   }
 });
+
+test.each([
+  ...[2, 3, 4].flatMap((degree) =>
+    [10, 3000, 5_000_000].map((seq) => [`seq ** ${degree}`, seq, (value: number) => value ** degree] as const),
+  ),
+  ["2 ** seq", 10, (value: number) => 2 ** value] as const,
+])("a duration that grows like %s is detected within seconds from seq %d", (_, seq, getCost) => {
+  let elapsedMs = 0;
+  const clock = vi.spyOn(performance, "now").mockImplementation(() => elapsedMs);
+  onTestFinished(() => clock.mockRestore());
+  for (const baseDurationMs of [0.001, 20]) {
+    for (let loopDurationMs = 1e-6; loopDurationMs < 20; loopDurationMs *= 3) {
+      elapsedMs = 0;
+      const isLoop = new LoopGuard().detectLoop(seq, (probedSeq) => {
+        elapsedMs += baseDurationMs + Math.min((loopDurationMs * getCost(probedSeq)) / getCost(seq), 3_600_000);
+      });
+      expect(isLoop).toBe(true);
+      expect(elapsedMs, `${baseDurationMs} + ${loopDurationMs} ms`).toBeLessThan(4000);
+    }
+  }
+});

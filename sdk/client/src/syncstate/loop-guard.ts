@@ -1,11 +1,16 @@
-// A reducer's loop up to the distant seq cannot be interrupted unless it accesses the view. So the reducer is
-// first timed with values that approach that seq. END_SEQ_OFFSET is about half of it.
-const FIRST_SEQ_OFFSET = 2 ** 11;
-const END_SEQ_OFFSET = 1.5e15;
-// Each value exceeds the last by the factor at which such a loop would take TARGET_RUN_DURATION_MS, within these bounds.
-const MIN_GROWTH_FACTOR = 16;
-const MAX_GROWTH_FACTOR = 1024;
+// A reducer's loop up to DISTANT_SEQ cannot be interrupted unless it accesses the view. So the reducer is
+// first timed with values that approach DISTANT_SEQ.
+import { DISTANT_SEQ } from "./prediction.js";
+
+// Each value exceeds the last by the factor at which MAX_LOOP_DEPTH nested loops would take TARGET_RUN_DURATION_MS.
+const MAX_LOOP_DEPTH = 4;
 const TARGET_RUN_DURATION_MS = 1000;
+const MIN_GROWTH_FACTOR = 2;
+// Below SMALL_SEQ_LIMIT, even an exponential duration can still be short, so each value is only SMALL_SEQ_STEP higher.
+const SMALL_SEQ_LIMIT = 128;
+const SMALL_SEQ_STEP = 4;
+/** Noise can hide an increase of a duration divided by this. */
+const NOISE_DIVISOR = 16;
 // A run is slow beyond MIN_SLOW_DURATION_MS plus SLOW_FACTOR times the duration for the next seq.
 const MIN_SLOW_DURATION_MS = 1;
 const SLOW_FACTOR = 4;
@@ -25,26 +30,35 @@ export class LoopGuard {
       this.#skipCount--;
       return true;
     }
-    const measureDurationMs = (offset: number, limitMs: number) => {
+    const measureDurationMs = (probedSeq: number, limitMs: number) => {
       let shortestMs = Infinity;
       for (let count = 0; count < MEASUREMENT_COUNT && shortestMs > limitMs; count++) {
         const startTime = performance.now();
-        reduce(seq + offset);
+        reduce(probedSeq);
         shortestMs = Math.min(shortestMs, performance.now() - startTime);
       }
       return shortestMs;
     };
-    let limitMs = MIN_SLOW_DURATION_MS;
-    for (let offset = FIRST_SEQ_OFFSET; offset < END_SEQ_OFFSET;) {
-      const durationMs = measureDurationMs(offset, limitMs);
-      if (durationMs > limitMs && limitMs === MIN_SLOW_DURATION_MS) limitMs += SLOW_FACTOR * measureDurationMs(1, 0);
+    const baseDurationMs = measureDurationMs(seq + 1, MIN_SLOW_DURATION_MS);
+    const limitMs = MIN_SLOW_DURATION_MS + SLOW_FACTOR * baseDurationMs;
+    for (let probedSeq = chooseNextSeq(seq + 1, baseDurationMs, 0); probedSeq < DISTANT_SEQ;) {
+      const durationMs = measureDurationMs(probedSeq, limitMs);
       if (durationMs > limitMs) {
         this.#skipCount = durationMs * SKIPS_PER_MS;
         return true;
       }
-      const factor = Math.floor(TARGET_RUN_DURATION_MS / durationMs);
-      offset = (seq + offset) * Math.min(Math.max(factor, MIN_GROWTH_FACTOR), MAX_GROWTH_FACTOR);
+      probedSeq = chooseNextSeq(probedSeq, durationMs, baseDurationMs);
     }
     return false;
   }
+}
+
+/** Follows a run with seq that took durationMs, of which constantDurationMs does not depend on seq. */
+function chooseNextSeq(seq: number, durationMs: number, constantDurationMs: number): number {
+  if (seq < SMALL_SEQ_LIMIT) return seq + SMALL_SEQ_STEP;
+  // A browser's clock reports 0 for a run of up to MIN_SLOW_DURATION_MS.
+  const minDurationMs = Math.min(durationMs || Infinity, MIN_SLOW_DURATION_MS);
+  const loopDurationMs = Math.max(durationMs - constantDurationMs, durationMs / NOISE_DIVISOR, minDurationMs);
+  const factor = (TARGET_RUN_DURATION_MS / loopDurationMs) ** (1 / MAX_LOOP_DEPTH);
+  return Math.ceil(seq * Math.max(factor, MIN_GROWTH_FACTOR));
 }

@@ -8,7 +8,7 @@ import type { LogEvent, Reducer } from "../types.js";
 import type { Layer } from "./layer.js";
 
 /** Exceeds every real seq, and is a multiple of 1 to 22, of 65,536 and of a million. */
-const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
+export const DISTANT_SEQ = 2 ** 16 * 15625 * 9 * 7 * 11 * 13 * 17 * 19;
 /** Is added to the limit of view accesses for each probe but the first. */
 const SPARE_ACCESS_COUNT = 256;
 
