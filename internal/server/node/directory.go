@@ -31,8 +31,10 @@ const (
 	damageMarkerName = "DAMAGED"
 	// quarantineName is the last database that was replaced for damage.
 	quarantineName = "db.damaged"
-	// salvageName is the copy of the intact groups that replaces a damaged database.
+	// salvageName is the copy of the intact groups while it may be incomplete.
 	salvageName = "db.salvage"
+	// repairedName is that copy once it is complete and the other nodes have approved it.
+	repairedName = "db.repaired"
 )
 
 // ErrRestartNeeded means that the node found damage that a new process can repair. This one
@@ -49,6 +51,18 @@ func (d dataDirectory) getPath(name string) string {
 	return d.files.PathJoin(d.path, name)
 }
 
+// renameEntry is durable on return, so that a power loss keeps the order of the steps of a repair.
+func (d dataDirectory) renameEntry(oldName, newName string) error {
+	if err := d.files.Rename(d.getPath(oldName), d.getPath(newName)); err != nil {
+		return err
+	}
+	directory, err := d.files.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
 func (d dataDirectory) quarantineDatabase() error {
 	if _, err := d.files.Stat(d.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
 		if previous := d.getPath(quarantineName); d.files.RemoveAll(previous) != nil {
@@ -57,7 +71,7 @@ func (d dataDirectory) quarantineDatabase() error {
 				return err
 			}
 		}
-		if err := d.files.Rename(d.getPath(databaseName), d.getPath(quarantineName)); err != nil {
+		if err := d.renameEntry(databaseName, quarantineName); err != nil {
 			return err
 		}
 	}
@@ -113,6 +127,9 @@ func (d *disk) open(ctx context.Context, requestRebuild func(*outage.Salvage) er
 		salvage *outage.Salvage
 		err     error
 	)
+	if err := d.directory.installRepairedDatabase(); err != nil {
+		return startup.Stored{}, fmt.Errorf("data directory %s: %w", d.config.DataDirectory, err)
+	}
 	damage := d.directory.readDamageMarker()
 	if damage == nil {
 		var stored startup.Stored
@@ -132,14 +149,11 @@ func (d *disk) open(ctx context.Context, requestRebuild func(*outage.Salvage) er
 	d.logger.Error("the data directory is damaged", "directory", d.config.DataDirectory, "error", damage)
 	if err := requestRebuild(salvage); err != nil {
 		// A read error may pass, so the next start tries the database again.
-		err = errors.Join(err, d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)), d.directory.removeSalvage())
+		err = errors.Join(err, d.directory.removeSalvage(), d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)))
 		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
 			d.config.DataDirectory, damage, err)
 	}
-	if err := d.directory.quarantineDatabase(); err != nil {
-		return startup.Stored{}, fmt.Errorf("move the damaged database in %s aside: %w", d.config.DataDirectory, err)
-	}
-	if err := d.directory.installSalvage(salvage); err != nil {
+	if err := d.directory.replaceDatabase(salvage); err != nil {
 		return startup.Stored{}, fmt.Errorf("replace the damaged database in %s: %w", d.config.DataDirectory, err)
 	}
 	d.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", d.directory.getPath(quarantineName))

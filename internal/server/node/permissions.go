@@ -18,7 +18,7 @@ func RestrictDataDirectory(directory string) (failures error) {
 	isShared := false
 	for _, entry := range entries {
 		name := entry.Name()
-		if name != databaseName && name != salvageName && name != damageMarkerName && !strings.HasPrefix(name, quarantineName) {
+		if name != databaseName && name != salvageName && name != repairedName && name != damageMarkerName && !strings.HasPrefix(name, quarantineName) {
 			isShared = isShared || (name != "lost+found" && name != snapshotDirectoryName)
 			continue
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"strings"
 
 	"github.com/wistera/lineal/internal/core/outage"
@@ -24,12 +25,32 @@ func (d dataDirectory) isSalvagePlanned(damage error) bool {
 
 func (d dataDirectory) removeSalvage() error { return d.files.RemoveAll(d.getPath(salvageName)) }
 
-// installSalvage follows quarantineDatabase. Without salvage, it deletes the remains of a failed copy.
-func (d dataDirectory) installSalvage(salvage *outage.Salvage) error {
+// replaceDatabase quarantines the database, and installs the copy if there is a salvage.
+func (d dataDirectory) replaceDatabase(salvage *outage.Salvage) error {
 	if salvage == nil {
-		return d.removeSalvage()
+		if err := d.removeSalvage(); err != nil {
+			return err
+		}
+		return d.quarantineDatabase()
 	}
-	return d.files.Rename(d.getPath(salvageName), d.getPath(databaseName))
+	// This rename commits the repair: after a crash, the next start completes it.
+	if err := d.renameEntry(salvageName, repairedName); err != nil {
+		return err
+	}
+	return d.installRepairedDatabase()
+}
+
+// installRepairedDatabase does nothing without repairedName, and may be repeated after a crash at any step.
+func (d dataDirectory) installRepairedDatabase() error {
+	if _, err := d.files.Stat(d.getPath(repairedName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := d.quarantineDatabase(); err != nil {
+		return err
+	}
+	return d.renameEntry(repairedName, databaseName)
 }
 
 // findSalvage returns nil if no group of the open database can be kept.

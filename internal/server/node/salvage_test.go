@@ -174,3 +174,41 @@ func TestFullDiskErrorNamesTheDamagedCopy(t *testing.T) {
 	<-c.Node(0).Done()
 	require.ErrorContains(t, c.TryStop(0), "db.damaged")
 }
+
+func TestInterruptedRepairKeepsTheIntactReplicas(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]errorfs.OpKind{
+		"db.salvage": errorfs.OpRename, "db": errorfs.OpRename, "DAMAGED": errorfs.OpRemoveAll, "db.repaired": errorfs.OpRename,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var hasFailed atomic.Bool
+			errKilled := errors.New("the process is killed")
+			c, writes := startWrittenCluster(t, testcluster.Options{Configure: func(config *node.Config) {
+				config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == kind && filepath.Base(operation.Path) == name && !hasFailed.Swap(true) {
+						return errKilled
+					}
+					return nil
+				}))
+			}})
+			eventCount := len(readAgreedLog(t, c, "store-0", 0, 1, 2))
+			require.Positive(t, eventCount)
+			c.Stop(1)
+			require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(1), "DAMAGED"), []byte("the repair keeps the intact replicas"), 0o600))
+			require.ErrorIs(t, c.TryRestart(1), errKilled)
+
+			// No peer can refill node 2, so it has only what the repair has kept.
+			c.Cut(0, 1)
+			c.Cut(2, 1)
+			c.Restart(1)
+			kept, err := c.Node(1).Status.DescribeReplica(t.Context(), "store-0")
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, kept.HeadSeq, uint64(eventCount))
+			require.DirExists(t, filepath.Join(c.DataDirectory(1), "db.damaged"))
+			c.Heal()
+			c.WaitUntilReady()
+			writes.verify(t, c, 1, 0, 2)
+		})
+	}
+}
