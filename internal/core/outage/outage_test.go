@@ -81,7 +81,11 @@ func TestLossIsNotAcceptedWhileASilentNodeMayHaveACopy(t *testing.T) {
 }
 
 func TestDamagedNodeIsRebuiltOnlyFromIntactVoters(t *testing.T) {
-	require.NoError(t, buildSurvey(t, reports{2: describeLog(9, 1, 2)}).CheckRebuild(1, nil, []uint64{0}))
+	// Both groups have excluded the silent node 3.
+	survey, metadata := buildSurvey(t, nil), describeLog(9, 1, 2)
+	metadata.Group = replication.MetadataGroup
+	survey.AddReport(2, []replication.GroupStatus{describeLog(9, 1, 2), metadata})
+	require.NoError(t, survey.CheckRebuild(1, nil, []uint64{0}))
 	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
 	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
 }
@@ -135,4 +139,13 @@ func TestResetStartsAboveEveryTermThatANodeHasSeen(t *testing.T) {
 	survey.AddTerm(2*replication.ResetGap + 7)
 	_, orders := survey.FindLosses(nil)
 	require.Equal(t, storage.EntryID{Index: 2 * replication.ResetGap, Term: 2 * replication.ResetGap}, orders[0].Resets[0].Highest)
+}
+
+func TestRebuildLeavesTheMetadataGroupAnIntactMajority(t *testing.T) {
+	lostMetadata := missing
+	lostMetadata.Group = replication.MetadataGroup
+	survey := buildSurvey(t, reports{2: lostMetadata, 3: lostMetadata})
+	require.ErrorContains(t, survey.CheckRebuild(1, nil, nil), "the metadata group")
+	require.ErrorContains(t, survey.CheckRebuild(1, &outage.Salvage{LostGroups: []uint64{replication.MetadataGroup}}, nil), "the metadata group")
+	require.NoError(t, survey.CheckRebuild(1, &outage.Salvage{LostGroups: []uint64{0}}, nil))
 }

@@ -97,18 +97,23 @@ type Salvage struct {
 
 // CheckRebuild returns nil if damagedID may replace its database. Without salvage, it gives up all its replicas.
 //
-// A partition that loses its replica needs all other voters intact, or a leader and an intact majority.
+// A group that loses its replica needs all other voters intact, or a leader and an intact majority.
 // Otherwise the rebuild would stop it, or turn damage that may be repairable into a loss. For a partition that
 // keeps its replica, those voters need only answer, since the replica compares its state with theirs after the restart.
+// A kept replica of the metadata group needs nothing, because stores work while that group waits.
 func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPartitions []uint64) error {
-	for partition := range uint64(s.Map.PartitionCount()) {
-		g := s.describeGroup(partition)
-		if !slices.Contains(g.members, damagedID) {
+	for _, groupID := range s.Map.ListGroupIDs() {
+		g := s.describeGroup(groupID)
+		isKept := salvage != nil && !slices.Contains(salvage.LostGroups, groupID)
+		if !slices.Contains(g.members, damagedID) || (isKept && groupID == replication.MetadataGroup) {
 			continue
 		}
-		isKept := salvage != nil && !slices.Contains(salvage.LostGroups, partition)
+		groupName, isLeaderless := fmt.Sprintf("partition %d", groupID), slices.Contains(leaderlessPartitions, groupID)
+		if groupID == replication.MetadataGroup {
+			groupName, isLeaderless = "the metadata group", !g.hasLeader
+		}
 		if slices.Equal(g.voters, []uint64{damagedID}) {
-			return fmt.Errorf("partition %d has no other replica", partition)
+			return fmt.Errorf("%s has no other replica", groupName)
 		}
 		otherVoters := filterIDs(g.voters, func(nodeID uint64) bool { return nodeID != damagedID })
 		unfitVoters := filterIDs(otherVoters, func(nodeID uint64) bool {
@@ -116,10 +121,10 @@ func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPart
 		})
 		switch {
 		case len(unfitVoters) == 0:
-		case slices.Contains(leaderlessPartitions, partition):
-			return fmt.Errorf("partition %d has no leader, and its replica on node %d is unreachable or incomplete", partition, unfitVoters[0])
+		case isLeaderless:
+			return fmt.Errorf("%s has no leader, and its replica on node %d is unreachable or incomplete", groupName, unfitVoters[0])
 		case 2*(len(otherVoters)-len(unfitVoters)) <= len(g.voters):
-			return fmt.Errorf("partition %d would have no majority, because its replica on node %d is unreachable or incomplete", partition, unfitVoters[0])
+			return fmt.Errorf("%s would have no majority, because its replica on node %d is unreachable or incomplete", groupName, unfitVoters[0])
 		}
 	}
 	return nil
