@@ -81,6 +81,13 @@ func (r *Reservation) Resize(size int) {
 // Release empties the reservation, which remains usable.
 func (r *Reservation) Release() { r.Resize(0) }
 
+// ExceedsShareFraction reports whether the owner or group of r, apart from r, holds more than fraction of its share.
+func (r *Reservation) ExceedsShareFraction(fraction float64) bool {
+	r.use.account.mutex.Lock()
+	defer r.use.account.mutex.Unlock()
+	return float64(r.findLimitingSize(0)) > fraction*float64(max(r.use.getRoom(), 0))
+}
+
 // canGrowTo never refuses the first reservation of an idle use, so that a waiter of any size proceeds.
 func (r *Reservation) canGrowTo(size int) bool {
 	return r.use.stats.Size == 0 || r.findLimitingSize(size) <= r.use.getRoom()

@@ -53,6 +53,13 @@ func (s *Server) admitRequest(current *exchange, target endpoint) (release func(
 	return current.headerMemory.Release, current.headerMemory.GrowTo(gateway.EstimateRequestSize(current.request))
 }
 
+// holdsScarceMemory reports whether a long wait of the request could cause the refusal of others. If not, it
+// need not move to the turn waiters, which could cause its own refusal.
+func (e *exchange) holdsScarceMemory() bool {
+	const maxWaitingFraction = 1.0 / 16
+	return e.requestMemory.Size() > 0 || e.headerMemory.ExceedsShareFraction(maxWaitingFraction)
+}
+
 // moveMemoryToTurnWaiters releases the memory of a push that may wait for minutes, and reserves it among the waiters.
 func (e *exchange) moveMemoryToTurnWaiters() error {
 	size := e.headerMemory.Size() + e.requestMemory.Size()

@@ -68,8 +68,8 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer release()
 		pending.request.RequiresTurn = true
 	}
-	// An independent push waits behind a turn too. A small one takes no room from the holder's body.
-	if push.Turn == "" && (push.WaitForTurn || isIndependent(&push) && current.requestMemory.Size() > 0) {
+	// An independent push waits behind a turn too.
+	if push.Turn == "" && (push.WaitForTurn || isIndependent(&push) && current.holdsScarceMemory()) {
 		if err := current.moveMemoryToTurnWaiters(); err != nil {
 			return err
 		}
