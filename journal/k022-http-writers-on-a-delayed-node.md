@@ -1,25 +1,32 @@
 # K22: HTTP writers that keep using a delayed node wait over 30 s on a contended store
 
-Status: open
+Status: partly fixed
 
-**Found** by the black-box audit; [its journal](promise-audit.md#http-writers-on-a-delayed-node) has the trace.
+**Found** by the black-box audit; [its journal](promise-audit.md#http-writers-on-a-delayed-node) has the trace. An independent tester then found that the wait had tripled since 0.2.0.
 
-**Cause.** Turns are exclusive. Over a round trip of 0.9 s to the node and from there to the leader, one takes about 3.6 s, and each writer waits for all others.
+**Cause.** Turns are exclusive. Over a round trip of 0.9 s to the node and from there to the leader, one takes about 3.6 s, and each writer waits for all others. The fix of [K106](k106-slow-turn-holder-blocks-store.md) multiplied that wait, however long it was: by 2.25 for known writers, and by 4 for new ones.
 
-**What changed.** Such writers no longer hold the store against everybody else ([K106](k106-slow-turn-holder-blocks-store.md)). The price is their own wait: five of them now share 44% of the time, and each waits about 40 s instead of 18 s in the sequencer's model. One store cannot both give them 30 s and keep them under half of its time, and the healthy writers were put first.
+**Fix.** The pauses that clients share [shrink](../docs/contention.md#slow-turns) as far as the waiting writers need to commit within 25 s. They stay a third of the turns in the long run, of which 8 s may come later. The holder's own pause is unchanged, so each client ID still holds at most a quarter of the time.
 
-**Rerun.** In the audit's script `delay:0-rc`, on a loaded machine, the HTTP probe timed out in 1 of 4 rounds. No device's probe took more than 1.4 s. [The probe's earlier changes](loosened-tests-queue.md) were reviewed.
+**Rerun.** Five new writers with turns of 3.6 s ran for 130 s on one node, beside a writer of plain pushes. The writers slept for that time; no link was delayed. Each row is one run on real processes.
 
-**On real processes.** An independent tester ran five writers with turns of 3.6 s for 100 s on one node, beside a writer of plain pushes. Each row is one run.
-
-| Version | Longest wait for a commit: known writers | New writers | Accepted plain pushes, beside known writers |
+| Version | Longest first commit | Longest later commit | Accepted plain pushes |
 |---|---|---|---|
-| 0.2.0 | 26.6 s | 26.6 s | 18 of 1,887 |
-| With the fix of K106 | 44.0 s | 85.0 s | 991 of 1,871 |
-| With shorter pauses, not kept | 41.7 s | 84.5 s | 759 of 1,871 |
+| 0.2.0 | 26.6 s | 19.0 s | 0 of 2,367 |
+| With the fix of K106 | 85.0 s | 66.1 s | 1,456 of 2,344 |
+| Now | 28.7 s | 25.0 s | 584 of 2,327 |
 
-**Failed attempt.** The pause of all slow clients shrank, down to half a turn, where one round would exceed 28 s. That does not help the first commit: each writer first misses a turn of 1 s, so the five need 23 s of any 30 s. New writers share a quarter of the time, because they could be one client. Any rule that meets 30 s gives one faulty client with five IDs three quarters of the store, so G13 was kept.
+The scripts of K106 (20% of the time) and [K23](k023-unused-turns-block-writers.md) (28%) held as before, and so did their controls.
+
+**What remains.** In the sequencer's model, six such writers need up to 31 s and twelve 67 s. From seven on, no order can give all a first commit within 30 s, because each takes 4.6 s of exclusive time.
+
+**Failed attempts.**
+- Shortening only the pause of known clients, to half a turn, left the first commit at 84.5 s.
+- A store cannot tell a new writer from an abandoned request. When any slow writer's turn served as the estimate for new clients, four abandoning clients beside one slow writer held 68% of the time. Now only a new client's recent push does, and they hold 45%.
+- Shortening nothing if the new clients could not all meet the target left twelve of them at 146 s.
 
 **Not tried.** A degraded node could refuse pushes that need a turn, which would move the writers that know other nodes. It would stop those that know only this one.
 
-**Test.** `TestKnownBugWritersOnADelayedNodeWaitOver30Seconds` is expected to fail.
+**Tests.** `TestWritersOnADelayedNodeCommitWithin30Seconds` failed before the fix. It replaces the expected failure, and also counts the time of the turn itself. `TestShortenedPausesLeaveAQuarterOfTheTime` and `TestUnusedTurnsShortenNoPause` guard the others' share. `TestKnownBugSevenWritersOnADelayedNodeWaitOver30Seconds` is expected to fail.
+
+**Cost.** Five such writers need 60% of any 30 s, and look like one client with five IDs. So a client that uses slow turns under many IDs at once can now hold three quarters of a store's time, instead of 44% with known IDs and 25% with new ones. In 0.2.0 it held all of it.

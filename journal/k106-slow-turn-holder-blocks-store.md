@@ -14,6 +14,6 @@ Status: fixed
 
 **Rerun.** The script held, with and without its control. The slow writer held the store for 20% of the time. On a loaded machine, the device made 1,089 commits, and 999 in the control.
 
-**Cost.** Slow HTTP and LiveStore writers commit less often on a store that faster writers use too: one waits three times its turn, and several wait 2.25 times as long as before ([K22](k022-http-writers-on-a-delayed-node.md)). Turns are no longer strictly in order of arrival there.
+**Cost.** Slow HTTP and LiveStore writers commit less often on a store that faster writers use too: one waits three times its turn, and several wait 2.25 times as long as before. Beyond 25 s, the fix of [K22](k022-http-writers-on-a-delayed-node.md) raises their common share to three quarters. Turns are no longer strictly in order of arrival there.
 
 **Order of arrival.** An independent tester measured it with HTTP writers on real processes. It held among equally fast writers, among equally slow ones, with repeated requests, and for one slow writer among 20. With five turns of 0.1 s and five of 0.6 s, 36 of 345 requests were passed, although no writer held a quarter of the time. Now a known slow client that uses its turn within 1 s and delays only turns causes only its own pause, and none of 170 was passed. `TestNearAndDistantWritersKeepTheOrderOfArrival` failed before that. Writers with longer turns are still passed. The pauses also [added up](k161-pauses-of-other-keys-add-up.md).

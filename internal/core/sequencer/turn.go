@@ -60,8 +60,9 @@ type turnTable struct {
 	admissionTime time.Time
 
 	// missed holds the recently expired turns, oldest first.
-	missed []missedTurn
-	pauses []turnPause
+	missed  []missedTurn
+	pauses  []turnPause
+	history turnHistory
 	// missCount counts the unused turns in a row, apart from promoted ones.
 	missCount      int
 	promotesNewest bool
@@ -73,6 +74,7 @@ func (t *turnTable) countTurns() int { return len(t.waiting) + len(t.queued) }
 // rather than gone, so a miss shortens the timeout, and a push with the token sets it.
 type turnUsage struct {
 	timeout         time.Duration // 0 for the default
+	duration        time.Duration // from its latest token to the push with it, or 0 without such a push
 	missedToken     string
 	missedStartTime time.Time
 	// eventID and requestTime are those of its latest turn.
@@ -88,11 +90,12 @@ func (u *turnUsage) getTimeout() time.Duration { return cmp.Or(u.timeout, defaul
 func (u *turnUsage) recordUse(duration, maxTimeout time.Duration) {
 	// A client that alternates between nodes may be slow again after one fast turn.
 	u.timeout, u.missedToken = min(max(2*duration, u.timeout*3/4, defaultTurnTimeout), maxTimeout), ""
+	u.duration = min(duration, maxTimeout)
 }
 
 func (u *turnUsage) recordMiss(missed *turn) {
 	u.timeout = max(min(u.getTimeout(), defaultTurnTimeout)/2, minTurnTimeout)
-	u.missedToken, u.missedStartTime = missed.token, missed.startTime
+	u.missedToken, u.missedStartTime, u.duration = missed.token, missed.startTime, 0
 }
 
 // hasRoomForKeys reports whether the store can hold another turn with keyCount keys.
@@ -151,6 +154,7 @@ func (t *turnTable) redeemTurn(now time.Time, token string, link *link) *turn {
 		// The penalty is for a client that is gone, or too slow for any timeout.
 		if usage.recordUse(duration, t.config.MaxTimeout); duration < t.config.MaxTimeout {
 			link.admissionTime, t.isDirty = time.Time{}, true
+			t.history.recordPush(now, usage)
 		}
 	}
 	for _, queued := range t.queued {
@@ -274,6 +278,7 @@ func (t *turnTable) expireTurns(now time.Time) {
 // endTurn follows the proposal of events with scope, which the queue never showed.
 func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
 	used.link.turnUsage.recordUse(now.Sub(used.startTime), t.config.MaxTimeout)
+	t.history.recordPush(now, &used.link.turnUsage)
 	if !used.isPromoted && !used.wasExempt {
 		t.missCount = 0
 	}

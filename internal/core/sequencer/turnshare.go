@@ -13,7 +13,7 @@ import (
 const (
 	// pauseFactor times its duration follows a slow turn, so a client, and all new ones together, hold a quarter of the time.
 	pauseFactor = 3
-	// slowRankPauseFactor leaves all slow clients together less than half of the time.
+	// slowRankPauseFactor leaves all slow clients together less than half of the time; but see turnwait.go.
 	slowRankPauseFactor = 1.25
 	// A turn has a read and a push, so it is slow beyond turnRoundTripCount times the threshold.
 	turnRoundTripCount = 2
@@ -93,12 +93,18 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 		}
 	}
 	sharedPause := scaleDuration(duration, slowRankPauseFactor)
-	t.pauses = append(t.pauses, turnPause{ended.delayed, deadline.Earliest(startTime.Add(sharedPause), usage.pauseEndTime), rankSlow})
+	knownLimit, newLimit := t.findPauseLimits(now, ended)
+	minLimit := t.history.addPauseDebt(now, duration)
+	knownLimit, newLimit = max(knownLimit, minLimit), max(newLimit, minLimit)
+	addPause := func(rank turnRank, pause time.Duration) {
+		t.pauses = append(t.pauses, turnPause{ended.delayed, now.Add(min(pause, pauseFactor*duration)), rank})
+	}
+	addPause(rankSlow, min(startTime.Sub(now)+sharedPause, knownLimit))
 	if rank == rankNew {
-		t.pauses = append(t.pauses, turnPause{ended.delayed, usage.pauseEndTime, rankNew})
+		addPause(rankNew, newLimit)
 	} else if ended.wasExempt {
 		// A client could have earned the rank under many IDs.
-		t.pauses = append(t.pauses, turnPause{ended.delayed, now.Add(sharedPause), rankFast})
+		addPause(rankFast, min(sharedPause, knownLimit))
 	}
 }
 

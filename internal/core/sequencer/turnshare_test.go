@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -185,25 +184,6 @@ func TestWideTurnDelaysOnlyItsKeys(t *testing.T) {
 		require.NotContains(t, requestTurn(fmt.Sprint("waiting", index)), "unavailable")
 	}
 	require.Contains(t, requestTurn("excess"), "excess: unavailable")
-}
-
-// A turn over a round trip of 0.9 s, to the node and from there to the leader, takes 3.6 s.
-func TestKnownBugWritersOnADelayedNodeWaitOver30Seconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K22")
-	s := newTestStore()
-	s.runLine(t, "append client=first events=(e)")
-	writers := make([]turnWriter, 5)
-	for step := range 12_000 {
-		for index := range writers {
-			writers[index].name, writers[index].replayDuration = fmt.Sprint("slow", index), 3600*time.Millisecond
-			writers[index].advance(t, s)
-		}
-		for _, waiting := range s.sequencer.turns.waiting {
-			require.Less(t, s.now.Sub(waiting.requestTime), 30*time.Second)
-		}
-		s.advanceVictim(t, "device", nil, step)
-		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
-	}
 }
 
 func TestPausesOfConcurrentTurnsDoNotAddUp(t *testing.T) {

@@ -1,0 +1,90 @@
+package sequencer
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// The pauses that clients share multiply their waits, so they shrink where a commit would take longer than
+// targetTurnWait. The pause of a turn's holder never does, which keeps each client ID to a quarter of the time.
+const (
+	targetTurnWait = 25 * time.Second
+	// minPauseFactor leaves the other writers a quarter of the time. Up to maxPauseDebt of that may come
+	// later, because the first commit of a slow client takes two turns.
+	minPauseFactor = 1.0 / 3
+	maxPauseDebt   = 8 * time.Second
+	// minPause lets the writers that a slow turn has delayed go before the next one.
+	minPause       = 50 * time.Millisecond
+	unlimitedPause = time.Duration(math.MaxInt64)
+)
+
+// turnHistory summarizes the recent turns of a store.
+type turnHistory struct {
+	// debtEndTime is when pauses of minPauseFactor after all slow turns would have ended.
+	debtEndTime time.Time
+	// newClientDuration is the time that a new client last took to push with its token, at newClientTime.
+	newClientDuration time.Duration
+	newClientTime     time.Time
+}
+
+// addPauseDebt records a slow turn that ends now, and returns the shortest pause that may follow it.
+func (h *turnHistory) addPauseDebt(now time.Time, duration time.Duration) time.Duration {
+	debt := max(h.debtEndTime.Sub(now.Add(-duration)), 0) + scaleDuration(duration, minPauseFactor)
+	// The limit keeps concurrent turns from adding up.
+	debt = min(debt, maxPauseDebt+duration)
+	h.debtEndTime = now.Add(debt)
+	return max(debt-maxPauseDebt, minPause)
+}
+
+// recordPush follows a push with a token, whether valid or expired.
+func (h *turnHistory) recordPush(now time.Time, usage *turnUsage) {
+	if usage.rank == rankNew && usage.duration >= minSlowAmongTurns {
+		h.newClientDuration, h.newClientTime = usage.duration, now
+	}
+}
+
+// estimateHoldDuration returns how long a client will hold the store for its waiting event, or 0 if nothing
+// suggests that it will use a turn. New clients are assumed to be alike for as long as they keep returning
+// their tokens, so that abandoned requests shorten no pause.
+func (h *turnHistory) estimateHoldDuration(now time.Time, usage *turnUsage) time.Duration {
+	switch {
+	case usage.duration > 0 || usage.rank != rankNew || now.Sub(h.newClientTime) > h.newClientDuration+2*defaultTurnTimeout:
+		return usage.duration
+	case usage.missedToken == "" && h.newClientDuration > defaultTurnTimeout:
+		return defaultTurnTimeout + h.newClientDuration
+	}
+	return h.newClientDuration
+}
+
+// findPauseLimits returns the longest pause before each turn with which the clients that wait for ended meet
+// targetTurnWait. It may be negative. newLimit is the same, unless no new client is expected to commit.
+func (t *turnTable) findPauseLimits(now time.Time, ended *turn) (limit, newLimit time.Duration) {
+	limit, commitTime, pauseCount, hasNewClient := unlimitedPause, now, 0, false
+	for _, usage := range t.collectPausedClients(ended) {
+		if duration := t.history.estimateHoldDuration(now, usage); duration > 0 {
+			commitTime, pauseCount, hasNewClient = commitTime.Add(duration), pauseCount+1, hasNewClient || usage.rank == rankNew
+			limit = min(limit, usage.requestTime.Add(targetTurnWait).Sub(commitTime)/time.Duration(pauseCount))
+		}
+	}
+	if !hasNewClient {
+		return limit, unlimitedPause
+	}
+	return limit, limit
+}
+
+// collectPausedClients returns the slow and new clients that wait for the turn ended, or may return after a miss, oldest first.
+func (t *turnTable) collectPausedClients(ended *turn) (clients []*turnUsage) {
+	for _, missed := range t.missed {
+		if usage := &missed.link.turnUsage; usage.missedToken != "" {
+			clients = append(clients, usage)
+		}
+	}
+	for _, next := range t.waiting {
+		if usage := &next.link.turnUsage; usage.rank != rankFast && ended.scopes.blocks(next.position.scope) {
+			clients = append(clients, usage)
+		}
+	}
+	slices.SortStableFunc(clients, func(a, b *turnUsage) int { return a.requestTime.Compare(b.requestTime) })
+	return clients
+}

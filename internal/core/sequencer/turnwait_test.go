@@ -1,0 +1,109 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
+)
+
+// delayedWriter has a round trip of 0.9 s to its node, and that node has one to the leader.
+var delayedWriter = turnWriter{replayDuration: 3600 * time.Millisecond}
+
+// turnMeasurement has the longest time for a commit of the writers and of a fast one, and the
+// shares of the time that all writers and the most active one held the store.
+type turnMeasurement struct {
+	maxLatency, maxFastLatency time.Duration
+	totalShare, maxShare       float64
+}
+
+// measureTurns runs writers for 5 minutes beside a victim of advanceVictim.
+func measureTurns(t *testing.T, victim string, writers []turnWriter) (measured turnMeasurement) {
+	const stepCount = 30_000
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	fast := turnWriter{name: "fast"}
+	for fast.commitCount == 0 {
+		fast.advance(t, s)
+	}
+	commitTimes, fastCommitTime, shares := slices.Repeat([]time.Time{s.now}, len(writers)), s.now, make([]float64, len(writers))
+	for step := range stepCount {
+		for index := range writers {
+			writer := &writers[index]
+			writer.name = fmt.Sprint("slow", index)
+			commitCount := writer.commitCount
+			if writer.advance(t, s); writer.commitCount > commitCount || writer.abandons {
+				commitTimes[index] = s.now
+			}
+			measured.maxLatency = max(measured.maxLatency, s.now.Sub(commitTimes[index]))
+			for _, held := range s.sequencer.turns.queued {
+				if held.token != "" && strings.HasPrefix(held.link.clientID, writer.name+"-") {
+					shares[index] += 1.0 / stepCount
+					measured.totalShare += 1.0 / stepCount
+				}
+			}
+		}
+		commitCount := fast.commitCount
+		if s.advanceVictim(t, victim, &fast, step); fast.commitCount > commitCount || !fast.isWaiting {
+			fastCommitTime = s.now
+		}
+		measured.maxFastLatency = max(measured.maxFastLatency, s.now.Sub(fastCommitTime))
+		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+	}
+	measured.maxShare = slices.Max(shares)
+	t.Logf("latency %v, of a fast writer %v; share %.2f, of one writer %.2f", measured.maxLatency, measured.maxFastLatency, measured.totalShare, measured.maxShare)
+	return measured
+}
+
+func TestWritersOnADelayedNodeCommitWithin30Seconds(t *testing.T) {
+	for _, victim := range []string{"device", "plain push", "fast turns"} {
+		t.Run(victim, func(t *testing.T) {
+			measured := measureTurns(t, victim, slices.Repeat([]turnWriter{delayedWriter}, 5))
+			require.Less(t, measured.maxLatency, 30*time.Second)
+			require.Less(t, measured.maxFastLatency, 8*time.Second)
+			require.Less(t, measured.totalShare, 0.75)
+			require.Less(t, measured.maxShare, 0.25)
+		})
+	}
+}
+
+func TestShortenedPausesLeaveAQuarterOfTheTime(t *testing.T) {
+	changing := turnWriter{replayDuration: delayedWriter.replayDuration, changesID: true}
+	for name, writers := range map[string][]turnWriter{
+		"known":         slices.Repeat([]turnWriter{delayedWriter}, 10),
+		"new":           slices.Repeat([]turnWriter{changing}, 5),
+		"known and new": slices.Repeat([]turnWriter{delayedWriter, changing}, 4),
+	} {
+		t.Run(name, func(t *testing.T) {
+			// maxPauseDebt adds 2% in 5 minutes.
+			require.Less(t, measureTurns(t, "device", writers).totalShare, 0.78)
+		})
+	}
+}
+
+func TestUnusedTurnsShortenNoPause(t *testing.T) {
+	for _, absentCount := range []int{4, 20} {
+		t.Run(fmt.Sprint(absentCount), func(t *testing.T) {
+			absent := slices.Repeat([]turnWriter{{abandons: true}}, absentCount)
+			require.Less(t, measureTurns(t, "device", slices.Clone(absent)).totalShare, 0.3)
+			require.Less(t, measureTurns(t, "device", append(absent, delayedWriter)).totalShare, 0.5)
+		})
+	}
+}
+
+// TestNearAndDistantWritersKeepTheOrderOfArrival requires the order that causes this.
+func TestKnownBugSixSlowClientIDsHoldAStoreAgainstFastTurns(t *testing.T) {
+	knownbug.ExpectFailure(t, "K211")
+	writers := slices.Repeat([]turnWriter{{replayDuration: 900 * time.Millisecond}}, 6)
+	require.Less(t, measureTurns(t, "fast turns", writers).totalShare, 0.5)
+}
+
+func TestKnownBugSevenWritersOnADelayedNodeWaitOver30Seconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "K22")
+	require.Less(t, measureTurns(t, "device", slices.Repeat([]turnWriter{delayedWriter}, 7)).maxLatency, 30*time.Second)
+}
