@@ -1,6 +1,6 @@
 # K204: a cut-off node repeated an abandoned `drain`, and a paused one executed an abandoned `add`
 
-Status: partly fixed
+Status: fixed
 
 An independent tester of the command line found both through nginx. Every command exited with 0.
 
@@ -13,11 +13,12 @@ A node repeated a request to the controller for 10 s, also after its caller had 
 ## Fix
 The node stops repeating a request when its caller leaves. `add` has the check too.
 
-## Open
-A link that stalls and later delivers its bytes still brings the copies that the node had sent, as in 0.2.0. The controller would have to compare the state that a request changes, as for K200. That was not attempted. `repro/tools/cut-off-node-repeats-admin-request` shows it.
+That left the copies that a stalled link delivers later. Each copy now has the `base_version` of K200. If the caller gave none, the node sends the version of its own map, and repeats the request with a newer one while the caller waits.
 
 ## Test
-`TestCancelledRequestIsNotRepeated` in `placement` failed without the cancellation, and `TestAbandonedNodeAdditionIsNotExecuted` in `node` without the check. With `CUT=reset`, the script then held in 2 of 2 runs. No address was registered again in 3 of 3.
+`TestCancelledRequestIsNotRepeated` in `placement` failed without the cancellation, and `TestAbandonedNodeAdditionIsNotExecuted` in `node` without the check. With links that discard their bytes, the script then held in 2 of 2 runs. No address was registered again in 3 of 3.
+
+`TestLateCopyOfARequestReversesNoLaterOne` in `placement` failed without the version. The script with stalled links failed just before that fix, and then held in 2 of 2 runs of three rounds, with reset links, and in its control.
 
 ## Cost
 `admin add` takes 0.1 s longer.

@@ -23,7 +23,15 @@ func (*acceptLossCommand) Help() string {
 
 func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error {
 	var result node.LossResult
-	if err := admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", node.LossRequest{GoneNodes: c.Gone, IsConfirmed: c.Yes}, &result); err != nil {
+	err := repeatIfStateChanged(func() error {
+		request := node.LossRequest{GoneNodes: c.Gone}
+		if err := admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result); err != nil || !c.Yes {
+			return err
+		}
+		request.IsConfirmed, request.StartIDs, result = true, result.StartIDs, node.LossResult{}
+		return admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result)
+	})
+	if err != nil {
 		return err
 	}
 	for _, loss := range result.Losses {
@@ -42,6 +50,6 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 	} else if !c.Yes {
 		return errors.New("nothing has changed; pass --yes to give up those events for good")
 	}
-	_, err := fmt.Println(summary)
+	_, err = fmt.Println(summary)
 	return err
 }

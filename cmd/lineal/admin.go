@@ -9,10 +9,14 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
-const drainPollInterval = time.Second
+const (
+	drainPollInterval     = time.Second
+	maxChangeAttemptCount = 5
+)
 
 type adminCommand struct {
 	Client clientFlags `embed:"" set:"retry_timeout=3s"`
@@ -30,20 +34,43 @@ type adminCommand struct {
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.
 func (f *clientFlags) callAdmin(ctx context.Context, method, path string, body, result any) error {
 	// These two change many groups in several steps, which concurrent copies could interleave.
-	isGroupReset := path == "accept-data-loss" || strings.HasSuffix(path, "assert-disk-current")
-	client, err := f.buildClient(!isGroupReset)
+	loss, _ := body.(node.LossRequest)
+	isGroupReset := loss.IsConfirmed || strings.HasSuffix(path, "assert-disk-current")
+	client, err := f.getAdminClient(!isGroupReset)
 	if err != nil {
 		return err
 	}
 	return client.CallJSON(ctx, method, node.AdminPrefix+path, body, result)
 }
 
+// repeatIfStateChanged calls change, which reads a state and sends a request that is conditional on it.
+// An abandoned copy of that request, which a proxy or a link delivers late, thus cannot affect a later state.
+func repeatIfStateChanged(change func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := change(); !apiwire.HasCode(err, apiwire.CodeStateChanged) || attemptCount == maxChangeAttemptCount {
+			return err
+		}
+	}
+}
+
+// postNodeChange sends the body that buildBody returns for the current placement, and returns the changed node.
+func (c *adminCommand) postNodeChange(ctx context.Context, path string, buildBody func(node.NodeChange) any) (changed placement.Node, err error) {
+	err = repeatIfStateChanged(func() error {
+		var status placement.ClusterStatus
+		if err := c.Client.callAdmin(ctx, http.MethodGet, "placement", nil, &status); err != nil {
+			return err
+		}
+		return c.Client.callAdmin(ctx, http.MethodPost, path, buildBody(node.NodeChange{BaseVersion: status.MapVersion}), &changed)
+	})
+	return changed, err
+}
+
 func (c *adminCommand) changeNode(ctx context.Context, action placement.Action, nodeID uint64) error {
-	var changed placement.Node
-	if err := c.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/%s", nodeID, action), nil, &changed); err != nil {
+	changed, err := c.postNodeChange(ctx, fmt.Sprintf("nodes/%d/%s", nodeID, action), func(change node.NodeChange) any { return change })
+	if err != nil {
 		return err
 	}
-	_, err := fmt.Printf("Node %d is %s.\n", changed.ID, changed.State)
+	_, err = fmt.Printf("Node %d is %s.\n", changed.ID, changed.State)
 	return err
 }
 
@@ -54,11 +81,12 @@ type addCommand struct {
 }
 
 func (c *addCommand) Run(ctx context.Context, admin *adminCommand) error {
-	added := placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, FailureDomain: c.FailureDomain}
-	if err := admin.Client.callAdmin(ctx, http.MethodPost, "nodes", added, &added); err != nil {
+	described := placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, FailureDomain: c.FailureDomain}
+	added, err := admin.postNodeChange(ctx, "nodes", func(change node.NodeChange) any { return node.NodeAddition{Node: described, NodeChange: change} })
+	if err != nil {
 		return err
 	}
-	_, err := fmt.Printf("Node %d is registered. It gets replicas once it runs:\n  lineal serve --join PEER_ADDRESS_OF_ANY_NODE --node-id %[1]d --peer-address %s\n", added.ID, added.PeerAddress)
+	_, err = fmt.Printf("Node %d is registered. It gets replicas once it runs:\n  lineal serve --join PEER_ADDRESS_OF_ANY_NODE --node-id %[1]d --peer-address %s\n", added.ID, added.PeerAddress)
 	return err
 }
 

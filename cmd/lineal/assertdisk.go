@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -33,10 +34,18 @@ func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error 
 		return resumeCluster(ctx, admin)
 	}
 	var result node.AssertionResult
-	if err := admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), nil, &result); err != nil {
+	err := repeatIfStateChanged(func() error {
+		var status node.ClusterStatus
+		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
+			return err
+		}
+		assertion := node.AssertionRequest{StartIDs: status.GetStartIDs()}
+		return admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), assertion, &result)
+	})
+	if err != nil {
 		return err
 	}
-	_, err := fmt.Printf("%d replicas on node %d resume without their missing peers.\n", result.ResumedReplicaCount, c.NodeID)
+	_, err = fmt.Printf("%d replicas on node %d resume without their missing peers.\n", result.ResumedReplicaCount, c.NodeID)
 	return err
 }
 
@@ -59,7 +68,8 @@ func resumeCluster(ctx context.Context, admin *adminCommand) error {
 				resumptionTimeout, len(status.UnavailablePartitions), status.ExcludingGroupCount)
 		case status.ResumableGroupCount > 0:
 			// A restart, or a membership change that was under way, can make a second step necessary.
-			if err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", nil, nil); err != nil {
+			err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", node.AssertionRequest{StartIDs: status.GetStartIDs()}, nil)
+			if err != nil && !apiwire.HasCode(err, apiwire.CodeStateChanged) {
 				return err
 			}
 		}

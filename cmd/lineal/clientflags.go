@@ -18,12 +18,22 @@ type clientFlags struct {
 	TokenFile    string        `xor:"token" type:"existingfile" help:"File with the JWT. It is read for every request, so that it can be renewed."`
 	CAFile       string        `name:"ca-file" type:"existingfile" help:"PEM file with the certificate authorities to trust, instead of the system's."`
 	RetryTimeout time.Duration `default:"${retry_timeout=30s}" help:"Fail after this long without progress. A negative value retries for ever."`
+
+	adminClient *apiclient.Client
 }
 
 func (f *clientFlags) newClient() (*apiclient.Client, error) { return f.buildClient(false) }
 
 // newHedgingClient is for the commands whose retry timeout ends with their first silent attempt.
 func (f *clientFlags) newHedgingClient() (*apiclient.Client, error) { return f.buildClient(true) }
+
+// getAdminClient keeps the client of several URLs, which never hedges, so that a command waits for a silent one only once.
+func (f *clientFlags) getAdminClient(hedgesFirstAttempt bool) (_ *apiclient.Client, err error) {
+	if f.adminClient == nil || len(f.URL) == 1 {
+		f.adminClient, err = f.buildClient(hedgesFirstAttempt)
+	}
+	return f.adminClient, err
+}
 
 func (f *clientFlags) buildClient(hedgesFirstAttempt bool) (*apiclient.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()

@@ -27,6 +27,8 @@ type testCluster struct {
 	groups        []uint64
 	requestID     uint64
 	results       map[uint64]placement.Result
+	// editOutput, if not nil, sees each output of a Host before its Manager does.
+	editOutput func(nodeID uint64, output *replication.Output)
 }
 
 type extension struct {
@@ -36,6 +38,9 @@ type extension struct {
 }
 
 func (e extension) HandleOutput(now time.Time, output *replication.Output) {
+	if e.cluster.editOutput != nil {
+		e.cluster.editOutput(e.node.ID, output)
+	}
 	effects := e.Manager.HandleOutput(now, output)
 	// Large clusters skip this; it would dominate their running time.
 	if effects.Map != nil && len(e.cluster.Nodes) < 20 {

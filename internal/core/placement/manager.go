@@ -17,6 +17,9 @@ import (
 // ErrUnavailable means that the metadata group did not answer. The request may have taken effect, and may be repeated.
 var ErrUnavailable = errors.New("metadata group is unavailable")
 
+// ErrStateChanged refuses a request that is conditional on an earlier state. Its caller may read the state again and repeat it.
+var ErrStateChanged = errors.New("the state has changed since the caller read it")
+
 const (
 	// DefaultRebuildDelay outlasts a reboot, which is cheaper than copying a node's data.
 	DefaultRebuildDelay = 5 * time.Minute
@@ -140,7 +143,7 @@ func (m *Manager) Submit(requestID uint64, request Request) {
 }
 
 // Cancel stops repeating the request with requestID, and reports its Result if that is still due.
-// A copy that was already sent can still take effect.
+// A copy that was already sent can still take effect, until another request for its node has.
 func (m *Manager) Cancel(requestID uint64) {
 	if index := slices.IndexFunc(m.requests, func(pending pendingRequest) bool { return pending.callerID == requestID }); index >= 0 {
 		err := fmt.Errorf("%s: cancelled: %w", m.requests[index].request.Action, ErrUnavailable)
@@ -303,7 +306,14 @@ func (m *Manager) receiveResponse(id uint64, incoming *response) {
 		return
 	}
 	result := Result{RequestID: m.requests[index].callerID, NodeID: incoming.NodeID, Map: m.current, Status: incoming.Status}
-	if incoming.Refusal != "" {
+	switch {
+	case incoming.IsOutdated && m.requests[index].request.BaseVersion == 0:
+		// The response has brought the current map, and the caller still waits.
+		m.requests[index].retryTime = m.now
+		return
+	case incoming.IsOutdated:
+		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrStateChanged)
+	case incoming.Refusal != "":
 		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrInvalid)
 	}
 	m.effects.Results = append(m.effects.Results, result)
@@ -357,7 +367,9 @@ func (m *Manager) sendRequests() {
 	for index := range m.requests {
 		if pending := &m.requests[index]; m.now >= pending.retryTime && m.controllerID != 0 {
 			pending.retryTime = m.now + 3*tickInterval
-			m.sendMessage(m.controllerID, message{RequestID: pending.id, Request: &pending.request})
+			request := pending.request
+			request.BaseVersion = cmp.Or(request.BaseVersion, m.current.Version)
+			m.sendMessage(m.controllerID, message{RequestID: pending.id, Request: &request})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"slices"
@@ -281,4 +282,54 @@ func TestCancelledRequestIsNotRepeated(t *testing.T) {
 	target, _ := getManager(sender).Map().FindNode(4)
 	require.Equal(t, placement.NodeActive, target.State)
 	require.ErrorIs(t, c.results[0].Err, placement.ErrUnavailable)
+}
+
+func TestRequestWithoutABaseVersionPassesAnOutdatedMap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 8, partitionCount: 1})
+	for range 10 {
+		require.NoError(t, c.submit(placement.ActionDrain, 4).Err)
+		require.NoError(t, c.submit(placement.ActionActivate, 4).Err)
+	}
+	result := c.submitAll(placement.Request{Action: placement.ActionDrain, Node: placement.Node{ID: 4}, BaseVersion: 1})[0]
+	require.ErrorIs(t, result.Err, placement.ErrStateChanged)
+}
+
+func TestLateCopyOfARequestReversesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, laterActions := range [][]placement.Action{{placement.ActionDrain, placement.ActionActivate}, {placement.ActionActivate}} {
+		c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
+		c.Run(3 * time.Second)
+		controller := c.FindLeader(replication.MetadataGroup)
+		sender := c.GetNode(controller.ID%5 + 1)
+		var delayed []replication.Control
+		c.editOutput = func(_ uint64, output *replication.Output) {
+			output.Controls = slices.DeleteFunc(output.Controls, func(control replication.Control) bool {
+				isDrain := bytes.Contains(control.Data, []byte(`"action":"drain"`))
+				if isDrain {
+					delayed = append(delayed, control)
+				}
+				return isDrain
+			})
+		}
+		const requestID = 1000
+		getManager(sender).Submit(requestID, placement.Request{Action: placement.ActionDrain, Node: placement.Node{ID: sender.ID}})
+		c.Run(time.Second)
+		getManager(sender).Cancel(requestID)
+		c.Run(time.Second)
+		require.NotEmpty(t, delayed)
+		c.editOutput = nil
+		for _, action := range laterActions {
+			require.NoError(t, c.submit(action, sender.ID).Err)
+		}
+		c.editOutput = func(nodeID uint64, output *replication.Output) {
+			if c.GetNode(nodeID).Host.Leadership(replication.MetadataGroup).IsReady {
+				output.Controls, delayed = append(output.Controls, delayed...), nil
+			}
+		}
+		c.Run(5 * time.Second)
+		require.Empty(t, delayed)
+		target, _ := getManager(controller).Map().FindNode(sender.ID)
+		require.Equal(t, placement.NodeActive, target.State, laterActions)
+	}
 }

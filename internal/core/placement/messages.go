@@ -80,18 +80,23 @@ type Request struct {
 	Action Action `json:"action"`
 	// Node needs only an ID, except for ActionJoin.
 	Node Node `json:"node"`
+	// BaseVersion is the version of the Map that the caller has read. The request changes no node that has a later
+	// version, so a late copy cannot reverse a later request. With 0, each copy has the version of its sender's Map.
+	BaseVersion uint64 `json:"base_version,omitempty"`
 }
 
 type response struct {
 	NodeID  uint64         `json:"node_id,omitempty"`
 	Refusal string         `json:"refusal,omitempty"`
 	Status  *ClusterStatus `json:"status,omitempty"`
+	// IsOutdated means that the refusal is due to Request.BaseVersion.
+	IsOutdated bool `json:"is_outdated,omitempty"`
 }
 
 // Result is the outcome of Manager.Submit.
 type Result struct {
 	RequestID uint64
-	// Err wraps ErrInvalid for a refusal, or ErrUnavailable if the outcome is unknown.
+	// Err wraps ErrInvalid or ErrStateChanged for a refusal, or ErrUnavailable if the outcome is unknown.
 	Err error
 	// NodeID is the node that the request concerned, and Map includes the change.
 	NodeID uint64

@@ -22,10 +22,30 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err)}
 	}
 	if listed, _ := next.FindNode(node.ID); listed != node {
+		if changed, isFound := next.findChangeAfter(request.BaseVersion, node); isFound {
+			refusal := fmt.Sprintf("%s node %d: it has version %d, but base_version is %d", request.Action, changed.ID, changed.Version, request.BaseVersion)
+			c.config.Logger.Info("refusing an outdated request", "reason", refusal)
+			return &response{Refusal: refusal, IsOutdated: true}
+		}
 		c.config.Logger.Info("changing a node", "action", request.Action, "node", node.ID, "peer_address", node.PeerAddress)
 		next.updateNode(node)
+	} else if request.Action == ActionDrain || request.Action == ActionActivate {
+		// The request that this one cancels may have timed out, and still be in transit.
+		node.Version = next.Version
+		next.setNode(node)
 	}
 	return &response{NodeID: node.ID}
+}
+
+// findChangeAfter returns a node, maybe a removed one, with the ID or the peer address of
+// target and a version above baseVersion. Nodes of release 0.2.0 send 0, which is no condition.
+func (m *Map) findChangeAfter(baseVersion uint64, target Node) (Node, bool) {
+	for _, node := range m.nodes {
+		if baseVersion != 0 && node.Version > baseVersion && (node.ID == target.ID || node.PeerAddress == target.PeerAddress) {
+			return node, true
+		}
+	}
+	return Node{}, false
 }
 
 // changeNode returns the node as request leaves it.

@@ -26,3 +26,17 @@ func TestDestinationOfACancelledMoveIsRemovedOnlyOnceItHasLeftTheGroup(t *testin
 	require.NoError(t, c.checkRemoval(time.Minute, current, 4))
 	require.ErrorContains(t, c.checkRemoval(2*time.Minute, current, 4), "has no leader")
 }
+
+func TestRequestWithoutEffectRefusesAnEarlierOneInItsBatch(t *testing.T) {
+	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}}, 1, 1)
+	require.NoError(t, err)
+	c := newFleet(t, 1, current).controller
+	for _, action := range []Action{ActionActivate, ActionDrain} {
+		c.receiveRequest(1, 0, Request{Action: action, Node: Node{ID: 2}, BaseVersion: current.Version})
+	}
+	c.receiveRequest(1, 0, Request{Action: ActionDrain, Node: Node{ID: 1}, BaseVersion: current.Version})
+	proposal, messages := c.flush(0, current)
+	require.Empty(t, messages, "the responses wait for the commit")
+	require.Equal(t, NodeActive, proposal.nodes[1].State)
+	require.Equal(t, NodeDraining, proposal.nodes[0].State, "another node is independent")
+}

@@ -33,6 +33,8 @@ type Request struct {
 	Kind      string         `json:"kind"`
 	ClusterID string         `json:"cluster_id,omitempty"`
 	Node      placement.Node `json:"node"`
+	// BaseVersion is the receiver's Identity.MapVersion, for KindJoin; see placement.Request.
+	BaseVersion uint64 `json:"base_version,omitempty"`
 	// SeedAddresses is set for KindIdentify.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
 	// Salvage is set for a KindRebuild that keeps some replicas. Version 0.2.0 ignores it.

@@ -23,6 +23,8 @@ type Identity struct {
 	HasSeed bool `json:"has_seed,omitempty"`
 	// IsNew: the node waits to join, and has no sign of an earlier membership.
 	IsNew bool `json:"is_new,omitempty"`
+	// MapVersion is the version of the node's placement, for Request.BaseVersion.
+	MapVersion uint64 `json:"map_version,omitempty"`
 }
 
 // ListUnknownSeeds returns the seeds that current does not list. The others show that it is their cluster's map.

@@ -21,6 +21,7 @@ const (
 	CodeNotFound         = "not_found"
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeNoReplica        = "no_replica"
+	CodeStateChanged     = "state_changed"
 	CodeInternal         = "internal"
 	// CodeHTTPError is a client's code for an error status without a node's error body.
 	CodeHTTPError = "http_error"

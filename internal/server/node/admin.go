@@ -22,6 +22,23 @@ const (
 	profilePrefix = "/debug/pprof/"
 )
 
+// NodeChange is the body of a request to drain, activate or remove a node.
+type NodeChange struct {
+	// BaseVersion, if not 0, is the version of the placement that the caller has read; see placement.Request.
+	BaseVersion uint64 `json:"base_version,omitzero"`
+}
+
+// NodeAddition is the body of a request to add a node.
+type NodeAddition struct {
+	placement.Node
+	NodeChange
+}
+
+// AssertionRequest asserts that the disks of the running nodes are current.
+type AssertionRequest struct {
+	StartIDs StartIDs `json:"start_ids,omitzero"`
+}
+
 // AssertionResult answers an assertion that a disk is current.
 type AssertionResult struct {
 	ResumedReplicaCount int `json:"resumed_replica_count"`
@@ -46,6 +63,8 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 		mux.Handle(method+" "+AdminPrefix+path, refuseParameters(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if result, err := handle(request); errors.Is(err, placement.ErrInvalid) {
 				httpapi.WriteError(response, &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: err.Error()})
+			} else if errors.Is(err, placement.ErrStateChanged) {
+				httpapi.WriteError(response, &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeStateChanged, Message: err.Error()})
 			} else if err != nil {
 				httpapi.WriteError(response, err)
 			} else {
@@ -58,24 +77,26 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	// A wildcard for one segment would not match the store ID "/".
 	route(http.MethodGet, "stores/{store...}", a.serveStoreStatus)
 	route(http.MethodGet, "placement", func(request *http.Request) (any, error) {
-		result, err := a.membership.submitRequest(request.Context(), placement.ActionDescribe, placement.Node{})
+		result, err := a.membership.submitRequest(request.Context(), placement.Request{Action: placement.ActionDescribe})
 		return result.Status, err
 	})
-	route(http.MethodPost, "nodes", a.serveNodeAddition)
+	route(http.MethodPost, "nodes", acceptChange(a.serveNodeAddition))
 	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
-		route(http.MethodPost, "nodes/{node}/"+string(action), refuseFields(func(request *http.Request) (any, error) {
+		route(http.MethodPost, "nodes/{node}/"+string(action), acceptChange(func(request *http.Request, change NodeChange) (any, error) {
 			nodeID, err := a.findRequestedNode(request)
 			if err != nil {
 				return nil, err
 			}
-			return a.membership.ChangeNode(request.Context(), action, placement.Node{ID: nodeID})
+			return a.membership.ChangeNode(request.Context(), placement.Request{Action: action, Node: placement.Node{ID: nodeID}, BaseVersion: change.BaseVersion})
 		}))
 	}
-	route(http.MethodPost, "nodes/{node}/assert-disk-current", refuseFields(a.serveDiskAssertion))
-	route(http.MethodPost, "assert-disk-current", refuseFields(func(request *http.Request) (any, error) {
-		return a.recovery.AssertDisksAreCurrent(request.Context())
+	route(http.MethodPost, "nodes/{node}/assert-disk-current", acceptChange(a.serveDiskAssertion))
+	route(http.MethodPost, "assert-disk-current", acceptChange(func(request *http.Request, assertion AssertionRequest) (any, error) {
+		return a.recovery.AssertDisksAreCurrent(request.Context(), assertion.StartIDs)
 	}))
-	route(http.MethodPost, "accept-data-loss", a.serveLossAcceptance)
+	route(http.MethodPost, "accept-data-loss", acceptChange(func(request *http.Request, loss LossRequest) (any, error) {
+		return a.recovery.AcceptDataLoss(request.Context(), loss)
+	}))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
 	route(http.MethodGet, "backup", a.serveBackupSource)
@@ -102,18 +123,11 @@ func (a adminAPI) serveStoreStatus(request *http.Request) (any, error) {
 	return a.cluster.InspectStore(request.Context(), storeID), nil
 }
 
-func (a adminAPI) serveNodeAddition(request *http.Request) (any, error) {
-	var added placement.Node
-	if err := decodeAdminBody(request, &added); err != nil {
-		return nil, err
-	}
+func (a adminAPI) serveNodeAddition(request *http.Request, added NodeAddition) (any, error) {
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
 	}
-	if err := checkCallerIsConnected(request); err != nil {
-		return nil, err
-	}
-	return a.membership.ChangeNode(request.Context(), placement.ActionJoin, added)
+	return a.membership.ChangeNode(request.Context(), placement.Request{Action: placement.ActionJoin, Node: added.Node, BaseVersion: added.BaseVersion})
 }
 
 // findRequestedNode returns the member that the request's path names.
@@ -122,7 +136,7 @@ func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	_, isMember := a.placement.Load().FindNode(nodeID)
 	if err == nil && !isMember {
 		// This node's map may predate the addition. The controller's answer brings the current one.
-		result, err := a.membership.submitRequest(request.Context(), placement.ActionDescribe, placement.Node{})
+		result, err := a.membership.submitRequest(request.Context(), placement.Request{Action: placement.ActionDescribe})
 		if err != nil {
 			return 0, fmt.Errorf("look up node %d: %w", nodeID, err)
 		}
@@ -134,24 +148,19 @@ func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	return nodeID, nil
 }
 
-func (a adminAPI) serveDiskAssertion(request *http.Request) (any, error) {
+func (a adminAPI) serveDiskAssertion(request *http.Request, assertion AssertionRequest) (any, error) {
 	nodeID, err := a.findRequestedNode(request)
 	if err != nil {
 		return nil, err
 	}
-	count, err := a.recovery.assertDisk(request.Context(), nodeID, struct{}{})
+	// The node checks this too, but any error of a peer counts as temporary.
+	if survey, err := a.recovery.surveyNode(request.Context(), nodeID, struct{}{}); err == nil {
+		if err := assertion.StartIDs.checkNode(nodeID, survey.StartID); err != nil {
+			return nil, err
+		}
+	}
+	count, err := a.recovery.assertDisk(request.Context(), nodeID, assertion)
 	return AssertionResult{count}, err
-}
-
-func (a adminAPI) serveLossAcceptance(request *http.Request) (any, error) {
-	var decoded LossRequest
-	if err := decodeAdminBody(request, &decoded); err != nil {
-		return nil, err
-	}
-	if err := checkCallerIsConnected(request); err != nil {
-		return nil, err
-	}
-	return a.recovery.AcceptDataLoss(request.Context(), decoded)
 }
 
 func (a adminAPI) serveEventMark(request *http.Request) (any, error) {

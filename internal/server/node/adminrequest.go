@@ -47,25 +47,21 @@ func decodeAdminBody(request *http.Request, result any) error {
 	return nil
 }
 
-// checkCallerIsConnected follows decodeAdminBody if the order of requests matters. After a pause or a
-// partition, a node receives requests that their callers have abandoned, and may have reversed since.
-func checkCallerIsConnected(request *http.Request) error {
-	select {
-	case <-request.Context().Done():
-	case <-time.After(closeDetectionDelay):
-	}
-	return request.Context().Err()
-}
-
-// refuseFields is for an endpoint that takes no body. Each of them changes the state of nodes.
-func refuseFields(handle func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+// acceptChange decodes the body for an endpoint whose requests do not commute. After a pause, a node receives
+// requests that their callers have abandoned. Only the closed connection shows that for one without a condition.
+func acceptChange[Body any](handle func(*http.Request, Body) (any, error)) func(*http.Request) (any, error) {
 	return func(request *http.Request) (any, error) {
-		if err := decodeAdminBody(request, &struct{}{}); err != nil {
+		var body Body
+		if err := decodeAdminBody(request, &body); err != nil {
 			return nil, err
 		}
-		if err := checkCallerIsConnected(request); err != nil {
+		select {
+		case <-request.Context().Done():
+		case <-time.After(closeDetectionDelay):
+		}
+		if err := request.Context().Err(); err != nil {
 			return nil, err
 		}
-		return handle(request)
+		return handle(request, body)
 	}
 }

@@ -13,7 +13,7 @@ import (
 func TestAbandonedAdminRequestIsNotExecuted(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := refuseFields(func(*http.Request) (any, error) {
+	_, err := acceptChange(func(*http.Request, NodeChange) (any, error) {
 		t.Error("the request was executed")
 		return struct{}{}, nil
 	})(httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil))
@@ -25,6 +25,6 @@ func TestAbandonedNodeAdditionIsNotExecuted(t *testing.T) {
 	cancel()
 	body := strings.NewReader(`{"peer_address":"127.0.0.1:1"}`)
 	// membership is nil, so a submission would panic.
-	_, err := adminAPI{}.serveNodeAddition(httptest.NewRequestWithContext(ctx, http.MethodPost, "/", body))
+	_, err := acceptChange(adminAPI{}.serveNodeAddition)(httptest.NewRequestWithContext(ctx, http.MethodPost, "/", body))
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -2,20 +2,13 @@ package node_test
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
-	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
-	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -53,29 +46,4 @@ func TestAdminEndpointsRefuseWhatTheyWouldIgnore(t *testing.T) {
 		assert.Equal(t, http.StatusOK, status, path)
 	}
 	assert.Equal(t, http.StatusOK, postBody("nodes/1/activate", "{}"))
-}
-
-func TestKnownBugDelayedDrainReversesALaterActivation(t *testing.T) {
-	knownbug.ExpectFailure(t, "K200")
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1, IsInMemory: true})
-	target, err := url.Parse(c.URL(0))
-	require.NoError(t, err)
-	isReleased, isDelivered := make(chan struct{}), make(chan struct{})
-	// This proxy does not pass on that its client has closed the connection.
-	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		defer close(isDelivered)
-		<-isReleased
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(httptest.NewRecorder(), request.Clone(t.Context()))
-	}))
-	defer proxy.Close()
-	client, err := apiclient.New(apiclient.Config{URLs: []string{proxy.URL, c.URL(1)}, SilenceTimeout: 2 * time.Second})
-	require.NoError(t, err)
-	for _, action := range []string{"drain", "activate"} {
-		assert.NoError(t, client.CallJSON(t.Context(), http.MethodPost, node.AdminPrefix+"nodes/4/"+action, nil, nil))
-	}
-	close(isReleased)
-	<-isDelivered
-	var status placement.ClusterStatus
-	require.NoError(t, client.CallJSON(t.Context(), http.MethodGet, node.AdminPrefix+"placement", nil, &status))
-	require.Equal(t, placement.NodeActive, status.Nodes[3].State)
 }

@@ -20,7 +20,8 @@ type environment struct {
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	// lastID numbers connections and calls. It starts at a random value in every process.
-	lastID atomic.Uint64
+	lastID  atomic.Uint64
+	startID string
 
 	placement atomic.Pointer[placement.Map]
 	nodeCount atomic.Int64

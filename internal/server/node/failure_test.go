@@ -130,7 +130,7 @@ func checkPowerCutBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes
 	if mayBeExcluded {
 		// An excluded replica also has to substitute for node 1, which the command orders until the partitions are available.
 		c.WaitUntil(func(ctx context.Context) error {
-			_, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx)
+			_, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx, nil)
 			return errors.Join(err, c.Node(2).Status.CheckReadiness(ctx), c.Node(2).Cluster.DescribeCluster(ctx).Nodes[2].Replicas.CheckSettled())
 		})
 	}

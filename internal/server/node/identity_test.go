@@ -100,7 +100,7 @@ func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
 	hasSeeds = true
 	c.Restart(0)
 	waitForProblem(c, 0, "lineal admin assert-disk-current")
-	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context())
+	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context(), nil)
 	require.NoError(t, err)
 	appendEvent(c, 0, "asserted")
 }
@@ -286,7 +286,7 @@ func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
 	}
 	waitForProblem(c, 0, "its peer file")
 	waitForProblem(c, 0, "lineal admin assert-disk-current")
-	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context())
+	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context(), nil)
 	require.NoError(t, err)
 	appendEvent(c, 0, "asserted")
 	for index := range 3 {

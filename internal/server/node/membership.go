@@ -192,10 +192,10 @@ func (m *Membership) storePlacements() {
 // Removed returns a channel that is closed once an operator has removed this node. It should then shut down.
 func (m *Membership) Removed() <-chan struct{} { return m.removed }
 
-// ChangeNode applies action to a node and returns it as the cluster then knows it. A
-// refusal wraps placement.ErrInvalid. After backend.ErrUnavailable the call may be repeated.
-func (m *Membership) ChangeNode(ctx context.Context, action placement.Action, target placement.Node) (placement.Node, error) {
-	result, err := m.submitRequest(ctx, action, target)
+// ChangeNode applies request and returns its node as the cluster then knows it. A refusal wraps
+// placement.ErrInvalid or placement.ErrStateChanged. After backend.ErrUnavailable the call may be repeated.
+func (m *Membership) ChangeNode(ctx context.Context, request placement.Request) (placement.Node, error) {
+	result, err := m.submitRequest(ctx, request)
 	if err != nil {
 		return placement.Node{}, err
 	}
@@ -203,14 +203,14 @@ func (m *Membership) ChangeNode(ctx context.Context, action placement.Action, ta
 	return changed, nil
 }
 
-func (m *Membership) submitRequest(ctx context.Context, action placement.Action, target placement.Node) (placement.Result, error) {
-	if action == placement.ActionJoin && len(m.config.InitialNodes) == 1 {
+func (m *Membership) submitRequest(ctx context.Context, request placement.Request) (placement.Result, error) {
+	if request.Action == placement.ActionJoin && len(m.config.InitialNodes) == 1 {
 		return placement.Result{}, fmt.Errorf("restart node %d first: %w", m.config.NodeID, startup.ErrFounderNeedsSeeds)
 	}
 	results, requestID := make(chan placement.Result, 1), m.lastID.Add(1)
 	m.loop.inbox.add(func(time.Time) {
 		m.waiters[requestID] = results
-		m.loop.engine.Manager.Submit(requestID, placement.Request{Action: action, Node: target})
+		m.loop.engine.Manager.Submit(requestID, request)
 	})
 	result, err := receiveResult(ctx, m.environment, results)
 	if err != nil {

@@ -20,7 +20,7 @@ import (
 
 func changeNode(c *testcluster.Cluster, askedIndex int, action placement.Action, changedIndex int) {
 	c.WaitUntil(func(ctx context.Context) error {
-		_, err := c.Node(askedIndex).Membership.ChangeNode(ctx, action, placement.Node{ID: uint64(changedIndex + 1)})
+		_, err := c.Node(askedIndex).Membership.ChangeNode(ctx, placement.Request{Action: action, Node: placement.Node{ID: uint64(changedIndex + 1)}})
 		return err
 	})
 }
@@ -45,7 +45,7 @@ func waitUntilHeldBy(c *testcluster.Cluster, indexes ...int) {
 func TestEveryInitialNodeIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, writes := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3}), newLoad()
-	_, err := c.Node(0).Membership.ChangeNode(t.Context(), placement.ActionDrain, placement.Node{ID: 1})
+	_, err := c.Node(0).Membership.ChangeNode(t.Context(), placement.Request{Action: placement.ActionDrain, Node: placement.Node{ID: 1}})
 	require.ErrorContains(t, err, "add a node first")
 	for index := 3; index < 6; index++ {
 		c.Restart(index)

@@ -65,6 +65,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	}
 	n.logger = n.config.Logger
 	n.lastID.Store(rand.Uint64() >> 1)
+	n.startID = fmt.Sprintf("%016x", rand.Uint64())
 	if err := n.createComponents(); err != nil {
 		return nil, err
 	}

@@ -30,11 +30,14 @@ type LossRequest struct {
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 	// IsConfirmed resets the partitions. Without it, nothing changes.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
+	// StartIDs, if not nil, is from the result of the unconfirmed request.
+	StartIDs StartIDs `json:"start_ids,omitzero"`
 }
 
 // LossResult answers a LossRequest.
 type LossResult struct {
-	Losses []outage.Loss `json:"losses"`
+	Losses   []outage.Loss `json:"losses"`
+	StartIDs StartIDs      `json:"start_ids,omitzero"`
 }
 
 // nodeSurvey is one node's part of an outage.Survey.
@@ -42,6 +45,7 @@ type nodeSurvey struct {
 	Placement   *placement.Map            `json:"placement"`
 	Replicas    []replication.GroupStatus `json:"replicas"`
 	HighestTerm uint64                    `json:"highest_term"`
+	StartID     string                    `json:"start_id"`
 	err         error
 }
 
@@ -52,7 +56,7 @@ type Recovery struct {
 	membership  *Membership
 	surveyNode  procedure[struct{}, nodeSurvey]
 	resetGroups procedure[outage.Order, int]
-	assertDisk  procedure[struct{}, int]
+	assertDisk  procedure[AssertionRequest, int]
 	substitute  procedure[[]replication.Substitution, int]
 }
 
@@ -60,7 +64,12 @@ func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Mem
 	r := &Recovery{environment: env, loop: loop, membership: membership}
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
-	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, _ struct{}) (int, error) { return r.AssertDiskIsCurrent(ctx) })
+	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, assertion AssertionRequest) (int, error) {
+		if err := assertion.StartIDs.checkNode(r.config.NodeID, r.startID); err != nil {
+			return 0, err
+		}
+		return r.AssertDiskIsCurrent(ctx)
+	})
 	r.substitute = registerProcedure(calls, "start_substitutions", func(ctx context.Context, orders []replication.Substitution) (int, error) {
 		if err := watermarks.storeWatermarks(ctx, orders...); err != nil {
 			return 0, err
@@ -85,14 +94,16 @@ func (r *Recovery) AssertDiskIsCurrent(ctx context.Context) (int, error) {
 
 func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurvey, error) {
 	return runOnLoop(ctx, r.loop, func(time.Time) nodeSurvey {
-		return nodeSurvey{Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm()}
+		return nodeSurvey{
+			Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm(), StartID: r.startID,
+		}
 	})
 }
 
 // surveyCluster asks the nodes of the newest map that any of them has, and returns the errors by node.
-func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, map[uint64]error) {
+func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, StartIDs, map[uint64]error) {
 	for current := r.placement.Load(); ; {
-		survey, failures, members := outage.NewSurvey(current), map[uint64]error{}, current.Nodes()
+		survey, startIDs, failures, members := outage.NewSurvey(current), StartIDs{}, map[uint64]error{}, current.Nodes()
 		answers := mapConcurrently(members, func(member placement.Node) nodeSurvey {
 			answer, err := r.surveyNode(ctx, member.ID, struct{}{})
 			answer.err = err
@@ -103,13 +114,14 @@ func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, map[uint6
 				failures[members[index].ID] = answer.err
 				continue
 			}
+			startIDs[members[index].ID] = answer.StartID
 			survey.AddTerm(answer.HighestTerm)
 			if survey.AddReport(members[index].ID, answer.Replicas); answer.Placement.Version > current.Version {
 				current = answer.Placement
 			}
 		}
 		if current == survey.Map {
-			return survey, failures
+			return survey, startIDs, failures
 		}
 	}
 }
@@ -172,7 +184,10 @@ func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (Los
 }
 
 func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
-	survey, failures := r.surveyCluster(ctx)
+	survey, startIDs, failures := r.surveyCluster(ctx)
+	if err := request.StartIDs.checkCluster(startIDs); err != nil {
+		return LossResult{}, err
+	}
 	for _, nodeID := range request.GoneNodes {
 		if member, isMember := survey.Map.FindNode(nodeID); !isMember || (member.State != placement.NodeRemoved && failures[nodeID] == nil) {
 			return LossResult{}, fmt.Errorf("node %d is named as gone, but it answers or is not in the cluster: %w", nodeID, placement.ErrInvalid)
@@ -188,18 +203,21 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 	if !request.IsConfirmed {
 		orders = nil
 	}
-	return LossResult{losses}, r.executeOrders(ctx, orders)
+	return LossResult{losses, startIDs}, r.executeOrders(ctx, orders)
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy and that the silent nodes
 // are stopped, so that the groups that have a majority of their replicas running continue without them.
-func (r *Recovery) AssertDisksAreCurrent(ctx context.Context) (AssertionResult, error) {
-	survey, failures := r.surveyCluster(ctx)
+func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs) (AssertionResult, error) {
+	survey, startIDs, failures := r.surveyCluster(ctx)
+	if err := expected.checkCluster(startIDs); err != nil {
+		return AssertionResult{}, err
+	}
 	substitutions := survey.PlanResumption().Substitutions
 	var resumedCount atomic.Int64
 	err := errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
 		// A node of an earlier version fails the survey, but knows this call.
-		count, err := r.assertDisk(ctx, member.ID, struct{}{})
+		count, err := r.assertDisk(ctx, member.ID, AssertionRequest{startIDs})
 		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
 			return nil
 		}

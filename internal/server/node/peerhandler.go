@@ -107,7 +107,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage)
 	}
 	h.membership.hasJoinRequest.Store(true)
-	result, err := h.membership.submitRequest(ctx, placement.ActionJoin, request.Node)
+	result, err := h.membership.submitRequest(ctx, placement.Request{Action: placement.ActionJoin, Node: request.Node, BaseVersion: request.BaseVersion})
 	result.Err = err
 	return startup.EncodeJoinResponse(result)
 }

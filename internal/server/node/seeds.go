@@ -20,13 +20,17 @@ const (
 )
 
 // identifyPeer asks the node at address which cluster it is in.
-func (m *Membership) identifyPeer(ctx context.Context, address, clusterID string) (identity startup.Identity, err error) {
+func (m *Membership) identifyPeer(ctx context.Context, address, clusterID string) (startup.Identity, error) {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	return m.requestIdentity(ctx, address, clusterID)
+}
+
+func (m *Membership) requestIdentity(ctx context.Context, address, clusterID string) (identity startup.Identity, err error) {
 	data, err := json.Marshal(startup.Request{Kind: startup.KindIdentify, ClusterID: clusterID, SeedAddresses: m.config.SeedAddresses})
 	if err != nil {
 		return identity, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
-	defer cancel()
 	response, err := peer.SendRequest(ctx, address, m.config.PeerTLS, data)
 	if errors.Is(err, peer.ErrRefused) {
 		// Releases up to 0.2.0 do not know the request, but compare the cluster first.
@@ -56,8 +60,10 @@ func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([
 
 func (m *Membership) describeIdentity(ctx context.Context) (startup.Identity, error) {
 	return runOnLoop(ctx, m.loop, func(time.Time) startup.Identity {
-		host := m.loop.engine.Host
-		return startup.Identity{ClusterID: m.placement.Load().ClusterID, NodeID: host.NodeID(), Incarnation: host.Incarnation(), Founder: host.GetFounder()}
+		host, current := m.loop.engine.Host, m.placement.Load()
+		return startup.Identity{
+			ClusterID: current.ClusterID, NodeID: host.NodeID(), Incarnation: host.Incarnation(), Founder: host.GetFounder(), MapVersion: current.Version,
+		}
 	})
 }
 

@@ -91,10 +91,6 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 	if len(addresses) == 0 {
 		return nil, errors.New("no other node is configured")
 	}
-	data, err := json.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
 	record, clusterID := cmp.Or(m.peerRecord, &peerRecord{}), request.ClusterID
 	// With other seeds than it had, the node may be meant for another cluster.
 	if clusterID == "" && slices.Equal(record.SeedAddresses, m.config.SeedAddresses) {
@@ -117,7 +113,7 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 			addresses = append(addresses, m.selectOwnPeers(ctx, slices.Compact(candidates), clusterID)...)
 			index %= len(addresses)
 		}
-		response, err := peer.SendRequest(ctx, addresses[index], m.config.PeerTLS, data)
+		response, err := m.sendStartRequest(ctx, addresses[index], request)
 		if err == nil {
 			return response, nil
 		}
@@ -132,6 +128,24 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 			return nil, failure
 		}
 	}
+}
+
+// sendStartRequest makes a join conditional, because a paused node may receive it after this one has been removed.
+func (m *Membership) sendStartRequest(ctx context.Context, address string, request startup.Request) ([]byte, error) {
+	if request.Kind == startup.KindJoin {
+		// A node of release 0.2.0 refuses this, and ignores the condition.
+		identity, err := m.requestIdentity(ctx, address, "")
+		if err != nil && !errors.Is(err, peer.ErrRefused) {
+			return nil, err
+		}
+		// A node that was still starting has named no version, but may run by now.
+		request.BaseVersion = max(identity.MapVersion, 1)
+	}
+	data, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return peer.SendRequest(ctx, address, m.config.PeerTLS, data)
 }
 
 func isRefusal(err error) bool {

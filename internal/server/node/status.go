@@ -30,6 +30,8 @@ type Status struct {
 	IsStopping      bool         `json:"is_stopping"`
 	ConnectionCount int          `json:"connection_count"`
 	Health          HealthStatus `json:"health"`
+	// StartID is random, and differs after each start of the node.
+	StartID string `json:"start_id"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority.
 	LedPartitions []uint64             `json:"led_partitions"`
 	Replicas      ReplicaCounts        `json:"replicas"`
@@ -104,6 +106,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.NodeID, status.ClusterID, status.URL = s.config.NodeID, s.placement.Load().ClusterID, s.config.URL
 	status.Version, status.Commit, status.UptimeSeconds = release.Version, release.GetCommit(), time.Since(s.startTime).Seconds()
 	status.IsStopping, status.ConnectionCount = s.leadership.isStopping.Load(), s.gateway.ConnectionCount()
+	status.StartID = s.startID
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}

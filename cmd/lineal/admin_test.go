@@ -1,0 +1,145 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/harness/testcluster"
+)
+
+func startAdminFixture(t *testing.T, nodeCount int) *clientFixture {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: 1})
+	return &clientFixture{Cluster: cluster, t: t, directory: t.TempDir()}
+}
+
+// recordAdminRequest runs an admin command through a proxy, which withholds its POST requests unless isForwarded.
+// deliverRequest sends a copy of the last of them on an open connection, and returns the final HTTP status.
+func (f *clientFixture) recordAdminRequest(isForwarded bool, arguments ...string) (deliverRequest func() int) {
+	type recordedRequest struct {
+		path string
+		body []byte
+	}
+	target, err := url.Parse(f.URL(0))
+	require.NoError(f.t, err)
+	var recorded atomic.Pointer[recordedRequest]
+	upstream := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			body, err := io.ReadAll(request.Body)
+			if err != nil {
+				return
+			}
+			recorded.Store(&recordedRequest{request.URL.Path, body})
+			if request.Body = io.NopCloser(bytes.NewReader(body)); !isForwarded {
+				http.Error(response, `{"error":{"code":"internal","message":"withheld"}}`, http.StatusBadRequest)
+				return
+			}
+		}
+		upstream.ServeHTTP(response, request)
+	}))
+	defer proxy.Close()
+	_, err = f.run("", append([]string{"admin", "--url", proxy.URL, "--retry-timeout=1m"}, arguments...)...)
+	require.Equal(f.t, isForwarded, err == nil, "error: %v", err)
+	return func() (status int) {
+		f.WaitUntil(func(context.Context) error {
+			response := httptest.NewRecorder()
+			upstream.ServeHTTP(response, httptest.NewRequest(http.MethodPost, f.URL(0)+recorded.Load().path, bytes.NewReader(recorded.Load().body)))
+			if status = response.Code; status >= http.StatusInternalServerError {
+				return errors.New(response.Body.String())
+			}
+			return nil
+		})
+		return status
+	}
+}
+
+func (f *clientFixture) listPlacedNodes() []placement.NodeStatus {
+	var status placement.ClusterStatus
+	flags := clientFlags{URL: f.URLs(), RetryTimeout: testcluster.Timeout}
+	require.NoError(f.t, flags.callAdmin(f.t.Context(), http.MethodGet, "placement", nil, &status))
+	return status.Nodes
+}
+
+func TestLateNodeChangeReversesNoLaterCommand(t *testing.T) {
+	f := startAdminFixture(t, 4)
+	for _, testCase := range []struct {
+		isForwarded        bool
+		action, nextAction string
+		expected           placement.NodeState
+	}{
+		{true, "drain", "activate", placement.NodeActive},
+		{false, "drain", "activate", placement.NodeActive},
+		{true, "activate", "drain", placement.NodeDraining},
+		{false, "activate", "drain", placement.NodeDraining},
+	} {
+		deliverRequest := f.recordAdminRequest(testCase.isForwarded, testCase.action, "4")
+		f.mustRun("", "admin", testCase.nextAction, "4", "--retry-timeout=1m")
+		assert.Equal(t, http.StatusConflict, deliverRequest(), testCase)
+		assert.Equal(t, testCase.expected, f.listPlacedNodes()[3].State, testCase)
+	}
+	assert.Equal(t, http.StatusOK, f.recordAdminRequest(true, "activate", "4")(), "a repetition succeeds")
+}
+
+func TestLateAdditionOrRemovalReversesNoLaterCommand(t *testing.T) {
+	f := startAdminFixture(t, 3)
+	deliverAddition := f.recordAdminRequest(true, "add", "127.0.0.1:1")
+	deliverRemoval := f.recordAdminRequest(false, "remove", "4")
+	f.mustRun("", "admin", "activate", "4", "--retry-timeout=1m")
+	assert.Equal(t, http.StatusConflict, deliverRemoval())
+	assert.Len(t, f.listPlacedNodes(), 4)
+	f.mustRun("", "admin", "remove", "4", "--retry-timeout=1m")
+	assert.Equal(t, http.StatusConflict, deliverAddition())
+	assert.Len(t, f.listPlacedNodes(), 3)
+}
+
+func TestLateLossAcceptanceAcceptsNoLaterLoss(t *testing.T) {
+	f := startAdminFixture(t, 3)
+	deliverRequest := f.recordAdminRequest(true, "accept-data-loss", "--yes")
+	for _, index := range []int{1, 2} {
+		f.Stop(index)
+		require.NoError(t, os.RemoveAll(f.DataDirectory(index)))
+	}
+	f.Restart(1)
+	f.Restart(2)
+	checkLossIsReported := func(ctx context.Context) error {
+		if len(f.Node(0).Cluster.DescribeCluster(ctx).Losses) == 0 {
+			return errors.New("no loss is reported")
+		}
+		return nil
+	}
+	f.WaitUntil(checkLossIsReported)
+	require.Equal(t, http.StatusConflict, deliverRequest())
+	f.WaitUntil(checkLossIsReported)
+}
+
+func TestLateAssertionCoversNoLaterStart(t *testing.T) {
+	f := startAdminFixture(t, 3)
+	deliverNodeAssertion := f.recordAdminRequest(true, "assert-disk-current", "2")
+	f.Isolate(1)
+	f.Isolate(2)
+	for index := range 3 {
+		f.Stop(index)
+	}
+	f.Heal()
+	f.Restart(0)
+	f.Restart(1)
+	deliverClusterAssertion := f.recordAdminRequest(false, "assert-disk-current")
+	f.Restart(1)
+	assert.Equal(t, http.StatusConflict, deliverNodeAssertion())
+	assert.Equal(t, http.StatusConflict, deliverClusterAssertion())
+	assert.Contains(t, f.mustRun("", "admin", "assert-disk-current", "--retry-timeout=1m"), "All partitions are available")
+}

@@ -1,0 +1,17 @@
+# K216: a late `accept-data-loss --yes` accepted a later loss
+
+Status: fixed
+
+**Found** by a developer who looked for the mistake of [K200](k200-abandoned-admin-request-executes.md) in the other admin requests. A proxy kept the command's first request, and its retry succeeded. Later, two of three nodes acknowledged an event and restarted without their volumes. The proxy then delivered the request. When the volumes returned, the event was gone, in 2 of 2 runs and in one with 0.2.0. Without the late request, it was kept.
+
+**Cause.** The request did not name the outage for which the operator had confirmed it. Nor did `assert-disk-current`, which could so cover a disk that was restored afterwards. The node that executed an assertion even sent it to the nodes that had not answered.
+
+**Fix.** The placement's version cannot serve, because the metadata group may be stopped too. Each process has a random start ID instead. Both commands read those of the answering nodes and send them. The request is refused unless exactly those processes answer. Each node also checks an assertion against its own start ID.
+
+**Limits.** As for K200, a request without the condition and nodes of 0.2.0 are not covered. Two cases remain by reading, and were not reproduced: a later outage in which exactly the same processes answer, and an order to substitute that stalls between two nodes, after their assertions, while a substitute restarts on an old disk.
+
+**Tests.** `TestLateLossAcceptanceAcceptsNoLaterLoss` and `TestLateAssertionCoversNoLaterStart` in `cmd/lineal` failed without the fix.
+
+**Rerun.** The late request got 409 and the event was kept, in 2 of 2 runs. The control held.
+
+**Cost.** `accept-data-loss --yes` and `assert-disk-current ID` ask the nodes once more, which takes up to 2 s beside a silent one.
