@@ -14,4 +14,6 @@ Status: fixed
 
 **Rerun.** In three runs of `degraded_node.json`, the silent leader's window had 0.93 to 1.0 s.
 
+**Check.** An independent tester ran three nodes, two writers of atomic commits, and 18 Go devices that kept going offline, four of them at 2 MiB/s. Without the fix, they reported gaps and dialed 247 times for 217 sessions. With it, three runs had no extra dial; two had commits of almost 1 MiB, and one the SDK of 0.2.0. In those and in three runs with paused and killed nodes, all views agreed, and none showed a part of a commit. One lead was not reproduced: a shared block replaces the one that `limitBlock` has measured, so a slow link could get a larger one in a single message.
+
 **Cost.** None.

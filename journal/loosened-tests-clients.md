@@ -28,4 +28,12 @@ A second independent tester of the SDKs read these.
 
 ## `TestClientIDReplacesARandomOne`
 
-It relies on a failing callback to keep a confirmed event pending in the storage. Since the fix of K9, the test's second commit stored that confirmation, and the test failed in 2 of 64 runs. That commit is now made after an offline reopen, which restores the scenario. The assertions are unchanged, and 96 of 96 runs passed. Nobody else has checked this change.
+It relies on a failing callback to keep a confirmed event pending in the storage. Since the fix of K9, the test's second commit stored that confirmation, and the test failed in 2 of 64 runs. That commit is now made after an offline reopen, which restores the scenario. The assertions are unchanged, and 96 of 96 runs passed.
+
+An independent tester compared this change and two others with what they replaced. None is looser.
+
+| Commit | Verdict |
+|---|---|
+| e37eb5a | As strict. The test fails if the new client ID is not stored. It no longer commits while a callback fails, which the preceding test in `recovery_test.go` does, with and without a restart. |
+| 5cb4fc9 | As strict. Only a measurement that throws is repeated, within the browser's existing 60 s. Both assertions run once, outside the repetition. |
+| f58f2dd, `sqlite_test.go` | As strict. The assertions are the same, and the lag is now read while the callback is sure to run. |

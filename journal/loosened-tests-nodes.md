@@ -31,3 +31,5 @@ Two tests failed in one run with `-race`, at a load of about 80 on 32 cores.
 ## Tests that stalled beside others
 
 Under `-race` on a saturated machine, a turn of 1 s expired in two tests of the rate limit, a slow link's push got 503, and late heartbeats caused extra dials in `TestAnsweredPushKeepsIdleConnection`. Those tests now run serially, and `.ci/run` tests one package for each four cores. Their limits, workloads and assertions are unchanged.
+
+An independent tester found them as strict as before. Planted bugs still fail them: a reply that does not end the push's timer, a turn that does not pass the rate limit (three tests), and a partial message that renews no timeout (the direct link's test). `-p` omits no package and keeps `-race` and the timeout. Only the incidental load of other tests is lower, which no test specified.
