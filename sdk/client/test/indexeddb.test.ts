@@ -2,7 +2,7 @@ import { describe, expect, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { downgradeAndFill, limitQuota } from "./support/quota.js";
+import { addPadding, downgradeDatabase, limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
 import { getState, refuseAdditions, syncStore } from "./support/tab-state.js";
 
@@ -234,7 +234,8 @@ describeBrowsers((fixture) => {
       const page = await openStore(await (await limitQuota(fixture))(), storeId);
       const ids = await page.evaluate(() => tab.commitRandomNotes(6, 500_000));
       await page.evaluate(() => tab.store.close());
-      await page.evaluate(downgradeAndFill, storeId);
+      await page.evaluate(downgradeDatabase, storeId);
+      await page.evaluate(addPadding, storeId);
       await reopenStore(page, storeId);
       await expectUpload(page, storeId, ids);
     });

@@ -7,7 +7,7 @@ import { openDevice, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createStoreId, listenOnLoopback } from "./support/server.js";
-import { getState, refuseAdditions, syncStore, waitForOutcomes } from "./support/tab-state.js";
+import { countRows, getState, refuseAdditions, syncStore, waitForOutcomes } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const CLAIM = { type: "claim", data: { job: "1", by: "ann" } } as const;
@@ -34,16 +34,6 @@ async function downgradeOwnRows(name: string): Promise<void> {
   };
   await new Promise((resolve) => (transaction.oncomplete = resolve));
   request.result.close();
-}
-
-/** Runs in a page. */
-async function countRows([name, logName]: readonly [string, string]): Promise<number> {
-  const request = indexedDB.open(name);
-  await new Promise((resolve) => (request.onsuccess = resolve));
-  const count = request.result.transaction(logName).objectStore(logName).count();
-  await new Promise((resolve) => (count.onsuccess = resolve));
-  request.result.close();
-  return count.result;
 }
 
 describeBrowsers(({ browserName, loadPage }) => {
@@ -237,10 +227,25 @@ describeBrowsers(({ browserName, loadPage }) => {
     expect(await countOwnEventsAfterReload(storeId, page)).toBe(6);
   });
 
-  expectFailure("K3", "the events that were uploaded at a full quota are kept or counted after a reload", async () => {
+  test("the events that were uploaded at a full quota are kept or counted after a reload", async () => {
     const storeId = createStoreId();
     const page = await openTab(storeId);
     await page.evaluate(() => tab.commitRandomNotes(4, 0));
+    await refuseAdditions(page);
+    await syncStore(page);
+    expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
+  });
+
+  expectFailure("K3", "the events that were uploaded at a full quota are counted without reserved rows", async () => {
+    const storeId = createStoreId();
+    const page = await openTab(storeId);
+    await page.evaluate(() => tab.commitRandomNotes(4, 0));
+    await page.evaluate(async (name) => {
+      const request = indexedDB.open(name);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      request.result.transaction("device", "readwrite").objectStore("device").delete(IDBKeyRange.upperBound(0));
+      request.result.close();
+    }, storeId);
     await refuseAdditions(page);
     await syncStore(page);
     expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);

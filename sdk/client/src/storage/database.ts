@@ -2,6 +2,7 @@
 // append-only logs, so an engine needs no knowledge of events; saved-state.ts
 // defines their content.
 import type { LinealError } from "../errors.js";
+import type { Cursor } from "../eventlog/cursor.js";
 
 export const LOG_NAMES = [
   "device",
@@ -33,6 +34,13 @@ export interface Row {
 
 export type ByLog<Value> = Partial<Record<LogName, Value>>;
 
+/** What outlasts a reload of a checkpoint that has not fit into the quota, once its pending rows are deleted. */
+export interface UploadMarker {
+  readonly cursor: Cursor;
+  /** The client's confirmed events up to cursor, kept or discarded. */
+  readonly ownEventCount: number;
+}
+
 /** One atomic transaction, in the order of its fields. */
 export interface Batch {
   readonly append: ByLog<readonly RowValue[]>;
@@ -48,6 +56,8 @@ export interface Batch {
   readonly isOwnLogEmpty?: boolean;
   /** The rows of the own log from this key on count all earlier events. */
   readonly firstCountingOwnKey?: number;
+  /** That of the checkpoint. */
+  readonly uploadMarker?: UploadMarker | undefined;
 }
 
 /** The batch had no effect, and the Database remains usable. */
@@ -66,6 +76,8 @@ export interface Database {
   readonly hasDeferredCheckpoint?: boolean;
   /** The first key of the pending log at the last read of the view log, or Infinity if it was empty. */
   readonly firstPendingKey?: number | undefined;
+  /** The latest stored marker, as of the last read that began a term or returned a device row. */
+  readonly uploadMarker?: UploadMarker | undefined;
   close(): Promise<void>;
   /** Is set if other stores can have the same storage open. */
   readonly tabs?: TabGroup;

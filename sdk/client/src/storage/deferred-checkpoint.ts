@@ -1,4 +1,4 @@
-import { type Batch, type ByLog, LOG_NAMES, type Row } from "./database.js";
+import { type Batch, type ByLog, LOG_NAMES, type Row, type UploadMarker } from "./database.js";
 
 /**
  * The sum of an owner's checkpoints that have not fit into the browser's quota. It waits in memory while sync
@@ -9,6 +9,8 @@ export class DeferredCheckpoint {
   readonly deleteThrough: ByLog<number> = {};
   /** The rows up to these keys can be deleted without the rest of the checkpoint. */
   readonly deletableKeys = { pending: 0, own: 0 };
+  /** Must be stored with the deletion of the pending rows. */
+  uploadMarker: UploadMarker | undefined;
   /** Whether the first row of the own log must stay, so that a gap shows the deletion of uncounted events. */
   keepsFirstOwnRow = false;
   #storedOwnKey: number | undefined;
@@ -16,7 +18,8 @@ export class DeferredCheckpoint {
 
   constructor(readonly termSignal: AbortSignal | undefined) {}
 
-  addBatch({ append, deleteThrough, lastKeys = {}, isOwnLogEmpty, firstCountingOwnKey = Infinity }: Batch): void {
+  addBatch(batch: Batch): void {
+    const { append, deleteThrough, lastKeys = {}, isOwnLogEmpty, firstCountingOwnKey = Infinity } = batch;
     this.#storedOwnKey ??= (lastKeys.own ?? 0) - (append.own?.length ?? 0);
     // The last stored row stays, because it tells the next owner the log's last key and the number of deleted events.
     if (isOwnLogEmpty) this.deletableKeys.own = this.#storedOwnKey - 1;
@@ -35,6 +38,6 @@ export class DeferredCheckpoint {
     }
     // After a crash, an unresolved event must be replayed with the events before it, which the stored view lacks.
     if (deleteThrough.pending && deleteThrough.pending === lastKeys.pending)
-      this.deletableKeys.pending = deleteThrough.pending;
+      [this.deletableKeys.pending, this.uploadMarker] = [deleteThrough.pending, batch.uploadMarker];
   }
 }

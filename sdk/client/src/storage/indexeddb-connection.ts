@@ -92,24 +92,33 @@ export class IndexedDbConnection {
    *
    * Without a call of commit, a transaction waits for its tab, and blocks the others while that is suspended.
    * After the call, Firefox aborts only if the last request fails, which is safe only for a single write.
+   * The probe for that adds rows, so mayProbe must be false for deletions at a full quota.
    */
-  async runTransaction(writes: readonly Operation[], reads: readonly Operation[] = []): Promise<unknown[]> {
+  async runTransaction(
+    writes: readonly Operation[],
+    reads: readonly Operation[] = [],
+    mayProbe = true,
+  ): Promise<unknown[]> {
     try {
-      return await this.#attemptTransaction(writes, reads);
+      return await this.#attemptTransaction(writes, reads, mayProbe);
     } catch (error) {
       // In Firefox, the first write transaction after any abort by the quota rejects additions.
-      if (hasName(error, "InvalidStateError")) return this.#attemptTransaction(writes, reads);
+      if (hasName(error, "InvalidStateError")) return this.#attemptTransaction(writes, reads, mayProbe);
       throw error;
     }
   }
 
-  async #attemptTransaction(writes: readonly Operation[], reads: readonly Operation[]): Promise<unknown[]> {
-    if (writes.length > 1) this.#isCommitAtomic ??= await this.#probeCommit();
+  async #attemptTransaction(
+    writes: readonly Operation[],
+    reads: readonly Operation[],
+    mayProbe: boolean,
+  ): Promise<unknown[]> {
+    if (writes.length > 1 && mayProbe) this.#isCommitAtomic ??= await this.#probeCommit();
     try {
       return await this.#sendRequests(writes, reads, writes.length <= 1 || Boolean(this.#isCommitAtomic));
     } catch (error) {
       // Chromium has aborted the transaction, because this tab was stopped before its call of commit.
-      if (hasName(error, "TimeoutError")) return this.runTransaction(writes, reads);
+      if (hasName(error, "TimeoutError")) return this.runTransaction(writes, reads, mayProbe);
       throw error;
     }
   }

@@ -8,10 +8,12 @@ import {
   OwnershipLostError,
   type Row,
   type StorageBackend,
+  type UploadMarker,
 } from "./database.js";
 import { DeferredCheckpoint } from "./deferred-checkpoint.js";
 import { IndexedDbConnection, isQuotaError, type Operation, TERM_STORE_NAME } from "./indexeddb-connection.js";
 import { BrowserTabGroup } from "./tab-group.js";
+import { MarkerSlots } from "./upload-marker.js";
 
 /** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
 const PAGE_ROW_COUNT = 128;
@@ -79,6 +81,11 @@ function listWrites({ append, deleteThrough }: Batch, deferred: DeferredCheckpoi
 class IndexedDatabase implements Database {
   quotaError: LinealError | undefined;
   firstPendingKey: number | undefined;
+  uploadMarker: UploadMarker | undefined;
+  /** The term in which uploadMarker was read. */
+  #markerTermSignal: AbortSignal | undefined;
+  /** Whether the owner may have to reserve rows for further markers. */
+  #needsReservation = false;
   #deferred: DeferredCheckpoint | undefined;
   #probeTime = 0;
 
@@ -111,8 +118,38 @@ class IndexedDatabase implements Database {
       const pages = (results ?? (reads.length > 0 ? await this.connection.runTransaction([], reads) : [])) as Row[][];
       if (readsView) this.firstPendingKey = Number(pages.pop() ?? Infinity);
       for (const [index, page] of pages.entries()) logs[index]?.[1].push(...page);
-      if (pages.every((page) => page.length < PAGE_ROW_COUNT)) return Object.fromEntries(logs);
+      if (pages.every((page) => page.length < PAGE_ROW_COUNT)) break;
     }
+    const rowsByLog: ByLog<Row[]> = Object.fromEntries(logs);
+    if (readsView && (rowsByLog.device?.length || this.#markerTermSignal !== this.tabs.termSignal)) {
+      [this.#markerTermSignal, this.#needsReservation] = [this.tabs.termSignal, true];
+      this.uploadMarker = (await MarkerSlots.read(this.connection)).latest;
+    }
+    if (this.#needsReservation && !this.quotaError) await this.#reserveMarkerSlots();
+    return rowsByLog;
+  }
+
+  /** Has no effect at a full quota or in a tab that is not the owner. */
+  async #reserveMarkerSlots(): Promise<void> {
+    if (this.tabs.termSignal?.aborted !== false) return;
+    this.#needsReservation = false;
+    const writes = (await MarkerSlots.read(this.connection)).listReservations();
+    if (writes.length === 0) return;
+    await this.tabs.runOwnerTransaction(writes, []).catch((error) => {
+      if (isQuotaError(error)) this.#needsReservation = true;
+      else if (!(error instanceof OwnershipLostError)) throw error;
+    });
+  }
+
+  /** Without a free slot it returns none, because a store that kept its pending rows might never have space again. */
+  async #listMarkerDeletions(marker: UploadMarker): Promise<Operation[]> {
+    let deletions = (await MarkerSlots.read(this.connection)).listDeletions(marker);
+    if (!deletions) {
+      await this.#reserveMarkerSlots();
+      deletions = (await MarkerSlots.read(this.connection)).listDeletions(marker);
+    }
+    this.#needsReservation = true;
+    return deletions ?? [];
   }
 
   /** Stores the deferred checkpoint and batch, and returns the results of reads. Without a write, it returns undefined. */
@@ -146,12 +183,14 @@ class IndexedDatabase implements Database {
     }
     if (this.#deferred) this.#deferred.retryTime = retryTime;
     const { pending = 0, own = 0 } = this.#deferred?.deletableKeys ?? {};
-    await this.#freeSpace("pending", pending);
+    const marker = this.#deferred?.uploadMarker;
+    await this.#freeSpace([...(marker ? await this.#listMarkerDeletions(marker) : []), deleteRows("pending", pending)]);
+    if (this.#deferred) this.#deferred.uploadMarker = undefined;
     if (own <= 0) return undefined;
     const [keptKey = 0] = this.#deferred?.keepsFirstOwnRow
       ? await this.connection.runTransaction([], [readFirstKey("own")])
       : [];
-    if (own > Number(keptKey)) await this.#freeSpace("own", own, Number(keptKey) + 1);
+    if (own > Number(keptKey)) await this.#freeSpace([deleteRows("own", own, Number(keptKey) + 1)]);
     return undefined;
   }
 
@@ -159,8 +198,8 @@ class IndexedDatabase implements Database {
    * Frees space in a transaction that adds nothing, which browsers allow beyond the quota. In Firefox that is
    * the first transaction after a quota error has aborted one, and it rejects additions, so it runs in any case.
    */
-  async #freeSpace(name: LogName, lastKey: number, firstKey = 0): Promise<void> {
-    const runDeletion = () => this.connection.runTransaction([deleteRows(name, lastKey, firstKey)]);
+  async #freeSpace(deletions: readonly Operation[]): Promise<void> {
+    const runDeletion = () => this.connection.runTransaction(deletions, [], false);
     await runDeletion().catch((error) => (isQuotaError(error) ? runDeletion() : Promise.reject(error)));
   }
 

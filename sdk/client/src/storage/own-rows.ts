@@ -26,6 +26,10 @@ export function getLastSeq({ events, discarded }: OwnEvents): number {
   return events.at(-1)?.seq ?? discarded.lastSeq;
 }
 
+export function countOwnEvents({ events, discarded }: OwnEvents): number {
+  return events.length + discarded.eventCount;
+}
+
 /** Any row may become the first, so none starts inside an atomic commit. */
 function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
   const rows: OwnEvent[][] = [[]];

@@ -28,8 +28,17 @@ import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
 import type { Recovery } from "../syncstate/recovery.js";
 import type { Json, OutcomeKind } from "../types.js";
-import { type Batch, type ByLog, type Database, LOG_NAMES, type LogName, type Row, type RowValue } from "./database.js";
-import { type OwnEvents, OwnRows } from "./own-rows.js";
+import {
+  type Batch,
+  type ByLog,
+  type Database,
+  LOG_NAMES,
+  type LogName,
+  type Row,
+  type RowValue,
+  type UploadMarker,
+} from "./database.js";
+import { countOwnEvents, type OwnEvents, OwnRows } from "./own-rows.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
 
@@ -93,6 +102,7 @@ export interface LoadedRows {
   readonly pending: PendingCommit[];
   /** The commits up to this key have left the storage. A full quota deletes them ahead of their checkpoint. */
   readonly deletedKey: number;
+  readonly uploadMarker?: UploadMarker | undefined;
   readonly view: ViewRow<CheckpointHeader>[];
   /** A last row without a header ends the rebuild. */
   readonly rebuild: ViewRow<RebuildHeader | undefined>[];
@@ -254,6 +264,7 @@ export class SavedState {
       deleteThrough: {},
       readAfter: {},
       needsOwnership: checkpoint !== undefined,
+      uploadMarker: checkpoint && { cursor: checkpoint.cursor, ownEventCount: countOwnEvents(checkpoint.own) },
     };
     if (claimedVersion) {
       batch.append.versions = [String(claimedVersion)];
@@ -330,6 +341,7 @@ export class SavedState {
       identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
       deletedKey: ((this.database.firstPendingKey ?? 1) - 1) * PENDING_ROW_RECORD_COUNT,
+      uploadMarker: this.database.uploadMarker,
       view: await this.#indexes.view.decodeRows(rows.view),
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,

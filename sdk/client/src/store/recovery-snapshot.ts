@@ -2,15 +2,17 @@ import { formatJson } from "../eventlog/json.js";
 import { decodeRecord } from "../eventlog/record.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { Batch } from "../storage/database.js";
+import { countOwnEvents } from "../storage/own-rows.js";
 import { createIdentityBatch } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
+import { EMPTY_RANGE, mergeRanges } from "../syncstate/recovery.js";
 import type { Json, LogEvent, Snapshot } from "../types.js";
 import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
 /** Implements Store.getRecoverySnapshot. It takes the view before the first event from where a rebuild would. */
 export function createRecoverySnapshot(
-  { machine, retained, own, pending, config }: Replica,
+  { machine, retained, own, pending, config, unreadUpload }: Replica,
   rebuildStart: RebuildStart,
 ): Snapshot {
   const commits = [
@@ -24,7 +26,17 @@ export function createRecoverySnapshot(
     if (metadata.groupId) groupIds.push([record.id, metadata.groupId]);
   }
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
-  const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", own.discarded);
+  const discarded = mergeRanges(
+    own.discarded,
+    unreadUpload
+      ? {
+          firstSeq: machine.cursor.seq + 1,
+          lastSeq: unreadUpload.cursor.seq,
+          eventCount: Math.max(unreadUpload.ownEventCount - countOwnEvents(own), 0),
+        }
+      : EMPTY_RANGE,
+  );
+  const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", discarded);
   const { clientId, formerClientId, isChosen, initialView = [] } = config;
   const randomClientId = isChosen ? undefined : clientId;
   return {

@@ -4,6 +4,7 @@ import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
 import { IdList } from "../eventstream/id-list.js";
+import type { UploadMarker } from "../storage/database.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
 import {
   decodeOutcome,
@@ -78,6 +79,7 @@ export class Replica {
   #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
   #savedSeq = 0;
   #savedRecovery: Recovery | undefined;
+  #uploadMarker: UploadMarker | undefined;
 
   constructor(
     readonly config: MachineConfig & Identity,
@@ -105,6 +107,11 @@ export class Replica {
   /** Whether the view has confirmed events that no checkpoint covers. */
   get hasUnsavedEvents(): boolean {
     return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq;
+  }
+
+  /** Is set while only the server has the events that an earlier owner has uploaded at a full quota. */
+  get unreadUpload(): UploadMarker | undefined {
+    return (this.#uploadMarker?.cursor.seq ?? 0) > this.machine.cursor.seq ? this.#uploadMarker : undefined;
   }
 
   get unreportedOutcomeCount(): number {
@@ -147,6 +154,7 @@ export class Replica {
       this.#unresolved.append(row.record.id);
       this.machine.commit(row.record, row.metadata);
     }
+    this.#uploadMarker = rows.uploadMarker;
     const header = rows.view.at(-1)?.header;
     if (!header) return;
 

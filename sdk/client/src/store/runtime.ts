@@ -189,6 +189,10 @@ export class DeviceRuntime {
       callbacks,
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
+      verifyUploads: (attemptSignal: AbortSignal) => {
+        const cursor = this.replica.unreadUpload?.cursor;
+        return cursor && new RemoteLog(this.endpoint).verifyCursor(cursor, attemptSignal);
+      },
       prepareConnection: (attemptSignal: AbortSignal) => {
         startCopyCheck(this.replica, new RemoteSnapshots(this.endpoint), attemptSignal, () => syncer.flush());
         return this.#delayFormerEvents(attemptSignal);

@@ -31,8 +31,8 @@ export async function limitQuota(
   return () => openPage(browser, site.url);
 }
 
-/** Runs in a page. It recreates a database with the object stores of format version 2, and fills the rest of the quota. */
-export async function downgradeAndFill(name: string): Promise<void> {
+/** Runs in a page. It recreates a database with the object stores of format version 2 and one for addPadding. */
+export async function downgradeDatabase(name: string): Promise<void> {
   const getResult = <Result>(request: IDBRequest<Result>) =>
     new Promise<Result>((resolve) => (request.onsuccess = () => resolve(request.result)));
   const logNames = ["device", "pending", "view", "confirmed", "outcomes", "drops"];
@@ -48,7 +48,15 @@ export async function downgradeAndFill(name: string): Promise<void> {
       for (const row of logs[index] ?? []) store.add(row);
     }
   };
-  const database = await getResult(request);
+  (await getResult(request)).close();
+}
+
+/** Runs in a page. It fills the rest of the quota with rows of the object store "padding", which a new database gets. */
+export async function addPadding(name: string): Promise<void> {
+  const request = indexedDB.open(name);
+  request.onupgradeneeded = () => request.result.createObjectStore("padding");
+  await new Promise((resolve) => (request.onsuccess = resolve));
+  const database = request.result;
   for (let [size, key] = [60_000, 0]; size > 100; key++) {
     const transaction = database.transaction("padding", "readwrite");
     const isStored = await new Promise((resolve) => {

@@ -35,3 +35,13 @@ export function waitForOutcomes(page: TestPage): Promise<string[]> {
     return outcomes.map(({ kind, event, reason }) => `${kind} ${reason || event.seq}`);
   });
 }
+
+/** Runs in a page. */
+export async function countRows([name, logName]: readonly [string, string]): Promise<number> {
+  const request = indexedDB.open(name);
+  await new Promise((resolve) => (request.onsuccess = resolve));
+  const count = request.result.transaction(logName).objectStore(logName).count();
+  await new Promise((resolve) => (count.onsuccess = resolve));
+  request.result.close();
+  return count.result;
+}
