@@ -87,12 +87,19 @@ func TestSnapshotIncludesTheEventsOfACopy(t *testing.T) {
 }
 
 func TestReopenedDevicePushesEventsWithoutConflictsDuringCatchUp(t *testing.T) {
-	f := newSnapshotFixture(t)
-	original, _ := commitAndCopy(t, eventlog.Scope{})
-	confirm(t, f.writer, newNotes(1)...)
-	f.withholdsLog.Store(true)
-	openStore(t, f.proxyURLs, original)
-	waitForSeq(t, f.writer, 4)
+	for _, scope := range []eventlog.Scope{{}, {"job"}} {
+		t.Run(fmt.Sprint(scope), func(t *testing.T) {
+			f, backlog := newSnapshotFixture(t), newNotes(1)
+			original, _ := commitAndCopy(t, scope)
+			if len(scope) > 0 {
+				backlog[0].ConflictKeys = eventlog.Scope{"other"}
+			}
+			confirm(t, f.writer, backlog...)
+			f.withholdsLog.Store(true)
+			openStore(t, f.proxyURLs, original)
+			waitForSeq(t, f.writer, 4)
+		})
+	}
 }
 
 func TestRecoveryFindsTheEventsThatACopyHasPushed(t *testing.T) {

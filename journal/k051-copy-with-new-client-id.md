@@ -12,7 +12,7 @@ An event that was committed under a random client ID, before the current open, i
 
 - A record in the log with that ID confirms the event, whichever client wrote it. The device then ends its chain, because the next replay would commit its own version too.
 - If such a record is ahead in the queue, the device leaves its offer open. Two versions with keys or the whole store conflict, so one of the devices always sees the other's.
-- An event with an empty list of keys conflicts with nothing. It waits until the device has reached the head, or until a node reports that no other client has used its ID prefix (`GET authors/{prefix}`; see [K131](k131-independent-event-waits-after-reopen.md)).
+- An event with a list of keys need not conflict with the copy's version ([K207](k207-imported-copy-applies-twice.md)). It waits until the device has reached the head, or until a node reports that no other client has used its ID prefix (`GET authors/{prefix}`; see [K131](k131-independent-event-waits-after-reopen.md)).
 - Before it installs a view snapshot, the device asks the same question, and looks its events up under those clients too.
 
 These checks missed two files that push an event with an empty list of keys at once. Only the leader sees both, so it now gives the copies of an event one outcome ([K137](k137-copy-commits-dropped-event.md)). The checks remain for nodes of 0.2.0.

@@ -243,9 +243,8 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	}
 	size := c.size
 	mustWait := func(pending *pendingEvent) bool {
-		// Without a conflict, nothing would make the device read a copy's version of the event first.
-		scope := pending.original.ConflictKeys
-		needsHead := scope.IsWholeStore() || (scope.IsEmpty() && pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
+		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
+		needsHead := pending.original.ConflictKeys.IsWholeStore() || (pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
 		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep())
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {

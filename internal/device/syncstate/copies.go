@@ -11,10 +11,11 @@ func (m *Machine) ListCopyablePrefixes() (prefixes []string, needsCheck bool) {
 	for _, pending := range m.pending.events {
 		if pending.outcome == nil && pending.metadata.MayHaveOtherClientID {
 			prefix, _, _ := strings.Cut(pending.original.ID, ".")
-			prefixes, needsCheck = append(prefixes, prefix), needsCheck || pending.original.ConflictKeys.IsEmpty()
+			prefixes, needsCheck = append(prefixes, prefix), needsCheck || !pending.original.ConflictKeys.IsWholeStore()
 		}
 	}
-	return slices.Compact(prefixes), needsCheck
+	// Recovered events wait for the head in any case, and may have thousands of prefixes.
+	return slices.Compact(prefixes), needsCheck && m.pending.events[0].metadata.BaseSeq != nil
 }
 
 // SetCopiesExcluded records whether a node has just reported that no other client has used those prefixes.

@@ -133,16 +133,19 @@ describe("a device", () => {
     expect(await readServerLog(storeId, getNode().url)).toHaveLength(EVENT_COUNT + 4);
   });
 
-  test("pushes an event without conflicts during catch-up after a restart", async () => {
-    const { storeId, open } = await createFixture();
-    await seedNotes(getNode(), storeId, 20_000);
-    const offline = await open({ startOffline: true });
-    const { id } = await offline.commit({ type: "note", data: { index: 0 }, conflictKeys: [] });
-    await offline.close();
-    const store = await open({ minSnapshotBacklog: Infinity });
-    await expect.poll(async () => (await readServerLog(storeId, getNode().url)).at(-1)?.id).toBe(id);
-    expect(store.getStatus().hasSynced).toBe(false);
-  });
+  test.each([[[]], [["job"]]])(
+    "pushes an event without conflicts during catch-up after a restart: %j",
+    async (conflictKeys) => {
+      const { storeId, open } = await createFixture();
+      await seedNotes(getNode(), storeId, 20_000);
+      const offline = await open({ startOffline: true });
+      const { id } = await offline.commit({ type: "note", data: { index: 0 }, conflictKeys });
+      await offline.close();
+      const store = await open({ minSnapshotBacklog: Infinity });
+      await expect.poll(async () => (await readServerLog(storeId, getNode().url)).at(-1)?.id).toBe(id);
+      expect(store.getStatus().hasSynced).toBe(false);
+    },
+  );
 
   test("joins from a snapshot, and reduces only the events after it", async () => {
     const { open, publish, seed, expectReplayedView } = await createFixture();

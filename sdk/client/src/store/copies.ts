@@ -13,7 +13,7 @@ export async function listOtherAuthors(
   return authors.flat().filter((clientId) => clientId !== config.clientId);
 }
 
-/** Runs beside the connection. Unless it succeeds, the events without conflicts wait for the head. */
+/** Runs beside the connection. Unless it succeeds, the events wait for the head. */
 export function startCopyCheck(
   replica: Replica,
   remote: RemoteSnapshots,
@@ -22,7 +22,9 @@ export function startCopyCheck(
 ): void {
   const { machine, pending } = replica;
   machine.areCopiesExcluded = false;
-  if (!pending.some((commit) => isCopyable(commit) && commit.record.conflictKeys?.length === 0)) return;
+  // Recovered events wait for the head in any case, and may have thousands of prefixes.
+  if (pending[0]?.metadata.baseSeq === undefined) return;
+  if (!pending.some((commit) => isCopyable(commit) && commit.record.conflictKeys !== null)) return;
   listOtherAuthors(replica, remote, signal).then(
     (clientIds) => {
       if (signal.aborted || clientIds.length > 0) return;

@@ -250,10 +250,9 @@ export class Chain {
     const { queue, pending: list } = this.#context;
     const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
-    // Without a conflict, nothing would make the device read a copy's version of the event first.
+    // A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
     const needsHead = ({ original: { conflictKeys }, metadata }: PendingEvent) =>
-      conflictKeys === null ||
-      (isScopeEmpty(conflictKeys) && metadata.mayHaveOtherClientId && !this.#context.areCopiesExcluded());
+      conflictKeys === null || (metadata.mayHaveOtherClientId && !this.#context.areCopiesExcluded());
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || !needsHead(pending)) && this.#context.hasReachedBase(pending);
     let [size, eventCount] = [this.#size, this.#inFlightCount];
