@@ -102,8 +102,17 @@ func checkRecoveryTarget(state, initial *storedState) error {
 // addLateEvents saves the events that the old storage received after the recovery snapshot
 // from which state was created. initial is the state that start, the current snapshot, describes.
 func addLateEvents(database *sqliteDatabase, state, initial *storedState, start *Snapshot) error {
-	if state == initial || state.Recovery == nil || initial.Recovery == nil {
+	if state == initial || initial.Recovery == nil {
 		return nil
+	}
+	change := storageChange{recoveredIDs: state.recoveredIDs}
+	if state.Recovery == nil {
+		// checkRecoveryTarget admits only a storage of an earlier release, whose recovery begins now.
+		state.Recovery, change.recovery = initial.Recovery, initial.Recovery
+		if state.Cursor.Seq > 0 {
+			// The awaited events may precede the cursor, where the device would never see them.
+			state.Recovery.Anchor, state.Recovery.Awaited = nil, nil
+		}
 	}
 	isStored, isDropped := map[string]bool{}, map[string]bool{}
 	for _, own := range state.own.events {
@@ -123,14 +132,13 @@ func addLateEvents(database *sqliteDatabase, state, initial *storedState, start 
 			break
 		}
 	}
-	if state.recoveredIDs == nil && state.own.discarded.EventCount > 0 {
+	if state.recoveredIDs == nil && change.recovery == nil && state.own.discarded.EventCount > 0 {
 		// Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
 		startIndex = max(startIndex, min(start.Recovery.ConfirmedCount, len(initial.Pending)))
 	}
 	if startIndex == len(initial.Pending) && state.recoveredIDs != nil {
 		return nil
 	}
-	change := storageChange{recoveredIDs: state.recoveredIDs}
 	if state.recoveredIDs == nil {
 		change.recoveredIDs = initial.recoveredIDs
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/examples/jobs"
 	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 )
 
 // deleteProperty leaves the closed file at path as an earlier release would have.
@@ -71,6 +72,35 @@ func TestStorageWithoutARecoveryRefusesASnapshot(t *testing.T) {
 	// Release 0.1.0 did not record that a storage began with a recovery.
 	deleteProperty(t, path, "recovered_ids")
 	require.NoError(t, openStore(t, nil, options).Close())
+}
+
+func TestReleasedStorageWithoutARecoveryTakesASnapshot(t *testing.T) {
+	server, oldURLs := client.Server{URLs: startCluster(t).URLs()}, testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()
+	old, path := openStore(t, oldURLs, client.Options{ClientID: "tablet", RecoverySize: 100}), newPath(t)
+	confirm(t, old, newNotes(10)...)
+	old.GoOffline()
+	earlier := old.RecoverySnapshot()
+	require.NotEmpty(t, earlier.Pending)
+	commit(t, old, newNotes(1)...)
+
+	// This is a recovery of release 0.1.0 that no longer retains its events.
+	options := client.Options{
+		ClientID: "tablet", Storage: client.SQLite(path), Start: &client.Snapshot{Pending: earlier.Pending[:1]}, RecoverySize: 1, RetainedSize: 1,
+	}
+	store := openStore(t, server.URLs, options)
+	checkConvergence(t, server, store)
+	require.NoError(t, store.Close())
+	deleteProperty(t, path, "recovered_ids")
+
+	options.Start, options.StartOffline = old.RecoverySnapshot(), true
+	for _, expectedCount := range []int{len(earlier.Pending) + 1, 0} {
+		store = openStore(t, server.URLs, options)
+		require.EqualValues(t, expectedCount, store.Status().PendingCount)
+		store.GoOnline()
+		require.Len(t, checkConvergence(t, server, store), len(earlier.Pending)+1)
+		waitForStatus(t, store, func(status client.Status) bool { return status.UnrecoverableCount == 10-len(earlier.Pending) })
+		require.NoError(t, store.Close())
+	}
 }
 
 func TestRecoveryKeepsARandomClientIDReplaceable(t *testing.T) {

@@ -91,6 +91,9 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
 			t.saveOwnLog(change.own)
 		}
+		if change.recovery != nil {
+			t.saveProperty(recoveryProperty, change.recovery)
+		}
 		if change.recoveredIDs != nil {
 			t.saveProperty(recoveredIDsProperty, change.recoveredIDs)
 		}

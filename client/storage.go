@@ -64,7 +64,8 @@ type storedState struct {
 
 type storageChange struct {
 	commits []*Receipt
-	// recoveredIDs is nil if it has not changed.
+	// recovery and recoveredIDs are nil if they have not changed.
+	recovery     *syncstate.Recovery
 	recoveredIDs eventstream.IDList
 	isAbandoned  bool
 	// isStoreDeleted is nil if it has not changed.

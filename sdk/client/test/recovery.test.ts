@@ -367,6 +367,41 @@ test("a storage that began without a recovery refuses a snapshot, unless an earl
   await open({ storage: releasedStorage, start });
 });
 
+test("a storage that an earlier release created without a recovery takes a snapshot's events and count", async () => {
+  const [storeId, oldNode, node, storage] = [
+    createStoreId(),
+    await startOwnNode(),
+    await startOwnNode(),
+    createStorage(),
+  ];
+  const old = await openDevice(storeId, oldNode.url, { clientId: "tablet", recoverySize: 150 });
+  await confirmEvents(old, ...createNotes(10));
+  old.goOffline();
+  const { pending = [] } = old.getRecoverySnapshot();
+  await old.commit(createOrder(10));
+
+  // This is a recovery of release 0.1.0 that no longer retains its events.
+  const options = {
+    clientId: "tablet",
+    storage: omitIdentityField(storage, "recoveredIds"),
+    recoverySize: 0,
+    retainedSize: 0,
+  };
+  const released = await openDevice(storeId, node.url, { ...options, start: { pending: pending.slice(0, 1) } });
+  await released.waitUntilSynced();
+  await released.close();
+
+  for (const pendingCount of [pending.length + 1, 0]) {
+    const store = await openDevice(storeId, node.url, { ...options, start: old.getRecoverySnapshot() });
+    expect(store.getStatus()).toMatchObject({ pendingCount });
+    await store.waitUntilSynced();
+    expect(await readServerLog(storeId, node.url)).toHaveLength(pending.length + 1);
+    expect(store.query((view) => view.get("count"))).toBe(pending.length + 1);
+    expect(store.getStatus().unrecoverableCount).toBe(10 - pending.length);
+    await store.close();
+  }
+});
+
 test.each(["none", "recoveredIds"])("a late commit is added once after discards, with %s missing", async (field) => {
   const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
   const old = await openDevice(storeId, node.url);

@@ -1,5 +1,5 @@
 import type { Store, StoreOptions } from "../api.js";
-import { LinealError, wrapError } from "../errors.js";
+import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -18,7 +18,7 @@ import { findNewerVersion } from "./newer-tabs.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
-import { createLateCommitBatch } from "./recovery-snapshot.js";
+import { createLateCommitBatch, createMissingRecovery } from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
@@ -58,12 +58,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
     if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
-    // Without recoveredIds, the storage may have begun with a recovery of release 0.1.0.
-    if (options.start?.recovery && !rows.recovery && rows.identity.recoveredIds)
-      throw new LinealError(
-        "invalid",
-        "start is a recovery snapshot, but the storage exists and did not begin with one",
-      );
+    const addedRecovery = createMissingRecovery(rows, options.start);
     const identity = await adoptIdentity(state, rows.identity, options, isOwner);
     const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
     const marks = new EventMarks();
@@ -71,9 +66,21 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       options.skipEvent?.(event, error) || marks.passEvent(event.seq, error);
     const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
-    replica.applyRows({ ...rows, pending: rows.pending.map((row) => markCopyableCommit(row, identity)) }, () => {});
+    replica.applyRows(
+      {
+        ...rows,
+        recovery: rows.recovery ?? addedRecovery,
+        pending: rows.pending.map((row) => markCopyableCommit(row, identity)),
+      },
+      () => {},
+    );
     let { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
-    const lateBatch = createLateCommitBatch(replica, recoveredCommits, options.start?.recovery?.confirmedCount);
+    const lateBatch = createLateCommitBatch(
+      replica,
+      recoveredCommits,
+      options.start?.recovery?.confirmedCount,
+      addedRecovery,
+    );
     if (lateBatch) {
       // At a full quota the store must still open, unless it would lack a commit.
       await database.runBatch(lateBatch).catch((error) => {

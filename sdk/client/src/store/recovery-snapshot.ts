@@ -1,11 +1,13 @@
+import { LinealError } from "../errors.js";
+import { parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { decodeRecord } from "../eventlog/record.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { Batch } from "../storage/database.js";
 import { countOwnEvents } from "../storage/own-rows.js";
-import { createIdentityBatch } from "../storage/saved-state.js";
+import { createIdentityBatch, type LoadedRows } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
-import { EMPTY_RANGE, mergeRanges } from "../syncstate/recovery.js";
+import { EMPTY_RANGE, mergeRanges, type Recovery } from "../syncstate/recovery.js";
 import type { Json, LogEvent, Snapshot } from "../types.js";
 import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
@@ -46,14 +48,30 @@ export function createRecoverySnapshot(
   };
 }
 
+/** Returns the recovery that start begins in an existing storage. It throws unless an earlier release created that. */
+export function createMissingRecovery(
+  { recovery, identity, view }: LoadedRows,
+  start?: Snapshot,
+): Recovery | undefined {
+  if (recovery || !start?.recovery) return undefined;
+  // Without recoveredIds, the storage may have begun with a recovery of release 0.1.0, whose app must not be locked out.
+  if (identity?.recoveredIds)
+    throw new LinealError("invalid", "start is a recovery snapshot, but the storage exists and did not begin with one");
+  const history = { ...start.recovery.history, startTime: Date.now() };
+  const cursor = view.at(-1)?.header?.cursor;
+  // The awaited events may precede the cursor, where the device would never see them.
+  return cursor && parseCursor(cursor).seq > 0 ? { ...history, anchor: undefined, awaited: [] } : history;
+}
+
 /**
  * Returns the transaction that adds those commits of a recovery snapshot that the old storage received
- * after replica's storage was created, if one is needed.
+ * after replica's storage was created, if one is needed. It also stores addedRecovery.
  */
 export function createLateCommitBatch(
   replica: Replica,
   commits: readonly Commit[],
   confirmedCount = 0,
+  addedRecovery?: Recovery,
 ): Batch | undefined {
   const { machine, own, pending } = replica;
   const { recoveredIds } = replica.config;
@@ -63,10 +81,13 @@ export function createLateCommitBatch(
   const addedIds = new IdList(recoveredIds);
   let startIndex = commits.findLastIndex(({ record }) => storedIds.has(record.id) || addedIds.has(record.id)) + 1;
   // Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
-  if (!recoveredIds && own.discarded.eventCount > 0) startIndex = Math.max(startIndex, confirmedCount);
+  if (!recoveredIds && !addedRecovery && own.discarded.eventCount > 0)
+    startIndex = Math.max(startIndex, confirmedCount);
   if (startIndex === commits.length && recoveredIds) return undefined;
   for (const { record } of commits.slice(recoveredIds ? startIndex : 0)) addedIds.append(record.id);
   const droppedIds = new Set(replica.getDevice().drops.map(({ id }) => id));
   const lateCommits = commits.slice(startIndex).filter(({ record }) => !droppedIds.has(record.id));
-  return createIdentityBatch({ recoveredIds: addedIds.ranges }, lateCommits);
+  const batch = createIdentityBatch({ recoveredIds: addedIds.ranges }, lateCommits);
+  if (addedRecovery) batch.append.recovery = [JSON.stringify([addedRecovery])];
+  return batch;
 }
