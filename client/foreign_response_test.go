@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -43,13 +44,15 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 }
 
 // readPagesBehindGateway reads two pages. The request with the number failedRequest gets an error in a node's form.
-func readPagesBehindGateway(t *testing.T, failedRequest int64) {
+func readPagesBehindGateway(t *testing.T, failedRequest int64, header http.Header) {
 	target, err := url.Parse(startCluster(t).URLs()[0])
 	require.NoError(t, err)
 	var requestCount atomic.Int64
 	reader := newReader(t, client.Server{URLs: []string{startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) == failedRequest {
-			http.Error(response, `{"error":{"code":"not_found","message":"no route"}}`, http.StatusNotFound)
+			maps.Copy(response.Header(), header)
+			response.WriteHeader(http.StatusNotFound)
+			_, _ = response.Write([]byte(`{"error":{"code":"not_found","message":"no route"}}`))
 		} else {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
 		}
@@ -60,9 +63,17 @@ func readPagesBehindGateway(t *testing.T, failedRequest int64) {
 	}
 }
 
-func TestGatewayErrorInANodesFormIsTemporary(t *testing.T) { readPagesBehindGateway(t, 2) }
+var releasedNodeHeader = http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}}
+
+func TestGatewayErrorInANodesFormIsTemporary(t *testing.T) {
+	readPagesBehindGateway(t, 2, releasedNodeHeader)
+}
+
+func TestFirstGatewayErrorWithoutANodesHeadersIsTemporary(t *testing.T) {
+	readPagesBehindGateway(t, 1, http.Header{"Content-Type": {"application/json"}})
+}
 
 func TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode(t *testing.T) {
 	knownbug.ExpectFailure(t, "K15")
-	readPagesBehindGateway(t, 1)
+	readPagesBehindGateway(t, 1, releasedNodeHeader)
 }

@@ -20,6 +20,7 @@ func TestFeedOutlastsANodeWithoutItsPath(t *testing.T) {
 	var requestCount atomic.Int64
 	cluster, err := client.NewCluster(client.Server{URLs: []string{startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) <= 2 {
+			response.Header().Set("Cache-Control", "no-store")
 			http.Error(response, `{"error":{"code":"not_found","message":"no endpoint has the path"}}`, http.StatusNotFound)
 		} else {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)

@@ -12,4 +12,6 @@ Both were known from [the comparison of the SDKs](sdk-parity.md).
 
 Any error body with a lowercase code was taken for a node's. Nodes now send the header `Lineal-Node`. Without it, a client accepts only the codes of released nodes, and the generic ones, such as `not_found`, only until it has seen the header once. `TestGatewayErrorInANodesFormIsTemporary` in `client` and its twin in `foreign-responses.test.ts` show it. During an upgrade, an old node's generic error may thus be retried on another node.
 
-**What remains.** Before a client's first response from a node, a gateway's error with a generic code is byte for byte that of a 0.2.0 node. Retrying it would hide every refusal of those nodes. `TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode` shows it; the fix is to require the header once clients need not work with 0.2.0.
+Every error of a released node's HTTP API has `Cache-Control: no-store`, which a browser can also read across origins. So a generic code without `Lineal-Node` needs that too. `TestFirstGatewayErrorWithoutANodesHeadersIsTemporary` and its twin failed without this rule. Behind a proxy that removes the directive, a released node's refusal is retried, and reported as a temporary failure.
+
+**What remains.** Before a client's first response from a node, a gateway's error with a generic code and that directive looks like that of a 0.2.0 node. Retrying it would hide every refusal of those nodes. `TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode` shows it; the fix is to require the header once clients need not work with 0.2.0.

@@ -31,6 +31,7 @@ func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *C
 
 func respondWith(status int, body string) http.HandlerFunc {
 	return func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Cache-Control", "no-store")
 		response.WriteHeader(status)
 		fmt.Fprint(response, body)
 	}

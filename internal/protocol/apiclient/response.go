@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -32,10 +33,12 @@ var (
 	}
 )
 
-// isNodeError trusts a generic code without the header only if no node has sent that header yet.
+// isNodeError trusts a generic code without the header only if no node has sent that header yet,
+// and the response forbids caching, as every error of a released node does.
 func isNodeError(response *http.Response, code string, hasSeenNodeHeader bool) bool {
+	mayBeReleasedNode := !hasSeenNodeHeader && strings.Contains(strings.Join(response.Header.Values("Cache-Control"), ","), "no-store")
 	return (code != "" && response.Header.Get(apiwire.NodeHeader) != "") ||
-		slices.Contains(otherCodes, code) || (!hasSeenNodeHeader && slices.Contains(genericCodes, code))
+		slices.Contains(otherCodes, code) || (mayBeReleasedNode && slices.Contains(genericCodes, code))
 }
 
 func decodeError(response *http.Response, hasSeenNodeHeader bool) *apiwire.Error {

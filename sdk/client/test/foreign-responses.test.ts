@@ -38,13 +38,24 @@ test("a proxy that rejects a token gets a new one", async () => {
   expect(await reader.readPage()).toMatchObject({ isEnd: true });
 });
 
-test("a gateway's error in a node's form is a temporary failure once a node has answered", async () => {
-  const failure = new Response('{"error":{"code":"not_found","message":"no route"}}', { status: 404 });
+/** The request with failedRequestNumber gets an error in a node's form, without the header Lineal-Node. */
+function createFailingReader(failedRequestNumber: number, headers: Record<string, string>) {
+  const failure = new Response('{"error":{"code":"not_found","message":"no route"}}', { status: 404, headers });
   let requestCount = 0;
-  const reader = createReader(createStoreId(), {
+  return createReader(createStoreId(), {
     urls: [getNode().url],
-    fetch: async (url) => (++requestCount === 2 ? failure : fetch(url)),
+    fetch: async (url) => (++requestCount === failedRequestNumber ? failure : fetch(url)),
   });
+}
+
+test("a gateway's error in a node's form is a temporary failure once a node has answered", async () => {
+  const reader = createFailingReader(2, { "Cache-Control": "no-store" });
   await reader.readPage();
   expect(await reader.readPage()).toMatchObject({ isEnd: true });
+});
+
+test("a first error with a generic code is final only with the Cache-Control of a released node", async () => {
+  expect(await createFailingReader(1, {}).readPage()).toMatchObject({ isEnd: true });
+  const refused = createFailingReader(1, { "Cache-Control": "no-store" }).readPage();
+  await expect(refused).rejects.toMatchObject({ code: "not_found" });
 });

@@ -39,7 +39,11 @@ test("a worker outlasts a node without the feed", async () => {
   const storeId = createStoreId();
   await getNode().seed(storeId, 10);
   let requestCount = 0;
-  const notFound = () => Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404 });
+  const notFound = () =>
+    Response.json(
+      { error: { code: "not_found", message: "no such path" } },
+      { status: 404, headers: { "Cache-Control": "no-store" } },
+    );
   const { seqs } = startWorker(getNode().url, {
     prefix: storeId,
     server: {

@@ -32,7 +32,10 @@ const EVENT_COUNT = 900;
 const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
 const listSeqs = (count: number) => Array.from({ length: count }, (_, index) => index + 1);
 const createNotFound = (headers = {}) =>
-  Response.json({ error: { code: "not_found", message: "no such path" } }, { status: 404, headers });
+  Response.json(
+    { error: { code: "not_found", message: "no such path" } },
+    { status: 404, headers: { "Cache-Control": "no-store", ...headers } },
+  );
 const waitForever = () => new Promise<never>(() => {});
 
 /** Returns a store whose log is three times as large as its view. Until allowBlocks, a connection gets only its first blocks. */

@@ -159,7 +159,12 @@ describe("a new reducerVersion", () => {
     const server: Server = {
       urls: [getNode().url],
       fetch: async (url, init) =>
-        isForbidden ? Response.json({ error: { code: "forbidden", message: "" } }, { status: 403 }) : fetch(url, init),
+        isForbidden
+          ? Response.json(
+              { error: { code: "forbidden", message: "" } },
+              { status: 403, headers: { "Cache-Control": "no-store" } },
+            )
+          : fetch(url, init),
     };
     const store = await open(2, { server });
     const receipt = await store.commit(CLAIM);

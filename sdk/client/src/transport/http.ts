@@ -206,12 +206,16 @@ async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
   return text;
 }
 
-/** Trusts a generic code without NODE_HEADER only if no node has sent that header yet. */
+/**
+ * Trusts a generic code without NODE_HEADER only if no node has sent that header yet, and the response forbids
+ * caching, as every error of a released node does.
+ */
 export function parseError({ status, headers }: Response, body: string, hasSeenNodeHeader: boolean): ServerError {
   let fields = { code: "unavailable", message: `HTTP status ${status} without a node's error body` };
   try {
     const { code, message } = JSON.parse(body).error;
-    const isKnownCode = OTHER_CODE_PATTERN.test(code) || (!hasSeenNodeHeader && GENERIC_CODES.includes(code));
+    const mayBeReleasedNode = !hasSeenNodeHeader && headers.get("Cache-Control")?.includes("no-store");
+    const isKnownCode = OTHER_CODE_PATTERN.test(code) || (mayBeReleasedNode && GENERIC_CODES.includes(code));
     if (typeof code === "string" && (headers.has(NODE_HEADER) || isKnownCode)) fields = { code, message };
   } catch {
     // The response is a proxy's.
