@@ -105,6 +105,8 @@ class IndexedDatabase implements Database {
       // Unless the caller is reloading, it builds on rows that will never be stored.
       if (batch.needsOwnership || batch.readAfter.view) throw new OwnershipLostError();
     }
+    // The batch may use up the quota.
+    if (this.#needsReservation && !this.quotaError) await this.#reserveMarkerSlots();
     const names = LOG_NAMES.filter((name) => name in batch.readAfter && this.connection.hasStore(name));
     const logs = names.map((name) => [name, [] as Row[]] as const);
     const reads = logs.map(([name, rows]): Operation => {
@@ -125,7 +127,6 @@ class IndexedDatabase implements Database {
       [this.#markerTermSignal, this.#needsReservation] = [this.tabs.termSignal, true];
       this.uploadMarker = (await MarkerSlots.read(this.connection)).latest;
     }
-    if (this.#needsReservation && !this.quotaError) await this.#reserveMarkerSlots();
     return rowsByLog;
   }
 
@@ -136,8 +137,8 @@ class IndexedDatabase implements Database {
     const writes = (await MarkerSlots.read(this.connection)).listReservations();
     if (writes.length === 0) return;
     await this.tabs.runOwnerTransaction(writes, []).catch((error) => {
-      if (isQuotaError(error)) this.#needsReservation = true;
-      else if (!(error instanceof OwnershipLostError)) throw error;
+      if (!isQuotaError(error) && !(error instanceof OwnershipLostError)) throw error;
+      this.#needsReservation = true;
     });
   }
 
