@@ -21,19 +21,22 @@ It occurs without Lineal. With LiveStore's `makeMockSyncBackend`, one pulled eve
 - `SessionGuard` delivers each update in a task of its own, and gives the session's fiber a clock whose sleep of 0 ms returns at once. No commit can then run during a rebase. It also hides rejections: the push waits until an update confirms it or a rebase interrupts it.
 - `LeaderGuard` admits only a push that directly follows the leader's head, under a mutex that pages also take.
 - The provider installs both by replacing `push` and `pull` of the leader's `syncProcessor`. That depends on internals of LiveStore 0.4.0.
-- A gap in the pending events, which 0.2.0 may have left, is reported as `invalid` and is not sent. A missing confirmed event is reported as `storage`.
+- A gap in the pending events, which 0.2.0 may have left, is reported as `invalid` and [closed](k206-livestore-gap-stops-pull.md). A missing confirmed event is reported as `storage`.
 
 ## What stays open
-In a worker, the provider has only the leader. Fault 1 happens in the other thread, and the leader never learns of the removed commit. Every rollback runs that code, so no order or timing of pages avoids it. An extra empty rebase would resend the commit, but has the same interval, and cannot repair the view. `guardAdapter` therefore installs `SessionGuard` in the app's thread. With `LeaderGuard` alone, the script's log had 197 and 31 of 300 notes in two runs.
+In a worker, the provider has only the leader. Fault 1 happens in the other thread, and the leader never learns of the removed commit. Every rollback runs that code, so no order or timing of pages avoids it. `guardAdapter` therefore installs `SessionGuard` in the app's thread. With `LeaderGuard` alone, the script's log had 197 and 31 of 300 notes in two runs.
+
+The script's `--livestore-only` shows fault 1 with neither Lineal nor a real leader. A stub sends the session one remote event while it commits `a0` to `a9`. In 3 of 3 runs the session never pushed `a3`, and its view was `a2 a3 a5 a4 a6 remote a0 a1 a7 a8 a9`. A leader cannot deliver a remote event with less than that one update.
 
 ## The web adapter
 These runs used `makePersistedAdapter` in Chromium, with 100 commits in each tab. They are not in the suite.
 
 - Three browsers without `guardAdapter` lost commits in 1 of 2 runs. Two tabs without it stopped on `UNIQUE constraint failed`, with no sync backend at all.
 - With the first `guardAdapter`, a second tab shut down without an error. Effect's worker runner keys requests by an ID that each tab counts by itself, so the cancellation after one tab's rejected push interrupts another tab's request. `guardAdapter` now repeats an interrupted push or pull; the leader rejects a push that it has already applied. "a guarded session repeats the requests that a shared worker interrupts" fails without that.
-- After that, 7 of 7 runs held, with up to three browsers or three tabs. No run closed the leader's tab.
+- After that, 7 of 7 runs held, with up to three browsers or three tabs. [K205](k205-livestore-leader-tab-closes.md) covers closing the leader's tab.
 
 ## Failed attempts
+- The leader sent an empty rebase after each 300 ms without an update, so that an unguarded session would queue its pending events again. In 4 of 4 runs an app stopped with `UNIQUE constraint failed`, and the log had 171 to 240 of 300 notes.
 - One lock that made each page wait for the session held the script, but could not work across threads.
 - Running every push in a detached fiber delayed it. Of 5 commits directly before a shutdown, 1 was stored instead of 5. Only `guardAdapter` detaches now.
 

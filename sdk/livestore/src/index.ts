@@ -14,12 +14,20 @@ import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, 
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
 import { LeaderGuard } from "./leader-guard.js";
-import { findLeader, hasPendingEvents, type Leader, LocalLogVerifier, matchPendingArgs } from "./local-log.js";
+import {
+  findCurrentLeader,
+  findLeader,
+  hasPendingEvents,
+  type Leader,
+  LocalLogVerifier,
+  matchPendingArgs,
+} from "./local-log.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
+import { checkLiveStoreVersion } from "./version.js";
 
-export { guardAdapter } from "./session-guard.js";
+export { guardAdapter } from "./guard-adapter.js";
 
 /** How long a pull must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;
@@ -49,7 +57,10 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
   return (store) =>
     Effect.gen(function* () {
       const log = yield* Effect.try({
-        try: () => createLog(options, store),
+        try: () => {
+          checkLiveStoreVersion();
+          return createLog(options, store);
+        },
         catch: (cause) => new UnknownError({ cause }),
       });
       const { signal: closeSignal } = yield* acquireController();
@@ -60,6 +71,10 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       const pusher = new Pusher(log, closeSignal, reportError);
       const verifier = new LocalLogVerifier(log);
       let leaderGuard: LeaderGuard | undefined;
+      const installGuard = () => {
+        const leader = findCurrentLeader();
+        leaderGuard ??= leader && new LeaderGuard(leader, reportError);
+      };
       let pullFailureCount = 0;
 
       const convertError = (cause: unknown) =>
@@ -80,7 +95,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       const pull: SyncBackend.SyncBackend["pull"] = (cursor, { live: isLive = false } = {}) =>
         Effect.gen(function* () {
           const leader = yield* findLeader;
-          leaderGuard ??= leader && new LeaderGuard(leader.syncProcessor);
+          installGuard();
           const { signal } = yield* acquireController(closeSignal);
           if (isLive) {
             pusher.setPullState("behind");
@@ -131,13 +146,20 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           return leaderGuard?.guardPages(items) ?? items;
         }).pipe(Stream.unwrapScoped);
 
+      // After a crash, the leader would not recognize an event that the server has at a number that was never stored.
+      const waitForCommit = Effect.suspend(() => leaderGuard?.transactions.waitForCommit() ?? Effect.void);
+
       return SyncBackend.of({
         connect,
         ping,
-        isConnected,
+        // The only access that LiveStore makes with the leader in its context before a session copies the state.
+        get isConnected() {
+          installGuard();
+          return isConnected;
+        },
         pull,
         push: (batch) =>
-          Effect.flatMap(findLeader, (leader) =>
+          Effect.flatMap(Effect.zipRight(waitForCommit, findLeader), (leader) =>
             Effect.async((resume) => {
               const controller = new AbortController();
               const convertPushError = (error: unknown) =>

@@ -1,12 +1,15 @@
 // The leader's half of the repair that session-guard.ts describes.
 import { LeaderAheadError, type SyncBackend } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { Effect, Stream } from "@livestore/utils/effect";
+import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
+import { decodeRequest, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
+import { recoverDatabases } from "./recovery.js";
 import { emitBetween, SessionGuard } from "./session-guard.js";
+import { Transactions } from "./transactions.js";
+import { streamUpdates, type UpdateSource } from "./updates.js";
 
 type Processor = Leader["syncProcessor"];
-type SeqNum = EventSequenceNumber.Client.Composite;
 
 /**
  * Admits a session's push only if it directly follows the leader's head, and applies no page meanwhile. LiveStore
@@ -14,10 +17,17 @@ type SeqNum = EventSequenceNumber.Client.Composite;
  */
 export class LeaderGuard {
   readonly #mutex = Effect.unsafeMakeSemaphore(1);
+  readonly #reportError: (error: unknown) => void;
+  readonly transactions: Transactions;
 
-  /** Replaces the methods of processor that sessions call. It must run before a session starts. */
-  constructor(processor: Processor) {
-    const { pull, push } = processor;
+  /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
+  constructor(leader: Leader, reportError: (error: unknown) => void) {
+    const transactions = new Transactions(leader);
+    this.transactions = transactions;
+    this.#reportError = reportError;
+    const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
+    const processor = leader.syncProcessor;
+    const { push } = processor;
     const pushAtHead: Processor["push"] = (batch, options) =>
       Effect.flatMap(processor.syncState.get, ({ localHead }) => {
         const [first] = batch;
@@ -26,21 +36,35 @@ export class LeaderGuard {
         return Effect.fail(new LeaderAheadError({ minimumExpectedNum: localHead, providedNum, sessionId }));
       }).pipe(this.#mutex.withPermits(1));
 
+    const source: UpdateSource = {
+      leader,
+      transactions,
+      recoveryUpdate,
+      push: (batch) => pushAtHead(batch, { waitForProcessing: true }),
+    };
     // A worker's request handlers have the leader in their context. The fibers of a session in this thread do not.
     const session = new SessionGuard();
-    processor.pull = (options) =>
-      Stream.unwrap(Effect.map(findLeader, (isWorker) => (isWorker ? pull(options) : session.pull(pull(options)))));
+    processor.pull = ({ cursor }) =>
+      Effect.map(findLeader, (isWorker) =>
+        isWorker
+          ? streamUpdates(source, cursor, decodeRequest(cursor))
+          : session.pull(streamUpdates(source, cursor, undefined)),
+      ).pipe(Stream.unwrap);
     processor.push = (batch, options) =>
       Effect.flatMap(findLeader, (isWorker) =>
         isWorker ? pushAtHead(batch, options) : session.push(batch, (events) => pushAtHead(events, options)),
       );
   }
 
-  /** Excludes pushes from a page until the leader has applied the last page of its series, as LiveStore's lock does. */
+  /**
+   * Applies each page in one transaction. Excludes pushes until the leader has applied the last page of a series, as
+   * LiveStore's lock does.
+   */
   guardPages<Failure>(
     pages: Stream.Stream<SyncBackend.PullResItem, Failure>,
   ): Stream.Stream<SyncBackend.PullResItem, Failure> {
     let isHeld = false;
+    let isInTransaction = false;
     const acquire = Effect.uninterruptibleMask((restore) =>
       Effect.map(restore(this.#mutex.take(1)), () => {
         isHeld = true;
@@ -51,8 +75,28 @@ export class LeaderGuard {
       isHeld = false;
       return this.#mutex.release(1);
     });
+    const { transactions } = this;
+    const begin = Effect.sync(() => {
+      transactions.begin();
+      isInTransaction = true;
+    });
+    const commit = Effect.sync(() => {
+      isInTransaction = false;
+      transactions.commit();
+    });
+    const rollback = (exit: Exit.Exit<unknown, Failure>) =>
+      Effect.sync(() => {
+        // A pull can also end during the transaction of a push.
+        if (!isInTransaction) return;
+        // By default, LiveStore hides its failure to apply a page, and stops pulling.
+        if (Exit.isFailure(exit) && !Cause.isInterruptedOnly(exit.cause)) this.#reportError(Cause.squash(exit.cause));
+        transactions.rollback();
+      });
+    const startPage = Effect.zipRight(acquire, transactions.runWhenIdle(begin));
+    const endSeries = Effect.zipRight(commit, release);
     return pages.pipe(
-      Stream.flatMap((page) => emitBetween(acquire, page, page.pageInfo._tag === "NoMore" ? release : Effect.void)),
+      Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),
+      Stream.ensuringWith(rollback),
       Stream.ensuring(release),
     );
   }

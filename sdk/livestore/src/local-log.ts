@@ -1,13 +1,16 @@
 // LiveStore's own event log, which a provider is not given but can reach through the leader's context.
 import { LinealError } from "@lineal/client";
 import { advanceCursor, type Cursor, getStartCursor, parseCursor, type RemoteLog } from "@lineal/client/protocol";
-import { LeaderThreadCtx } from "@livestore/common/leader-thread";
-import { SystemTables } from "@livestore/common/schema";
+import { Eventlog, LeaderThreadCtx } from "@livestore/common/leader-thread";
+import { EventSequenceNumber, SystemTables } from "@livestore/common/schema";
 import { deepEqual } from "@livestore/utils";
-import { Effect, Option } from "@livestore/utils/effect";
+import { Context, Effect, Fiber, Option } from "@livestore/utils/effect";
 import { decodeEvent, type StoreEvent } from "./encoding.js";
+import type { LocalEvent } from "./handshake.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
+
+type EventContent = Pick<StoreEvent, "name" | "args" | "clientId" | "sessionId">;
 
 interface EventRow {
   readonly seqNumGlobal: number;
@@ -20,10 +23,33 @@ interface EventRow {
 const SYNCED_EVENTS = `FROM ${SystemTables.EVENTLOG_META_TABLE} WHERE seqNumClient = 0`;
 
 /** Gives undefined to a program that calls the provider without a store. */
-export const findLeader: Effect.Effect<Leader | undefined> = Effect.map(
-  Effect.serviceOption(LeaderThreadCtx),
-  Option.getOrUndefined,
-);
+export const findLeader: Effect.Effect<Leader | undefined> = Effect.sync(findCurrentLeader);
+
+/** The same as findLeader, for a plain function that a fiber calls. */
+export function findCurrentLeader(): Leader | undefined {
+  return Fiber.getCurrentFiber().pipe(
+    Option.flatMap(({ currentContext }) => Context.getOption(currentContext, LeaderThreadCtx)),
+    Option.getOrUndefined,
+  );
+}
+
+/** Returns the events after the synced event seq, including client-only ones. */
+export function readEventsAfter({ dbEventlog, dbState }: Leader, seq: number): readonly LocalEvent[] {
+  const global = EventSequenceNumber.Global.make(seq);
+  const since = { global, client: EventSequenceNumber.Client.DEFAULT, rebaseGeneration: Infinity };
+  return Eventlog.getEventsSince({ dbEventlog, dbState, since });
+}
+
+/** Compares two events without their numbers. LiveStore stores absent args as {}. */
+export function hasSameContent(first: EventContent, second: EventContent): boolean {
+  const normalizeArgs = ({ args }: EventContent): unknown => JSON.parse(JSON.stringify(args ?? {}));
+  return (
+    first.name === second.name &&
+    first.clientId === second.clientId &&
+    first.sessionId === second.sessionId &&
+    deepEqual(normalizeArgs(first), normalizeArgs(second))
+  );
+}
 
 /** Reports whether the local log has an unconfirmed event that is not client-only. */
 export function hasPendingEvents({ dbEventlog }: Leader): boolean {
@@ -85,15 +111,9 @@ export class LocalLogVerifier {
       );
       const rowBySeq = new Map(rows.map((row) => [row.seqNumGlobal, row]));
       for (const { bytes, event } of records) {
-        const { name, args, clientId, sessionId } = decodeEvent(event);
         const local = rowBySeq.get(event.seq);
         if (!local) throw new LinealError("storage", `the local log lacks its confirmed event at seq ${event.seq}`);
-        const isEqual =
-          local.name === name &&
-          local.clientId === clientId &&
-          local.sessionId === sessionId &&
-          // LiveStore stores absent args as {}.
-          deepEqual(JSON.parse(local.argsJson), JSON.parse(JSON.stringify(args ?? {})));
+        const isEqual = hasSameContent({ ...local, args: JSON.parse(local.argsJson) }, decodeEvent(event));
         if (!isEqual) throw this.#describeMismatch(`differs from the local log at seq ${event.seq}`);
         this.#cursor = advanceCursor(this.#cursor, bytes, 1);
       }

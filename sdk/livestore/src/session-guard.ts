@@ -1,17 +1,12 @@
 // LiveStore 0.4.0 loses or repeats a commit that overlaps a rebase, with any backend. This file is the session's
 // half of the repair, and leader-guard.ts the leader's. See journal/k180-livestore-commit-during-rebase.md.
 import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
-import { type Adapter, type ClientSession, isRejectedPushError, type SyncState } from "@livestore/common";
+import { isRejectedPushError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { Cause, Duration, Effect, Exit, Fiber, FiberRef, Stream } from "@livestore/utils/effect";
+import { Duration, Effect, FiberRef, Stream } from "@livestore/utils/effect";
+import type { SeqNum, Update } from "./handshake.js";
 
-type SeqNum = EventSequenceNumber.Client.Composite;
-
-interface Update {
-  readonly payload: typeof SyncState.PayloadUpstream.Type;
-}
-
-const startTask = Effect.promise(() => yieldToEventLoop());
+export const startTask = Effect.promise(() => yieldToEventLoop());
 
 /** Keeps the fiber from yielding until the scope closes. A session's rebase sleeps five times for 0 ms. */
 const disableYields = Effect.clockWith((clock) => {
@@ -64,38 +59,6 @@ export class SessionGuard {
       );
     });
   }
-}
-
-/** Protects the commits of an adapter whose leader runs in a worker, where the provider cannot reach the session. */
-export function guardAdapter(adapter: Adapter): Adapter {
-  return (options) =>
-    Effect.map(adapter(options), (session): ClientSession => {
-      const guard = new SessionGuard();
-      const { leaderThread } = session;
-      // The web adapter's shared worker confuses the request IDs of tabs, so that a failed request of one tab can
-      // interrupt another tab's. The session would shut down without an error.
-      const sendPush: typeof leaderThread.events.push = (batch) =>
-        // A rebase waits for the interruption of a push, which must not depend on another thread.
-        Effect.forkDaemon(leaderThread.events.push(batch).pipe(Effect.exit)).pipe(
-          Effect.flatMap(Fiber.join),
-          Effect.flatMap((exit) =>
-            Exit.isFailure(exit) && Cause.isInterruptedOnly(exit.cause)
-              ? Effect.zipRight(startTask, sendPush(batch))
-              : exit,
-          ),
-        );
-      // The session pulls again when the stream ends.
-      const pullUpdates: typeof leaderThread.events.pull = (options) =>
-        Stream.catchAllCause(leaderThread.events.pull(options), (cause) =>
-          Cause.isInterruptedOnly(cause) ? Stream.execute(startTask) : Stream.failCause(cause),
-        );
-      const events: typeof leaderThread.events = {
-        ...leaderThread.events,
-        pull: (options) => guard.pull(pullUpdates(options)),
-        push: (batch) => guard.push(batch, sendPush),
-      };
-      return { ...session, leaderThread: { ...leaderThread, events } };
-    });
 }
 
 /** Runs before, emits item, and runs after once the consumer has processed item. */

@@ -3,8 +3,9 @@ import type { Adapter } from "@livestore/common";
 import { createStorePromise } from "@livestore/livestore";
 import { Cause, Effect, FiberId, LogLevel, Stream } from "@livestore/utils/effect";
 import { expect, onTestFinished, test } from "vitest";
+import { TestNode } from "../../client/test/support/server.js";
 import { guardAdapter } from "../src/index.js";
-import { createStoreId } from "./support/device.js";
+import { createStoreId, openDevice, readServerNotes } from "./support/device.js";
 import { events, schema } from "./support/schema.js";
 
 test("a guarded session repeats the requests that a shared worker interrupts", async () => {
@@ -34,4 +35,44 @@ test("a guarded session repeats the requests that a shared worker interrupts", a
   }
   const { pending } = (await store._dev.syncStates()).leader;
   expect(pending.map(({ args }) => args.text)).toEqual(["first", "second"]);
+});
+
+test("a guarded session that missed the confirmation and the rebase of its commit applies it once", async () => {
+  const node = await TestNode.start();
+  onTestFinished(() => node.destroy());
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  await node.seed(storeId, 1, () => '{"text":"remote"}', "noteAdded");
+  await node.kill();
+  let dropsUpdates = false;
+  const pullEnd = Effect.unsafeMakeLatch();
+  let pullCount = 0;
+  const wrapAdapter =
+    (adapter: Adapter): Adapter =>
+    (options) =>
+      Effect.map(adapter(options), (session) => {
+        const { leaderThread } = session;
+        const pull: typeof leaderThread.events.pull = (options) => {
+          const updates = leaderThread.events.pull(options);
+          if (++pullCount > 1) return updates;
+          return updates.pipe(
+            Stream.filter(() => !dropsUpdates),
+            Stream.interruptWhen(pullEnd.await),
+          );
+        };
+        return { ...session, leaderThread: { ...leaderThread, events: { ...leaderThread.events, pull } } };
+      });
+  const device = await openDevice(storeId, "a", { urls, usesWorker: true, wrapAdapter });
+  // The notes are equal, so that only their count distinguishes them.
+  await device.addNotes("own");
+  dropsUpdates = true;
+  device.store.commit(events.noteAdded({ text: "own" }));
+  await expect.poll(async () => (await device.getLeaderState()).pending).toHaveLength(2);
+  await node.restart();
+  await device.waitForHead(3);
+  device.store.commit(events.noteAdded({ text: "own" }), events.noteAdded({ text: "last" }));
+  pullEnd.unsafeOpen();
+
+  const expected = ["remote", "own", "own", "own", "last"];
+  await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
+  await expect.poll(device.listOrderedNotes).toEqual(expected);
 });

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { createReader } from "@lineal/client";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
+import type { Adapter } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { createStorePromise } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
@@ -22,16 +23,18 @@ interface DeviceOptions extends LinealSyncOptions {
   readonly authToken?: string;
   /** Runs the leader in a worker, which gets only `urls`. */
   readonly usesWorker?: boolean;
+  /** Wraps the adapter of a worker inside guardAdapter. */
+  readonly wrapAdapter?: (adapter: Adapter) => Adapter;
 }
 
 export async function openDevice(storeId: string, clientId: string, options: DeviceOptions) {
   const errors: unknown[] = [];
-  const { directory, authToken } = options;
+  const { directory, authToken, wrapAdapter = (adapter) => adapter } = options;
   const storage = directory ? ({ type: "fs", baseDirectory: directory } as const) : ({ type: "in-memory" } as const);
   const workerUrl = new URL("leader-worker.mjs", import.meta.url);
   const backend = makeLinealSync({ onError: (error) => errors.push(error), ...options });
   const adapter = options.usesWorker
-    ? guardAdapter(makeWorkerAdapter({ clientId, storage, workerUrl, workerExtraArgs: options.urls }))
+    ? guardAdapter(wrapAdapter(makeWorkerAdapter({ clientId, storage, workerUrl, workerExtraArgs: options.urls })))
     : makeAdapter({ clientId, storage, sync: { backend } });
   const syncPayload = authToken ? { authToken } : undefined;
   const store = await createStorePromise({ schema, adapter, storeId, syncPayload, logLevel: LogLevel.Warning });

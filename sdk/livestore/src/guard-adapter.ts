@@ -1,0 +1,124 @@
+// Connects a SessionGuard to a leader in another thread, and to the leaders that replace it.
+import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
+import { Cause, Effect, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
+import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
+import { connectPushes } from "./push-channel.js";
+import { SessionGuard, startTask } from "./session-guard.js";
+import { SessionLog } from "./session-log.js";
+import { checkLiveStoreVersion } from "./version.js";
+
+type Events = ClientSession["leaderThread"]["events"];
+
+/** How long pushes wait for the channel of a new leader. One with another provider or release opens none. */
+const CHANNEL_TIMEOUT_MS = 10_000;
+
+/** Protects the commits of an adapter whose leader runs in a worker, where the provider cannot reach the session. */
+export function guardAdapter(adapter: Adapter): Adapter {
+  return (options) =>
+    Effect.gen(function* () {
+      yield* Effect.try({ try: checkLiveStoreVersion, catch: (cause) => new UnknownError({ cause }) });
+      const session = yield* adapter(options);
+      const { leaderThread } = session;
+      const networkStatus = hasSharedWorkers()
+        ? yield* cacheLatest(leaderThread.networkStatus)
+        : leaderThread.networkStatus;
+      return { ...session, leaderThread: { ...leaderThread, events: guardEvents(leaderThread), networkStatus } };
+    });
+}
+
+function hasSharedWorkers(): boolean {
+  return "SharedWorker" in globalThis;
+}
+
+/** Answers `get` from a subscription. A request could block the shared worker, as push-channel.ts describes. */
+function cacheLatest<Value>({
+  changes,
+}: Subscribable.Subscribable<Value>): Effect.Effect<Subscribable.Subscribable<Value>, never, Scope.Scope> {
+  const hasValue = Effect.unsafeMakeLatch();
+  let latest: Value;
+  const recordValue = (value: Value) => {
+    latest = value;
+    return hasValue.open;
+  };
+  // The stream ends with its leader.
+  return Stream.runForEach(endOnInterruption(changes), recordValue).pipe(
+    Effect.forever,
+    Effect.interruptible,
+    Effect.forkScoped,
+    Effect.as(Subscribable.make({ get: hasValue.whenOpen(Effect.sync(() => latest)), changes })),
+  );
+}
+
+function guardEvents({ events, initialState }: ClientSession["leaderThread"]): Events {
+  const guard = new SessionGuard();
+  const log = new SessionLog(initialState.leaderHead);
+  const direct = repeatInterrupted(events);
+  const canPush = Effect.unsafeMakeLatch(true);
+  let sendPush = direct.push;
+
+  const useChannel = (channelName: string) =>
+    Effect.gen(function* () {
+      if (!hasSharedWorkers()) return;
+      sendPush = yield* connectPushes(channelName);
+      yield* Effect.acquireRelease(canPush.open, () => {
+        sendPush = direct.push;
+        return canPush.close;
+      });
+    });
+
+  const expandStatus = (update: Update, scope: Scope.Scope): Stream.Stream<Update> => {
+    const status = decodeStatus(update);
+    if (!status) return Stream.make(update);
+    const recordStatus = Stream.execute(Effect.sync(() => log.recordStatus(status)));
+    if (!status.channelName) return recordStatus;
+    return Stream.fromIterable(log.deriveUpdates(status)).pipe(
+      Stream.concat(recordStatus),
+      Stream.concat(Stream.execute(Scope.extend(useChannel(status.channelName), scope))),
+      // Any update repeats a push that the previous leader did not answer.
+      Stream.concat(Stream.make(createAdvance([]))),
+    );
+  };
+
+  const pull: Events["pull"] = ({ cursor }) =>
+    Effect.gen(function* () {
+      const scope = yield* Effect.scope;
+      yield* canPush.open.pipe(Effect.delay(CHANNEL_TIMEOUT_MS), Effect.interruptible, Effect.forkScoped);
+      return direct.pull({ cursor: encodeRequest(cursor, { resumeSeq: log.confirmedSeq }) }).pipe(
+        Stream.flatMap((update) => expandStatus(update, scope)),
+        Stream.tap((update) => Effect.sync(() => log.recordUpdate(update))),
+      );
+    }).pipe(Stream.unwrapScoped);
+
+  return {
+    ...events,
+    pull: (options) => guard.pull(pull(options)),
+    push: (batch) =>
+      guard.push(batch, (unconfirmed) => {
+        log.recordPush(unconfirmed as readonly LocalEvent[]);
+        return canPush.whenOpen(Effect.suspend(() => sendPush(unconfirmed)));
+      }),
+  };
+}
+
+/**
+ * The web adapter's shared worker confuses the request IDs of tabs, so that a failed request of one tab can interrupt
+ * another tab's. The session would shut down without an error.
+ */
+function repeatInterrupted(events: Events): Pick<Events, "pull" | "push"> {
+  const push: Events["push"] = (batch) =>
+    // A rebase waits for the interruption of a push, which must not depend on another thread.
+    Effect.forkDaemon(events.push(batch).pipe(Effect.exit)).pipe(
+      Effect.flatMap(Fiber.join),
+      Effect.flatMap((exit) =>
+        Exit.isFailure(exit) && Cause.isInterruptedOnly(exit.cause) ? Effect.zipRight(startTask, push(batch)) : exit,
+      ),
+    );
+  // The session pulls again when the stream ends.
+  return { pull: (options) => endOnInterruption(events.pull(options)), push };
+}
+
+function endOnInterruption<Item>(items: Stream.Stream<Item>): Stream.Stream<Item> {
+  return Stream.catchAllCause(items, (cause) =>
+    Cause.isInterruptedOnly(cause) ? Stream.execute(startTask) : Stream.failCause(cause),
+  );
+}

@@ -1,0 +1,90 @@
+// A new leader lacks the updates that the old one stored but did not deliver. The session derives them from the log.
+import { EventSequenceNumber } from "@livestore/common/schema";
+import { createAdvance, type LeaderStatus, type LocalEvent, type SeqNum, type Update } from "./handshake.js";
+import { hasSameContent } from "./local-log.js";
+
+const { isGreaterThan } = EventSequenceNumber.Client;
+
+/** The part of one session's history that a leader can still change. */
+export class SessionLog {
+  /** It is undefined until a leader has sent a status. */
+  confirmedSeq: number | undefined;
+  #head: SeqNum;
+  /** The leader's events after confirmedSeq, as the session has applied them. */
+  #applied: readonly LocalEvent[] = [];
+  /** The events that the session has pushed. Those up to #head are outdated. */
+  #pushed: readonly LocalEvent[] = [];
+
+  constructor(head: SeqNum) {
+    this.#head = head;
+  }
+
+  recordPush(batch: readonly LocalEvent[]): void {
+    this.#pushed = replaceSuffix(this.#filterAfterHead(this.#pushed), batch);
+  }
+
+  recordUpdate({ payload }: Update): void {
+    this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
+    if (this.confirmedSeq === undefined) return;
+    const start = payload._tag === "upstream-rebase" ? payload.rollbackEvents[0] : undefined;
+    this.#applied = replaceSuffix(this.#applied, payload.newEvents, start);
+  }
+
+  /** Returns the updates that take the session to the log in the first status of a pull. */
+  deriveUpdates({ events }: LeaderStatus): Update[] {
+    if (this.confirmedSeq === undefined) {
+      // The web adapter also gives head 0 to a complete state that has no changeset.
+      return this.#head.global === 0 ? [] : [createAdvance(this.#filterAfterHead(events))];
+    }
+    // A rebase would commit these again, so they are confirmed first, at the numbers that the session knows.
+    const stored = this.#findStoredPushes(events);
+    const applied = [...this.#applied, ...stored];
+    const index = applied.findIndex((event, index) => !isSameEvent(event, events[index]));
+    const update: Update =
+      index < 0
+        ? createAdvance(events.slice(applied.length))
+        : {
+            payload: { _tag: "upstream-rebase", rollbackEvents: applied.slice(index), newEvents: events.slice(index) },
+          };
+    return [createAdvance(stored), update];
+  }
+
+  /** Call it after the session has applied the updates before status, and those derived from it. */
+  recordStatus({ confirmedSeq, channelName, events }: LeaderStatus): void {
+    this.confirmedSeq = confirmedSeq;
+    const confirmed = EventSequenceNumber.Client.fromGlobal(EventSequenceNumber.Global.make(confirmedSeq));
+    this.#applied = (channelName ? events : this.#applied).filter(({ seqNum }) => isGreaterThan(seqNum, confirmed));
+  }
+
+  /** An event has no ID and a rebase changes its number, but the events of one session keep their order. */
+  #findStoredPushes(events: readonly LocalEvent[]): readonly LocalEvent[] {
+    const pushed = this.#filterAfterHead(this.#pushed);
+    const isOwn = ({ clientId, sessionId }: LocalEvent) =>
+      clientId === pushed[0]?.clientId && sessionId === pushed[0].sessionId;
+    let storedCount = 0;
+    // A duplicated tab has the same sessionId, so the count alone is not enough.
+    for (const event of events.filter(isOwn).slice(this.#applied.filter(isOwn).length)) {
+      const next = pushed[storedCount];
+      if (next && hasSameContent(event, next)) storedCount++;
+    }
+    return pushed.slice(0, storedCount);
+  }
+
+  #filterAfterHead(events: readonly LocalEvent[]): readonly LocalEvent[] {
+    return events.filter(({ seqNum }) => isGreaterThan(seqNum, this.#head));
+  }
+}
+
+/** Replaces the events from the number of start on with suffix. */
+function replaceSuffix(
+  events: readonly LocalEvent[],
+  suffix: readonly LocalEvent[],
+  start: LocalEvent | undefined = suffix[0],
+): readonly LocalEvent[] {
+  return start ? [...events.filter(({ seqNum }) => isGreaterThan(start.seqNum, seqNum)), ...suffix] : events;
+}
+
+function isSameEvent(event: LocalEvent, other: LocalEvent | undefined): boolean {
+  const { global, client } = event.seqNum;
+  return global === other?.seqNum.global && client === other.seqNum.client && hasSameContent(event, other);
+}

@@ -1,0 +1,127 @@
+// Stores that open the databases which a crash or an older release has left.
+import { copyFileSync, readdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
+// @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
+import { DatabaseSync } from "node:sqlite";
+import { Effect } from "@livestore/utils/effect";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
+import {
+  createEvent,
+  createStoreId,
+  createTexts,
+  events,
+  openDevice,
+  openProvider,
+  readServerNotes,
+} from "./support/device.js";
+
+let node: TestNode;
+let directory: string;
+beforeAll(async () => {
+  directory = createTemporaryDirectory();
+  node = await TestNode.start();
+});
+afterAll(async () => {
+  await node?.destroy();
+  rmSync(directory, { recursive: true, force: true });
+});
+
+function findDatabasePath(storeId: string, prefix: "eventlog" | "state"): string {
+  const fileName = readdirSync(join(directory, storeId)).find(
+    (name) => name.startsWith(prefix) && name.endsWith(".db"),
+  );
+  return join(directory, storeId, fileName as string);
+}
+
+function openOffline(storeId: string) {
+  return openDevice(storeId, "a", { urls: [node.url], directory, fetch: () => Promise.reject(new Error("down")) });
+}
+
+test.each([
+  { remoteTexts: [], usesWorker: false },
+  { remoteTexts: ["b0"], usesWorker: false },
+  { remoteTexts: ["b0"], usesWorker: true },
+])("pending events with a gap sync after $remoteTexts, usesWorker=$usesWorker", async ({ remoteTexts, usesWorker }) => {
+  const [storeId, urls, texts] = [createStoreId(), [node.url], createTexts("a", 4)];
+  const offline = await openOffline(storeId);
+  await offline.addNotes(...texts.slice(0, 3));
+  offline.store.commit(events.draftChanged({}));
+  await offline.addNotes(...texts.slice(3));
+  await offline.close();
+  for (const [prefix, statement] of [
+    ["eventlog", "UPDATE eventlog SET parentSeqNumGlobal = parentSeqNumGlobal + 5,"],
+    ["state", "UPDATE __livestore_session_changeset SET"],
+  ] as const) {
+    const database = new DatabaseSync(findDatabasePath(storeId, prefix));
+    database.exec(`${statement} seqNumGlobal = seqNumGlobal + 5 WHERE seqNumGlobal > 1`);
+    database.close();
+  }
+  for (const text of remoteTexts) await node.seed(storeId, 1, () => JSON.stringify({ text }), "noteAdded");
+
+  const device = await openDevice(storeId, "a", { urls, directory, usesWorker });
+  device.store.commit(events.noteAdded({ text: "last" }));
+  const expected = [...remoteTexts, ...texts, "last"];
+  await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
+  await expect.poll(device.listOrderedNotes).toEqual(expected);
+});
+
+test.each([
+  { prefix: "state", remoteTexts: [], expected: ["a0", "a1", "last"] },
+  { prefix: "state", remoteTexts: ["b0"], expected: ["b0", "a0", "a1", "last"] },
+  { prefix: "eventlog", remoteTexts: [], expected: ["a0", "last"] },
+] as const)(
+  "the view is $expected if the $prefix database lacks the last commits",
+  async ({ prefix, remoteTexts, expected }) => {
+    const [storeId, urls] = [createStoreId(), [node.url]];
+    const first = await openOffline(storeId);
+    await first.addNotes("a0");
+    await first.close();
+    const [path, copyPath] = [findDatabasePath(storeId, prefix), join(directory, `${storeId}.db`)];
+    copyFileSync(path, copyPath);
+    for (const text of remoteTexts) await node.seed(storeId, 1, () => JSON.stringify({ text }), "noteAdded");
+    const second = await (remoteTexts.length > 0
+      ? openDevice(storeId, "a", { urls, directory })
+      : openOffline(storeId));
+    await second.addNotes("a1");
+    await second.waitForHead(remoteTexts.length);
+    await second.close();
+    copyFileSync(copyPath, path);
+
+    const third = await openDevice(storeId, "a", { urls, directory });
+    await third.addNotes("last");
+    await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
+    expect(third.listOrderedNotes()).toEqual(expected);
+    expect(third.errors).toEqual([]);
+  },
+);
+
+test("a page that LiveStore cannot apply is reported, and the pending events stay", async () => {
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  const first = await openOffline(storeId);
+  await first.addNotes("a0");
+  await first.close();
+  const database = new DatabaseSync(findDatabasePath(storeId, "state"));
+  database.exec("CREATE UNIQUE INDEX unique_text ON positions (text)");
+  database.close();
+  await node.seed(storeId, 1, () => '{"text":"a0"}', "noteAdded");
+
+  const second = await openDevice(storeId, "a", { urls, directory });
+  await expect.poll(() => second.errors).toMatchObject([{ _tag: "MaterializeError" }]);
+  await second.close();
+  const { pending, upstreamHead } = await (await openOffline(storeId)).getLeaderState();
+  expect([upstreamHead.global, pending.map(({ args }) => args.text)]).toEqual([0, ["a0"]]);
+});
+
+test("a state whose last pages had only unknown events is not repaired", async () => {
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  const first = await openDevice(storeId, "a", { urls, directory });
+  await first.addNotes("a0");
+  await first.waitForHead(1);
+  const provider = await openProvider(storeId, "b", { urls });
+  await Effect.runPromise(provider.push([{ ...createEvent(2, "b"), name: "unknown" }]));
+  await first.waitForHead(2);
+  await first.close();
+  const second = await openDevice(storeId, "a", { urls, directory });
+  expect([second.listNotes(), second.errors]).toEqual([["a0"], []]);
+});

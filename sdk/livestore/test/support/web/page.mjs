@@ -1,0 +1,27 @@
+// The functions that tabs.test.ts calls in a tab.
+import { makePersistedAdapter } from "@livestore/adapter-web";
+import sharedWorker from "@livestore/adapter-web/shared-worker?sharedworker";
+import { createStorePromise } from "@livestore/livestore";
+import { Effect } from "@livestore/utils/effect";
+import { guardAdapter } from "../../../src/index.ts";
+import { events, positions, schema } from "../schema.ts";
+import worker from "./worker.mjs?worker";
+
+let store;
+
+globalThis.tab = {
+  async openStore(storeId, url) {
+    const adapter = guardAdapter(makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker }));
+    store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url } });
+    // Like a push, this request would block the shared worker if it waited for a closed leader.
+    setInterval(() => Effect.runFork(store.networkStatus.get), 5);
+  },
+  async commitNotes(texts) {
+    for (const [index, text] of texts.entries()) {
+      await new Promise((resolve) => setTimeout(resolve, Math.random() * 40));
+      if (index % 7 === 0) store.commit(events.draftChanged({}));
+      store.commit(events.noteAdded({ text }));
+    }
+  },
+  listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
+};
