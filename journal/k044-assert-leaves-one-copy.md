@@ -29,4 +29,4 @@ A power loss of the learner together with the leader's failure can still abandon
 
 **Cost.** The assertion refuses if the excluded node has lost its data, or is no longer a replica: it may have forgotten an earlier substitution. `accept-data-loss --gone` then continues from the remaining voter. The remaining voter's node must run this version. Replica records have one new field.
 
-**Not done.** `accept-data-loss` takes one replica whole. It prefers an intact one that lags to a more recent one with a damaged store, and does not merge them.
+[K215](k215-loss-ignores-damaged-replica.md) merges a more recent, damaged replica into an intact one that lags.

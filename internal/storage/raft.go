@@ -50,6 +50,8 @@ type Bootstrap struct {
 	Values    []Value
 	// KeepsStores carries the stores and values of the group's current state machine over.
 	KeepsStores bool
+	// NewerStores, if not nil, holds the result of StageStores, which replaces those of the kept stores. It drops the values.
+	NewerStores *Installer
 }
 
 // RaftUpdate changes one group, in the order of the fields. Zero fields change nothing.
@@ -81,6 +83,11 @@ func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
 		update := &updates[index]
 		if update.Truncate.Index > 0 && update.Truncate.Index > db.GetCheckpointIndex(update.Group) || update.Metadata != nil || update.Tombstone != nil {
 			if err := db.lockAndCheckpoint(update.Group); err != nil {
+				return err
+			}
+		}
+		if update.Bootstrap != nil && update.Bootstrap.NewerStores != nil {
+			if err := update.Bootstrap.NewerStores.stageRemainingStores(); err != nil {
 				return err
 			}
 		}
@@ -186,8 +193,12 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 		w.deletePrefix(groupKey(group, fieldPostponed))
 		w.emptiedGroups = append(w.emptiedGroups, group)
 	}
-	switch installer := update.Install; {
-	case keepsStores:
+	installer := update.Install
+	if keepsStores {
+		installer = update.Bootstrap.NewerStores
+	}
+	switch {
+	case keepsStores && installer == nil:
 		deleteStagedState(w.batch, current)
 	case installer == nil:
 		w.deletePrefix(groupPrefix(spaceState, group))

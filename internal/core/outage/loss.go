@@ -114,6 +114,19 @@ func (g group) listDamagedNodes(nodeIDs []uint64) []uint64 {
 	return damaged
 }
 
+// listDonors returns the damaged replicas among nodeIDs that have applied an entry that the log of source lacks.
+func (g group) listDonors(nodeIDs []uint64, source replication.GroupStatus) (donors []replication.Donor) {
+	if source.LastIndex <= 1 || source.Damage != "" {
+		return nil
+	}
+	for _, nodeID := range g.listDamagedNodes(nodeIDs) {
+		if replica := g.replicas[nodeID]; !replica.IsDiverged && (replica.DamagedIndex > source.LastIndex || replica.DamagedTerm > source.LastTerm) {
+			donors = append(donors, replication.Donor{NodeID: nodeID, AppliedIndex: replica.DamagedIndex})
+		}
+	}
+	return donors
+}
+
 // listLostNodes returns the voters without data, or nil if the others can continue by themselves.
 func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
 	if slices.ContainsFunc(g.members, func(nodeID uint64) bool { return g.replicas[nodeID].IsReset }) && !slices.ContainsFunc(g.voters, isGone) {
@@ -176,7 +189,7 @@ func (s *Survey) addReset(orders []Order, g group, voters, goneNodes []uint64) [
 	sourceID, source := voters[0], g.replicas[voters[0]]
 	epochStart := replication.GetEpochStart(s.highestTerm)
 	reset := replication.Reset{
-		Group: g.id, Voters: mergeIDs(voters),
+		Group: g.id, Voters: mergeIDs(voters), Donors: g.listDonors(s.nodeIDs, source),
 		Last: storage.EntryID{Index: source.LastIndex, Term: source.LastTerm}, Highest: storage.EntryID{Index: epochStart, Term: epochStart},
 	}
 	for _, replica := range g.replicas {

@@ -149,3 +149,21 @@ func TestRebuildLeavesTheMetadataGroupAnIntactMajority(t *testing.T) {
 	require.ErrorContains(t, survey.CheckRebuild(1, &outage.Salvage{LostGroups: []uint64{replication.MetadataGroup}}, nil), "the metadata group")
 	require.NoError(t, survey.CheckRebuild(1, &outage.Salvage{LostGroups: []uint64{0}}, nil))
 }
+
+func TestDamagedReplicaIsADonorOnlyIfItIsAheadAndNotDiverged(t *testing.T) {
+	for name, test := range map[string]struct {
+		index, term                 uint64
+		isDiverged, isDonorExpected bool
+	}{
+		"ahead":                         {12, 2, false, true},
+		"within the source's log":       {9, 2, false, false},
+		"beside an uncommitted log end": {7, 3, false, true},
+		"diverged":                      {12, 2, true, false},
+	} {
+		damaged := missing
+		damaged.Damage, damaged.DamagedIndex, damaged.DamagedTerm, damaged.IsDiverged = "checksum", test.index, test.term, test.isDiverged
+		_, orders := buildSurvey(t, reports{1: missing, 2: damaged, 3: describeLog(9, 1, 2, 3)}).FindLosses(nil)
+		require.EqualValues(t, 3, orders[0].NodeID, name)
+		require.Equal(t, test.isDonorExpected, len(orders[0].Resets[0].Donors) == 1, name)
+	}
+}

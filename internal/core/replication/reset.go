@@ -46,6 +46,16 @@ type Reset struct {
 	Highest storage.EntryID `json:"highest"`
 	// Values replaces those values of the metadata group.
 	Values []storage.Value `json:"values,omitempty"`
+	// Donors lists the damaged replicas that are ahead of the local log, the most recent first.
+	// The node stages their readable stores in NewerStores before it starts the reset.
+	Donors      []Donor            `json:"donors,omitempty"`
+	NewerStores *storage.Installer `json:"-"`
+}
+
+// Donor is a damaged replica whose data includes the entries up to AppliedIndex.
+type Donor struct {
+	NodeID       uint64 `json:"node_id"`
+	AppliedIndex uint64 `json:"applied_index"`
 }
 
 // ResetGroup makes the whole log of the local replica the history of its group. Without a log, it keeps
@@ -127,7 +137,9 @@ func (h *Host) startResetReplica(reset *Reset) {
 	isDamaged := known != nil && known.damage != nil
 	// The metadata group has no stores, and its only value is replaced.
 	keepsStores := reset.Last.Index > 0 || (isDamaged && reset.Group != MetadataGroup)
-	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{Applied: start, Values: reset.Values, KeepsStores: keepsStores})
+	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{
+		Applied: start, Values: reset.Values, KeepsStores: keepsStores, NewerStores: reset.NewerStores,
+	})
 	if isDamaged {
 		// The tombstone may be what is damaged.
 		known.damage = nil

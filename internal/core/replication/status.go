@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -92,8 +93,16 @@ type GroupStatus struct {
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
 	Damage string `json:"damage,omitempty"`
-	// DamagedIndex is the last entry that the data of a replica in StateDamaged includes.
+	// DamagedIndex and DamagedTerm are those of the last entry that the data of a replica in StateDamaged includes.
 	DamagedIndex uint64 `json:"damaged_index,omitempty"`
+	DamagedTerm  uint64 `json:"damaged_term,omitempty"`
+	// IsDiverged: the damage is a difference from the majority, so a readable store may be wrong.
+	IsDiverged bool `json:"is_diverged,omitempty"`
+}
+
+func (s *GroupStatus) setDamage(known *remnant) {
+	s.Damage, s.IsDiverged = known.damage.Error(), errors.Is(known.damage, errDiverged)
+	s.DamagedIndex, s.DamagedTerm = known.applied.Index, known.applied.Term
 }
 
 // Load counts what a leader has proposed in its term.
@@ -153,7 +162,9 @@ func (h *Host) Status() Status {
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
 		// No leader repairs a replica with an unreadable ID once its group has left this node.
 		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil && (h.findSuccessors == nil || h.findSuccessors(group) == nil) {
-			status.Groups = append(status.Groups, GroupStatus{Group: group, State: StateDamaged, HasLostData: true, Damage: damage.Error(), DamagedIndex: h.remnants[group].appliedIndex})
+			damaged := GroupStatus{Group: group, State: StateDamaged, HasLostData: true}
+			damaged.setDamage(h.remnants[group])
+			status.Groups = append(status.Groups, damaged)
 		}
 	}
 	return status
@@ -172,7 +183,7 @@ func (r *replica) describe() GroupStatus {
 		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}
 	}
 	if known := r.host.remnants[r.group]; known != nil && known.damage != nil {
-		status.Damage, status.DamagedIndex = known.damage.Error(), known.appliedIndex
+		status.setDamage(known)
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:

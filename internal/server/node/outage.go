@@ -54,6 +54,7 @@ type Recovery struct {
 	*environment
 	loop        *loop
 	membership  *Membership
+	merger      *storeMerger
 	surveyNode  procedure[struct{}, nodeSurvey]
 	resetGroups procedure[outage.Order, int]
 	assertDisk  procedure[AssertionRequest, int]
@@ -61,7 +62,7 @@ type Recovery struct {
 }
 
 func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership, watermarks *watermarkFile) *Recovery {
-	r := &Recovery{environment: env, loop: loop, membership: membership}
+	r := &Recovery{environment: env, loop: loop, membership: membership, merger: newStoreMerger(env, loop, calls)}
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
 	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, assertion AssertionRequest) (int, error) {
@@ -142,6 +143,10 @@ func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int,
 		started []replication.Reset
 		err     error
 	}
+	var err error
+	if order.Resets, err = r.merger.prepareResets(order.Resets); err != nil {
+		return 0, err
+	}
 	executed, err := runOnLoop(ctx, r.loop, func(time.Time) (executed execution) {
 		executed.started, executed.err = order.Execute(r.loop.engine.Manager)
 		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", len(executed.started))
@@ -165,6 +170,9 @@ func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int,
 
 func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) error {
 	return errors.Join(mapConcurrently(orders, func(order outage.Order) error {
+		if err := r.merger.waitUntilStaged(ctx, order); err != nil {
+			return err
+		}
 		startedCount, err := r.resetGroups(ctx, order.NodeID, order)
 		if err == nil && startedCount < len(order.Resets) {
 			return fmt.Errorf("%d replicas on node %d %w", len(order.Resets)-startedCount, order.NodeID, errReplicaChanged)

@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// mergeWaitTimeout is below the time after which the CLI leaves a silent node.
+	mergeWaitTimeout  = 10 * time.Second
+	mergePollInterval = 100 * time.Millisecond
+	// donorViewTimeout closes the view of a merge that has ended or failed.
+	donorViewTimeout = 5 * time.Minute
+)
+
+// storeMerger stages the stores of a replication.Reset's donors on its source, and serves this node's stores as a donor.
+type storeMerger struct {
+	*environment
+	loop      *loop
+	pollOrder procedure[[]replication.Reset, int]
+	listIDs   procedure[donorRequest, storage.StoreIDPage]
+	readPart  procedure[donorRequest, storage.StorePart]
+
+	// stagingMutex runs one merge at a time.
+	stagingMutex sync.Mutex
+	// mutex guards both maps, whose keys are groups, and the results of the merges.
+	mutex  sync.Mutex
+	merges map[uint64]*storeMerge
+	views  map[uint64]*donorView
+}
+
+// storeMerge outlasts the command that has started it, so that a repeated command finds its result.
+type storeMerge struct {
+	donors []replication.Donor
+	// Both are nil while the merge runs.
+	staged *storage.Installer
+	err    error
+}
+
+type donorRequest struct {
+	Group uint64 `json:"group"`
+	// ViewID names the view that the request with IsFirst opens. Maintenance changes keys, so all parts need one view.
+	ViewID   uint64 `json:"view_id"`
+	IsFirst  bool   `json:"is_first"`
+	StoreID  string `json:"store_id"`
+	StartKey []byte `json:"start_key"`
+}
+
+type donorView struct {
+	id         uint64
+	snapshot   *storage.Snapshot
+	closeTimer *time.Timer
+}
+
+func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger {
+	m := &storeMerger{environment: env, loop: loop, merges: map[uint64]*storeMerge{}, views: map[uint64]*donorView{}}
+	m.pollOrder = registerProcedure(calls, "stage_donor_stores", func(_ context.Context, resets []replication.Reset) (int, error) {
+		ready, err := m.prepareResets(resets)
+		return len(resets) - len(ready), err
+	})
+	m.listIDs = registerProcedure(calls, "list_donor_stores", func(_ context.Context, request donorRequest) (storage.StoreIDPage, error) {
+		view, err := m.getView(request)
+		if err != nil {
+			return storage.StoreIDPage{}, err
+		}
+		return view.ListStoreIDs(request.StoreID)
+	})
+	m.readPart = registerProcedure(calls, "read_donor_store", func(_ context.Context, request donorRequest) (storage.StorePart, error) {
+		view, err := m.getView(request)
+		if err != nil {
+			return storage.StorePart{}, err
+		}
+		return view.ReadStorePart(request.StoreID, request.StartKey)
+	})
+	return m
+}
+
+// waitUntilStaged starts the merges of order on its node, and returns nil once all of them have finished.
+func (m *storeMerger) waitUntilStaged(ctx context.Context, order outage.Order) error {
+	resets := slices.DeleteFunc(slices.Clone(order.Resets), func(reset replication.Reset) bool { return len(reset.Donors) == 0 })
+	for endTime := time.Now().Add(mergeWaitTimeout); len(resets) > 0; {
+		pendingCount, err := m.pollOrder(ctx, order.NodeID, resets)
+		if err != nil || pendingCount == 0 {
+			return err
+		}
+		if time.Now().After(endTime) || !m.sleep(mergePollInterval) {
+			return fmt.Errorf("node %d is still copying the stores of %d partitions from more recent, damaged replicas; repeat the command: %w",
+				order.NodeID, pendingCount, backend.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// prepareResets returns those of resets that can start now, with NewerStores set, and starts the missing merges.
+func (m *storeMerger) prepareResets(resets []replication.Reset) (ready []replication.Reset, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, reset := range resets {
+		switch merge := m.merges[reset.Group]; {
+		case len(reset.Donors) == 0:
+			ready = append(ready, reset)
+		case merge != nil && merge.err != nil:
+			delete(m.merges, reset.Group)
+			err = fmt.Errorf("copy the stores of partition %d from its damaged replicas (%s); repeat the command: %w", reset.Group, merge.err.Error(), backend.ErrUnavailable)
+		case merge != nil && merge.staged == nil:
+		case merge != nil && slices.Equal(merge.donors, reset.Donors) && merge.staged.IsCurrent():
+			reset.NewerStores = merge.staged
+			ready = append(ready, reset)
+		default:
+			m.startMerge(reset)
+		}
+	}
+	return ready, err
+}
+
+// startMerge requires m.mutex.
+func (m *storeMerger) startMerge(reset replication.Reset) {
+	merge := &storeMerge{donors: reset.Donors}
+	m.merges[reset.Group] = merge
+	// A served call can outlast m.goroutines. The merge ends at its next step once the node has stopped.
+	go func() {
+		staged, err := m.stageStores(reset)
+		m.loop.reportDamage(reset.Group, err)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		merge.staged, merge.err = staged, err
+	}()
+}
+
+func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, error) {
+	m.stagingMutex.Lock()
+	defer m.stagingMutex.Unlock()
+	staged, err := m.loop.disk.db.BeginInstall(reset.Group)
+	if err != nil {
+		return nil, err
+	}
+	for _, donor := range reset.Donors {
+		m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", reset.Group, "donor_node_id", donor.NodeID)
+		source := &remoteDonor{merger: m, nodeID: donor.NodeID, next: donorRequest{Group: reset.Group, ViewID: m.lastID.Add(1), IsFirst: true}}
+		if err := staged.StageStores(m.ctx, source); err != nil {
+			return nil, errors.Join(err, staged.Abort())
+		}
+	}
+	return staged, nil
+}
+
+func (m *storeMerger) getView(request donorRequest) (*storage.Snapshot, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if request.IsFirst {
+		snapshot, err := m.loop.disk.db.OpenView(request.Group)
+		if err != nil {
+			return nil, err
+		}
+		// Releasing a view changes no data.
+		m.views[request.Group] = &donorView{request.ViewID, snapshot, time.AfterFunc(donorViewTimeout, func() { _ = snapshot.Close() })}
+	}
+	view := m.views[request.Group]
+	if view == nil || view.id != request.ViewID || !view.closeTimer.Stop() {
+		return nil, fmt.Errorf("view %d of group %d is closed", request.ViewID, request.Group)
+	}
+	view.closeTimer.Reset(donorViewTimeout)
+	return view.snapshot, nil
+}
+
+// remoteDonor is the storage.StoreSource of another node.
+type remoteDonor struct {
+	merger *storeMerger
+	nodeID uint64
+	next   donorRequest
+}
+
+func (d *remoteDonor) buildRequest(storeID string, startKey []byte) donorRequest {
+	request := d.next
+	request.StoreID, request.StartKey, d.next.IsFirst = storeID, startKey, false
+	return request
+}
+
+// ListStoreIDs implements storage.StoreSource.
+func (d *remoteDonor) ListStoreIDs(afterStoreID string) (storage.StoreIDPage, error) {
+	return d.merger.listIDs(d.merger.ctx, d.nodeID, d.buildRequest(afterStoreID, nil))
+}
+
+// ReadStorePart implements storage.StoreSource.
+func (d *remoteDonor) ReadStorePart(storeID string, startKey []byte) (storage.StorePart, error) {
+	return d.merger.readPart(d.merger.ctx, d.nodeID, d.buildRequest(storeID, startKey))
+}

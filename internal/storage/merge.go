@@ -1,0 +1,221 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// A merge gives a lagging replica the readable stores of a more recent, damaged one, the donor. Each store is
+// taken whole from one replica and staged in the next generation, so one write of a Bootstrap installs all of them.
+
+// storeTables lists the tables whose keys start with a store ID, in key order.
+var storeTables = []byte{tableDirty, tableHead, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
+
+// StoreIDPage is a part of the stores of a replica, in ascending order.
+type StoreIDPage struct {
+	StoreIDs []string `json:"store_ids"`
+	// IsDamaged: the page ends at an unreadable head.
+	IsDamaged bool `json:"is_damaged"`
+}
+
+// StorePart holds consecutive keys of one store.
+type StorePart struct {
+	// Pairs holds each key, without its space's prefix, and its value, and then a checksum.
+	Pairs []byte `json:"pairs"`
+	// NextKey starts the next part. It is empty in the last one.
+	NextKey []byte `json:"next_key"`
+	// IsDamaged: the store is unreadable.
+	IsDamaged bool `json:"is_damaged"`
+}
+
+// StoreSource is one view of a replica that may be damaged. A Snapshot implements it.
+type StoreSource interface {
+	ListStoreIDs(afterStoreID string) (StoreIDPage, error)
+	ReadStorePart(storeID string, startKey []byte) (StorePart, error)
+}
+
+// ListStoreIDs returns the next stores after afterStoreID. An empty page without damage ends the list.
+func (s *Snapshot) ListStoreIDs(afterStoreID string) (page StoreIDPage, err error) {
+	err = s.reader.scanHeads(afterStoreID, func(storeID string, _ headRecord) bool {
+		page.StoreIDs = append(page.StoreIDs, storeID)
+		return len(page.StoreIDs) < verifyPageSize
+	})
+	if page.IsDamaged = errors.Is(err, eventlog.ErrCorrupt); page.IsDamaged {
+		err = nil
+	}
+	return page, s.wrapError(err)
+}
+
+// ReadStorePart returns about Options.ChunkSize bytes of a store from startKey, which is empty for the first part.
+func (s *Snapshot) ReadStorePart(storeID string, startKey []byte) (StorePart, error) {
+	part, err := s.readStorePart(storeID, startKey)
+	if errors.Is(err, eventlog.ErrCorrupt) || s.db.checkPostponed(s.reader.space.group, storeID) != nil {
+		return StorePart{IsDamaged: true}, nil
+	}
+	return part, s.wrapError(err)
+}
+
+func (s *Snapshot) readStorePart(storeID string, startKey []byte) (part StorePart, err error) {
+	head, err := s.reader.readHead(storeID)
+	tables := storeTables
+	if head.IsDeleted {
+		tables = []byte{tableDirty, tableHead} // Damage among its former keys must not undo the deletion.
+	}
+	for index := 0; index < len(tables) && err == nil && part.NextKey == nil; index++ {
+		prefix := s.reader.space.buildKey(tables[index], storeID)
+		start, end := append(s.reader.space.buildPrefix(len(startKey)), startKey...), prefixEnd(prefix)
+		if bytes.Compare(start, end) >= 0 {
+			continue
+		} else if bytes.Compare(start, prefix) < 0 {
+			start = prefix
+		}
+		err = scanValues(s.view, start, end, func(key, value []byte) (bool, error) {
+			if len(part.Pairs) >= s.chunkSize {
+				part.NextKey = bytes.Clone(key[spacePrefixSize:])
+				return false, nil
+			}
+			part.Pairs = appendBytes(appendBytes(part.Pairs, key[spacePrefixSize:]), value)
+			return true, nil
+		})
+	}
+	part.Pairs = appendChecksum(part.Pairs)
+	return part, err
+}
+
+// StageStores stages each intact store of donor that is not staged yet, for Bootstrap.NewerStores.
+func (i *Installer) StageStores(ctx context.Context, donor StoreSource) error {
+	local, err := i.db.ListStores(i.space.group, "", 0)
+	if err != nil {
+		return err
+	}
+	storeIDs, err := listDonorStores(donor, local)
+	for index := 0; index < len(storeIDs) && err == nil; index++ {
+		if err = i.stageStore(ctx, donor, storeIDs[index]); errors.Is(err, eventlog.ErrCorrupt) {
+			var deletion batch
+			for _, table := range storeTables {
+				deletion.deletePrefix(i.space.buildKey(table, storeIDs[index]))
+			}
+			err = i.writeStaged(&deletion)
+		}
+	}
+	return err
+}
+
+// listDonorStores includes the local stores, and uses their IDs to continue after an unreadable head.
+func listDonorStores(donor StoreSource, local []StoreInfo) (storeIDs []string, _ error) {
+	for _, store := range local {
+		storeIDs = append(storeIDs, store.ID)
+	}
+	for afterStoreID := ""; ; {
+		page, err := donor.ListStoreIDs(afterStoreID)
+		if err != nil {
+			return nil, err
+		}
+		for len(local) > 0 && local[0].ID <= afterStoreID {
+			local = local[1:]
+		}
+		switch {
+		case len(page.StoreIDs) > 0:
+			storeIDs, afterStoreID = append(storeIDs, page.StoreIDs...), page.StoreIDs[len(page.StoreIDs)-1]
+		case page.IsDamaged && len(local) > 0:
+			afterStoreID = local[0].ID
+		default:
+			slices.Sort(storeIDs)
+			return slices.Compact(storeIDs), nil
+		}
+	}
+}
+
+func (i *Installer) stageStore(ctx context.Context, donor StoreSource, storeID string) error {
+	// Postponed commits continue the local copy of their store.
+	if isStaged, err := i.isStaged(storeID); err != nil || isStaged || i.db.checkPostponed(i.space.group, storeID) != nil {
+		return err
+	}
+	if err := i.copyStore(storeID, donor.ReadStorePart); err != nil {
+		return err
+	}
+	staged, err := i.db.OpenView(i.space.group)
+	if err != nil {
+		return err
+	}
+	defer staged.Close()
+	staged.reader.space = i.space
+	return (&verifier{db: i.db, snapshot: staged}).verifyStore(ctx, storeID, skipPause)
+}
+
+func (i *Installer) isStaged(storeID string) (bool, error) {
+	head, err := readValue(i.db.engine, i.space.buildKey(tableHead, storeID))
+	return head != nil, err
+}
+
+func (i *Installer) copyStore(storeID string, readPart func(storeID string, startKey []byte) (StorePart, error)) error {
+	for startKey := []byte(nil); ; {
+		part, err := readPart(storeID, startKey)
+		if err != nil {
+			return err
+		}
+		if part.IsDamaged {
+			return fmt.Errorf("copy store %q: %w", storeID, eventlog.ErrCorrupt)
+		}
+		pairs, isValid := cutChecksum(nil, part.Pairs)
+		if !isValid {
+			// The donor's copy is intact, so this error must not skip the store.
+			return fmt.Errorf("copy store %q: part of %d bytes has a wrong checksum", storeID, len(part.Pairs))
+		}
+		var copied batch
+		decoder := decoder{data: pairs}
+		for key := i.space.buildPrefix(0); len(decoder.data) > 0; {
+			key = append(key[:spacePrefixSize], decoder.readBytes()...)
+			copied.set(key, decoder.readBytes())
+		}
+		if err := decoder.finish("store part"); err != nil {
+			return err
+		}
+		if err := i.writeStaged(&copied); err != nil || len(part.NextKey) == 0 {
+			return err
+		}
+		startKey = part.NextKey
+	}
+}
+
+// IsCurrent reports whether i has been neither installed nor aborted.
+func (i *Installer) IsCurrent() bool {
+	i.db.stateMutex.Lock()
+	defer i.db.stateMutex.Unlock()
+	return i.db.installers[i.space.group] == i
+}
+
+func (i *Installer) writeStaged(staged *batch) error {
+	i.db.stateMutex.Lock()
+	defer i.db.stateMutex.Unlock()
+	if i.db.installers[i.space.group] != i {
+		return fmt.Errorf("stage stores of group %d: the installation has ended: %w", i.space.group, eventlog.ErrInvalid)
+	}
+	return i.db.engine.Write(&staged.Batch, false)
+}
+
+// stageRemainingStores completes a merge with the local stores that no donor has supplied. It
+// runs with the Bootstrap, because only then has the replica applied its whole log.
+func (i *Installer) stageRemainingStores() error {
+	local, err := i.db.OpenView(i.space.group)
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	stores, err := local.reader.listStores("", 0)
+	for index := 0; index < len(stores) && err == nil; index++ {
+		var isStaged bool
+		if isStaged, err = i.isStaged(stores[index].ID); err == nil && !isStaged {
+			err = i.copyStore(stores[index].ID, local.readStorePart)
+		}
+	}
+	i.db.stateMutex.Lock()
+	defer i.db.stateMutex.Unlock()
+	i.isComplete = err == nil
+	return local.wrapError(err)
+}
