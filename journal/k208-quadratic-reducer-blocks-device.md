@@ -18,4 +18,4 @@ An independent tester of the fixes found it. It is a gap in the fix of [K198](k1
 
 **Tests.** `TestSuperlinearDurationIsDetectedWithinSeconds` in `internal/device/syncstate` and its twin in `loop-guard.test.ts` failed without the fix. The tester's script took 0.8 s, and its control 0.4 s.
 
-**Cost,** by calculation. At `seq` 10,000, a reducer of 5 µs is timed 9 times instead of 4, and one of 20 ms 17 times instead of 7. A store's first 128 events need up to 32 more runs each.
+**Cost,** by calculation. At `seq` 10,000, a reducer of 5 µs is timed 9 times instead of 4, and one of 20 ms 17 times instead of 7. A store's first 128 events need up to 32 more runs each. Measured with K78's command and `--conflict-scope keys`, twice each on shared cores, the generator used 1.87 and 2.14 cores before the fix and 2.14 and 1.95 after it. The p99 from commit to outcome was 716 and 676 ms against 676 and 692 ms.
