@@ -21,4 +21,4 @@ Status: fixed
 
 The last row also exceeds the node's share for sockets. There, 12 pushes with a token still got 503.
 
-**Cost.** In a burst, small pushes with empty scopes share their memory with those that wait for turns.
+**Cost.** In a burst, the waiters for a key could cause the refusal of such pushes, so they now move to a separate use ([K221](k221-turn-waiters-refuse-independent-pushes.md)).

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway"
 )
@@ -20,14 +21,17 @@ type memoryUses struct {
 	requests, requestBodies, responseBodies *memory.Use
 	// turnWaiters is separate too, so that they cannot block the push that has the turn.
 	turnWaiters *memory.Use
+	// independentPushes wait only behind a whole-store turn, so the waiters for a key must not cause their refusal.
+	independentPushes *memory.Use
 }
 
 func addMemoryUses(account *memory.Account) memoryUses {
 	return memoryUses{
-		requests:       account.AddUse("http_requests", 1),
-		requestBodies:  account.AddUse("request_bodies", 1),
-		responseBodies: account.AddUse("response_bodies", 1),
-		turnWaiters:    account.AddUse("turn_waiters", 1),
+		requests:          account.AddUse("http_requests", 1),
+		requestBodies:     account.AddUse("request_bodies", 1),
+		responseBodies:    account.AddUse("response_bodies", 1),
+		turnWaiters:       account.AddUse("turn_waiters", 1),
+		independentPushes: account.AddUse("independent_pushes", 1),
 	}
 }
 
@@ -53,19 +57,27 @@ func (s *Server) admitRequest(current *exchange, target endpoint) (release func(
 	return current.headerMemory.Release, current.headerMemory.GrowTo(gateway.EstimateRequestSize(current.request))
 }
 
-// holdsScarceMemory reports whether a long wait of the request could cause the refusal of others. If not, it
-// need not move to the turn waiters, which could cause its own refusal.
-func (e *exchange) holdsScarceMemory() bool {
+// selectWaitingUse returns the use for a push that may wait behind a turn for minutes, or nil if its memory need not move.
+func (e *exchange) selectWaitingUse(push *apiwire.Push) *memory.Use {
+	// Up to this fraction, small pushes cause no refusal of others, whereas the move could cause their own.
 	const maxWaitingFraction = 1.0 / 16
-	return e.requestMemory.Size() > 0 || e.headerMemory.ExceedsShareFraction(maxWaitingFraction)
+	switch {
+	case push.Turn != "" || !push.WaitForTurn && !isIndependent(push):
+		return nil
+	case push.WaitForTurn || e.requestMemory.Size() > 0:
+		return e.server.memory.turnWaiters
+	case e.headerMemory.ExceedsShareFraction(maxWaitingFraction):
+		return e.server.memory.independentPushes
+	}
+	return nil
 }
 
-// moveMemoryToTurnWaiters releases the memory of a push that may wait for minutes, and reserves it among the waiters.
-func (e *exchange) moveMemoryToTurnWaiters() error {
+// moveMemory releases the memory of the request, and reserves it in use.
+func (e *exchange) moveMemory(use *memory.Use) error {
 	size := e.headerMemory.Size() + e.requestMemory.Size()
 	e.headerMemory.Release()
 	e.requestMemory.Release()
-	e.requestMemory = e.server.memory.turnWaiters.NewGroupReservation(e.storeID, e.grant.GetShareName())
+	e.requestMemory = use.NewGroupReservation(e.storeID, e.grant.GetShareName())
 	return e.requestMemory.GrowTo(size)
 }
 

@@ -68,9 +68,8 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer release()
 		pending.request.RequiresTurn = true
 	}
-	// An independent push waits behind a turn too.
-	if push.Turn == "" && (push.WaitForTurn || isIndependent(&push) && current.holdsScarceMemory()) {
-		if err := current.moveMemoryToTurnWaiters(); err != nil {
+	if use := current.selectWaitingUse(&push); use != nil {
+		if err := current.moveMemory(use); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ func TestSmallIndependentPushesLeaveRoomForOtherRequests(t *testing.T) {
 	freeSize, _ := account.GetStats()
 	account.AddFixedUse("test", freeSize-60*gateway.RequestSize)
 	// Each holder leaves its turn unused for a second.
-	for index := 0; countRefusals(account, "turn_waiters") == 0; index++ {
+	for index := 0; countRefusals(account, "independent_pushes") == 0; index++ {
 		require.Less(t, index, 1000)
 		if index%50 == 0 {
 			body := fmt.Sprintf(`{"client_id":"holder-%d","base_seq":0,"events":[{"id":"a","type":"t","data":1}]}`, index)
@@ -51,6 +51,19 @@ func TestTurnWaitersDoNotCauseTheRefusalOfOneSmallIndependentPush(t *testing.T) 
 	reservation := turnWaiters.NewReservation(storeID)
 	reservation.Resize(turnWaiters.GetMaxSize())
 	defer reservation.Release()
+	pushed := f.send(http.MethodPost, eventsPath, independentPush)
+	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
+}
+
+func TestTurnWaitersDoNotCauseTheRefusalOfABurstOfSmallIndependentPushes(t *testing.T) {
+	f := startSmallFixture(t)
+	require.Equal(t, http.StatusOK, f.push("first", 0, "a").status)
+	turnWaiters, requests := f.Node(0).Memory().AddUse("turn_waiters", 1), f.Node(0).Memory().AddUse("http_requests", 1)
+	waiting, burst := turnWaiters.NewReservation(storeID), requests.NewReservation(storeID)
+	waiting.Resize(turnWaiters.GetMaxSize())
+	defer waiting.Release()
+	burst.Resize(requests.GetMaxSize() / 4)
+	defer burst.Release()
 	pushed := f.send(http.MethodPost, eventsPath, independentPush)
 	require.Equal(t, http.StatusOK, pushed.status, pushed.body)
 }
