@@ -20,6 +20,8 @@ The scripts of K106 (20% of the time) and [K23](k023-unused-turns-block-writers.
 
 **What remains.** In the sequencer's model, six such writers need up to 31 s and twelve 67 s. From seven on, no order can give all a first commit within 30 s, because each takes 4.6 s of exclusive time.
 
+An independent tester found that five writers on each of two keys need up to 43 s, against 29 s with one key: the minimum pause counts the slow turns of the whole store. Five also need 35 s beside 50 fast writers. The same tester found two regressions, [K222](k222-unrelated-clients-shorten-pauses.md) and [K223](k223-short-pauses-delay-fast-writers.md).
+
 **Failed attempts.**
 - Shortening only the pause of known clients, to half a turn, left the first commit at 84.5 s.
 - A store cannot tell a new writer from an abandoned request. When any slow writer's turn served as the estimate for new clients, four abandoning clients beside one slow writer held 68% of the time. Now only a new client's recent push does, and they hold 45%.

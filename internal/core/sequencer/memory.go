@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // The memory of a Sequencer apart from its events and keys, in bytes.
@@ -23,12 +25,15 @@ const (
 type missedTurn struct {
 	link    *link
 	endTime time.Time
+	// scope has only the first key of the turn, which bounds its memory.
+	scope eventlog.Scope
 }
 
-func (t *turnTable) addMissedTurn(now time.Time, holder *link) {
+func (t *turnTable) addMissedTurn(now time.Time, missed *turn) {
 	if counters := t.config.Counters; counters.missedTurnCount <= t.config.MaxKeyIndexSize/missedTurnDivisor {
 		counters.missedTurnCount++
-		t.missed = append(t.missed, missedTurn{holder, now.Add(t.config.MaxTimeout)})
+		scope := missed.position.scope
+		t.missed = append(t.missed, missedTurn{missed.link, now.Add(t.config.MaxTimeout), cloneScope(scope[:min(len(scope), 1)])})
 	}
 }
 

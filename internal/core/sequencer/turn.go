@@ -270,7 +270,7 @@ func (t *turnTable) expireTurns(now time.Time) {
 		link.turnUsage.recordMiss(granted)
 		t.recordMiss(granted)
 		t.chargeTurn(now, granted)
-		t.addMissedTurn(now, link)
+		t.addMissedTurn(now, granted)
 		return true
 	})
 }

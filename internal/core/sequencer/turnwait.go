@@ -57,32 +57,42 @@ func (h *turnHistory) estimateHoldDuration(now time.Time, usage *turnUsage) time
 	return h.newClientDuration
 }
 
-// findPauseLimits returns the longest pause before each turn with which the clients that wait for ended meet
-// targetTurnWait. It may be negative. newLimit is the same, unless no new client is expected to commit.
+// findPauseLimits returns the longest pause before each turn with which the slow clients that wait for ended meet
+// targetTurnWait. The other clients pass them only within a pause, so it has room for
+// those that would otherwise miss the target. newLimit is the same, unless no new client is expected to commit.
 func (t *turnTable) findPauseLimits(now time.Time, ended *turn) (limit, newLimit time.Duration) {
 	limit, commitTime, pauseCount, hasNewClient := unlimitedPause, now, 0, false
-	for _, usage := range t.collectPausedClients(ended) {
-		if duration := t.history.estimateHoldDuration(now, usage); duration > 0 {
+	var fastDuration, requiredPause time.Duration
+	for _, usage := range t.collectWaitingClients(ended) {
+		targetTime := usage.requestTime.Add(targetTurnWait)
+		if duration := t.history.estimateHoldDuration(now, usage); duration > 0 && usage.rank != rankFast {
 			commitTime, pauseCount, hasNewClient = commitTime.Add(duration), pauseCount+1, hasNewClient || usage.rank == rankNew
-			limit = min(limit, usage.requestTime.Add(targetTurnWait).Sub(commitTime)/time.Duration(pauseCount))
+			limit = min(limit, targetTime.Sub(commitTime)/time.Duration(pauseCount))
+		} else if usage.rank != rankSlow {
+			fastDuration += duration + minPause
+			// A client with half of its time left can pass in a later pause.
+			if commitTime.Add(fastDuration).After(targetTime) && targetTime.Sub(now) < targetTurnWait/2 {
+				requiredPause = fastDuration
+			}
 		}
 	}
-	if !hasNewClient {
+	if limit = max(limit, requiredPause); !hasNewClient {
 		return limit, unlimitedPause
 	}
 	return limit, limit
 }
 
-// collectPausedClients returns the slow and new clients that wait for the turn ended, or may return after a miss, oldest first.
-func (t *turnTable) collectPausedClients(ended *turn) (clients []*turnUsage) {
+// collectWaitingClients returns the clients that wait for the turn ended, or may return after a miss, oldest first.
+// It omits those whose own pause or penalty outlasts the holder's, because no shared pause can delay them.
+func (t *turnTable) collectWaitingClients(ended *turn) (clients []*turnUsage) {
 	for _, missed := range t.missed {
-		if usage := &missed.link.turnUsage; usage.missedToken != "" {
+		if usage := &missed.link.turnUsage; usage.missedToken != "" && ended.scopes.blocks(missed.scope) {
 			clients = append(clients, usage)
 		}
 	}
 	for _, next := range t.waiting {
-		if usage := &next.link.turnUsage; usage.rank != rankFast && ended.scopes.blocks(next.position.scope) {
-			clients = append(clients, usage)
+		if ended.scopes.blocks(next.position.scope) && next.link.getTurnAdmissionTime().Before(ended.link.turnUsage.pauseEndTime) {
+			clients = append(clients, &next.link.turnUsage)
 		}
 	}
 	slices.SortStableFunc(clients, func(a, b *turnUsage) int { return a.requestTime.Compare(b.requestTime) })

@@ -107,3 +107,71 @@ func TestKnownBugSevenWritersOnADelayedNodeWaitOver30Seconds(t *testing.T) {
 	knownbug.ExpectFailure(t, "K22")
 	require.Less(t, measureTurns(t, "device", slices.Repeat([]turnWriter{delayedWriter}, 7)).maxLatency, 30*time.Second)
 }
+
+func TestClientsThatAPauseDoesNotDelayLeaveItUnchanged(t *testing.T) {
+	var absent []turnWriter
+	for index := range 4 {
+		absent = append(absent, turnWriter{abandons: true, scope: fmt.Sprint(":other", index)})
+	}
+	for name, others := range map[string][]turnWriter{
+		"unused turns on other keys": absent,
+		"too slow for any timeout":   {{replayDuration: 9 * time.Second, scope: ":k"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestStore()
+			s.runLine(t, "append client=first events=(e)")
+			changing := turnWriter{replayDuration: 800 * time.Millisecond, scope: ":k", changesID: true}
+			holders := []turnWriter{changing, changing}
+			const stepCount = 12_000
+			heldCount := 0
+			for step := range stepCount {
+				advanceWriters(t, s, "holder", holders)
+				advanceWriters(t, s, "other", others)
+				s.runLine(t, fmt.Sprintf("append client=plain base=%d events=(e.%d:k)", s.head.Seq, step))
+				for _, held := range s.sequencer.turns.queued {
+					if held.token != "" && strings.HasPrefix(held.link.clientID, "holder") {
+						heldCount++
+					}
+				}
+				s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+			}
+			require.Less(t, float64(heldCount)/stepCount, 0.3)
+		})
+	}
+}
+
+func TestShortenedPausesLetFastWritersCommitWithin30Seconds(t *testing.T) {
+	for name, changesID := range map[string]bool{"known": false, "new": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestStore()
+			s.runLine(t, "append client=first events=(e)")
+			fast := slices.Repeat([]turnWriter{{replayDuration: 80 * time.Millisecond, changesID: changesID}}, 50)
+			slow := slices.Repeat([]turnWriter{delayedWriter}, 10)
+			// One group starts first, because a store cannot tell fast new clients from slow ones.
+			const arrivalStep = 6000
+			for step := range 2 * arrivalStep {
+				if changesID || step >= arrivalStep {
+					advanceWriters(t, s, "slow", slow)
+				}
+				if !changesID || step >= arrivalStep {
+					advanceWriters(t, s, "fast", fast)
+					s.advanceVictim(t, "plain push", nil, step)
+				}
+				for _, waiting := range s.sequencer.turns.waiting {
+					if strings.HasPrefix(waiting.link.clientID, "fast") {
+						require.Less(t, s.now.Sub(waiting.requestTime), 30*time.Second)
+						break
+					}
+				}
+				s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+			}
+		})
+	}
+}
+
+func advanceWriters(t *testing.T, s *testStore, namePrefix string, writers []turnWriter) {
+	for index := range writers {
+		writers[index].name = fmt.Sprint(namePrefix, index)
+		writers[index].advance(t, s)
+	}
+}
