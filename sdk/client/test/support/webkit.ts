@@ -7,11 +7,23 @@ import type { TestBrowser } from "./browser-fixture.js";
 import { findUnusedUrl } from "./server.js";
 import { createSocketPage } from "./socket-page.js";
 
+const COMMAND_TIMEOUT_MS = 30_000;
+
 async function sendCommand(url: string, body?: object) {
-  const response = await fetch(url, body ? { method: "POST", body: JSON.stringify(body) } : { method: "DELETE" });
+  const request = body ? { method: "POST", body: JSON.stringify(body) } : { method: "DELETE" };
+  const response = await fetch(url, { ...request, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) });
   const { value } = await response.json();
   if (!response.ok) throw new Error(`WebDriver command ${url}: ${JSON.stringify(value)}`);
   return value;
+}
+
+/** The driver rarely leaves the opening of a page unanswered, before any code of the test runs in it. */
+function retryOnTimeout<Result>(command: Promise<Result>, retry: () => Promise<Result>): Promise<Result> {
+  return command.catch((error: Error) => {
+    if (error.name !== "TimeoutError") throw error;
+    console.warn(`WebKit's driver did not answer within ${COMMAND_TIMEOUT_MS} ms; opening another window`);
+    return retry();
+  });
 }
 
 /** Starts WebKit on a virtual display, with its files in directory. */
@@ -38,10 +50,17 @@ export async function launchWebKit(directory: string): Promise<TestBrowser> {
     const { sessionId } = await sendCommand(`${driverUrl}/session`, { capabilities: {} });
     const session = new Session(`${driverUrl}/session/${sessionId}`);
     const { value: firstHandle } = await (await fetch(`${session.url}/window`)).json();
+    const openWindow = async (): Promise<string> =>
+      (await session.runCommand(firstHandle, "window/new", { type: "window" })).handle;
     const newPage = async () => {
-      const { handle } = await session.runCommand(firstHandle, "window/new", { type: "window" });
+      let handle = await retryOnTimeout(openWindow(), openWindow);
+      const loadUrl = (url: string): Promise<unknown> => session.runCommand(handle, "url", { url });
       return createSocketPage({
-        navigate: (url) => session.runCommand(handle, "url", { url }),
+        navigate: (url) =>
+          retryOnTimeout(loadUrl(url), async () => {
+            handle = await openWindow();
+            return loadUrl(url);
+          }),
         reload: () => session.runCommand(handle, "refresh", {}),
         runScript: (script) => session.runCommand(handle, "execute/sync", { script, args: [] }),
         close: () => session.runCommand(handle, "window"),
