@@ -25,7 +25,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K19](k019-overload-of-the-nodes.md) | **open** | The full fleet has never passed, and overloaded nodes starve devices |
 | [K20](k020-running-majority-waits.md) | **open** | A partition with a running majority waits for a missing node |
 | [K21](k021-leader-change-restarts-slow-wait.md) | fixed | Each leader change restarted a slow link's wait |
-| [K22](k022-http-writers-on-a-delayed-node.md) | **open** | HTTP writers that keep using a delayed node wait over 30 s on a contended store |
+| [K22](k022-http-writers-on-a-delayed-node.md) | **partly fixed** | HTTP writers that keep using a delayed node wait over 30 s on a contended store |
 | [K23](k023-unused-turns-block-writers.md) | fixed | Unused turns under new client IDs blocked a store's writers |
 | [K24](k024-commits-refused-after-upload.md) | fixed | Firefox refused commits for over 60 s after a full quota had been uploaded |
 | [K25](k025-stopped-tab-blocks-commits.md) | **open** | A tab that is stopped inside a transaction blocks the other tabs' commits |
@@ -185,7 +185,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
 | [K181](k181-eviction-starves-slow-writer.md) | fixed | The release of idle state forgot a missed turn, and a slow HTTP writer starved |
 | [K182](k182-stop-at-full-quota-loses-events.md) | fixed | After a mismatch at a full quota, a store forgot acknowledged events before its recovery snapshot |
-| [K183](k183-existing-storage-ignores-snapshot.md) | **partly fixed** | An existing storage silently ignored a recovery snapshot |
+| [K183](k183-existing-storage-ignores-snapshot.md) | fixed | An existing storage silently ignored a recovery snapshot |
 | [K184](k184-empty-scope-fails-by-seq.md) | fixed | An event with an empty scope committed at a `seq` on which its reducer failed |
 | [K185](k185-ready-during-catch-up-after-failover.md) | fixed | A failover made a node ready while it was still catching up |
 | [K186](k186-invalid-token-takes-store-rate.md) | **partly fixed** | Pushes with an invalid token took a store's whole rate |
@@ -202,13 +202,33 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K197](k197-repeated-restore-writes-alias-again.md) | fixed | After a restore that was interrupted twice, every backup failed |
 | [K198](k198-seq-timing-blocks-device.md) | fixed | In a long log, timing a loop up to `seq` blocked the device for minutes |
 | [K199](k199-evicted-node-discards-needed-entry.md) | fixed | An evicted node discarded the same large entry for ever |
-| [K200](k200-abandoned-admin-request-executes.md) | **partly fixed** | A node executed an abandoned admin request after its pause |
+| [K200](k200-abandoned-admin-request-executes.md) | fixed | A node executed an abandoned admin request after its pause |
 | [K201](k201-concurrent-turns-exceed-rate.md) | fixed | Concurrent pushes with valid tokens put a store minutes ahead of its rate |
 | [K202](k202-rekeyed-turn-starves-at-rate-limit.md) | fixed | At a store's rate limit, a writer whose replay changed its keys starved |
 | [K203](k203-forbidden-retry-reports-wrong-kind.md) | fixed | The retry of a dropped event with a forbidden type reported the wrong kind |
-| [K204](k204-cut-off-node-repeats-admin-request.md) | **partly fixed** | A cut-off node repeated an abandoned `drain`, and a paused one executed an abandoned `add` |
-| [K205](k205-livestore-leader-tab-closes.md) | **open** | Closing the tab of LiveStore's leader loses the later commits of another tab |
-| [K206](k206-livestore-gap-stops-pull.md) | **open** | A LiveStore database with a gap in its pending events silently stops pulling |
-| [K207](k207-imported-copy-applies-twice.md) | **open** | After an export and an import, a copy of a file commits an event again |
-| [K208](k208-quadratic-reducer-blocks-device.md) | **open** | Timing a reducer that is quadratic in `seq` blocks the device for over a minute |
+| [K204](k204-cut-off-node-repeats-admin-request.md) | fixed | A cut-off node repeated an abandoned `drain`, and a paused one executed an abandoned `add` |
+| [K205](k205-livestore-leader-tab-closes.md) | fixed | Closing the tab of LiveStore's leader loses the later commits of another tab |
+| [K206](k206-livestore-gap-stops-pull.md) | fixed | A LiveStore database with a gap in its pending events silently stops pulling |
+| [K207](k207-imported-copy-applies-twice.md) | fixed | After an export and an import, a copy of a file commits an event again |
+| [K208](k208-quadratic-reducer-blocks-device.md) | **partly fixed** | Timing a reducer that is quadratic in `seq` blocks the device for over a minute |
 | [K209](k209-catch-up-skips-after-shared-block.md) | fixed | A catch-up left a gap after a shared block, and devices had to connect again |
+| [K210](k210-small-independent-pushes-fill-requests.md) | fixed | Small pushes with empty scopes behind a turn locked out its holder and other stores |
+| [K211](k211-slow-ids-hold-store-against-fast-turns.md) | **open** | Six client IDs with turns of 0.9 s hold a store all the time against fast turns |
+| [K212](k212-livestore-shutdown-discards-commits.md) | **open** | LiveStore's shutdown discards queued commits |
+| [K213](k213-interrupted-repair.md) | fixed | A kill during the repair of a file discarded the intact replicas |
+| [K214](k214-rebuild-ignores-metadata.md) | fixed | Repairs discarded every replica of the metadata group |
+| [K215](k215-loss-ignores-damaged-replica.md) | **partly fixed** | `accept-data-loss` lost the readable events of a damaged replica |
+| [K216](k216-late-request-accepts-later-loss.md) | fixed | A late `accept-data-loss --yes` accepted a later loss |
+| [K217](k217-late-join-registers-removed-node.md) | fixed | A paused node executed an abandoned join, and registered a removed node again |
+| [K218](k218-livestore-killed-leader-loses-commits.md) | fixed | A killed LiveStore leader lost stored commits |
+| [K219](k219-lagging-replica-omits-marks.md) | **open** | `GET marks` omits an acknowledged mark |
+| [K220](k220-nginx-refuses-long-redirect.md) | **open** | Nginx answers 502 to `next-block` with a large `access_token` |
+| [K221](k221-turn-waiters-refuse-independent-pushes.md) | fixed | Waiters for a key caused the refusal of small pushes with empty scopes |
+| [K222](k222-unrelated-clients-shorten-pauses.md) | fixed | Clients that a pause did not delay shortened it |
+| [K223](k223-short-pauses-delay-fast-writers.md) | fixed | Shortened pauses made fast HTTP writers wait over 30 s |
+| [K224](k224-confirmed-event-reported-as-dropped.md) | **open** | A pending stream reports a confirmed event as dropped |
+| [K225](k225-snapshot-discards-offline-events.md) | **open** | After a snapshot, the latest events are not readable offline |
+| [K226](k226-slow-read-blocks-loads.md) | **open** | A slow read of maintenance blocks the loading of other stores |
+| [K227](k227-reopen-refuses-client-id.md) | **open** | A single tab cannot replace its random client ID during a close |
+| [K228](k228-restored-failure-stops-partition.md) | **open** | After a restore, a repeated failure annotation fails every backup and stops the partition |
+| [K229](k229-resumed-tab-beside-old-owner.md) | **open** | A former owner tab stays `connecting` beside a tab of 0.2.0 |

@@ -1,6 +1,6 @@
 # K208: timing a reducer that is quadratic in `seq` blocks the device for over a minute
 
-Status: fixed
+Status: partly fixed
 
 An independent tester of the fixes found it. It is a gap in the fix of [K198](k198-seq-timing-blocks-device.md). On a log of 3,000 events, a TypeScript device committed one event with a key, whose reducer had two nested loops up to `seq`. The outcome took 68 s in one run and over 80 s in another, on a loaded machine. With one loop up to `seq` it took 3 s, and with release 0.2.0 it took 62 ms. Go has the same rule, but was not run.
 
@@ -16,6 +16,6 @@ An independent tester of the fixes found it. It is a gap in the fix of [K198](k1
 
 **Limits.** No choice of values bounds every reducer: one that starts to loop at a threshold looks constant before it, and a run cannot be interrupted ([K139](k139-seq-probe-hangs-reducer.md)). Such a reducer, or one whose duration grows faster than `seq` to the fourth power beyond 128, needs the whole-store scope.
 
-**Tests.** `TestSuperlinearDurationIsDetectedWithinSeconds` in `internal/device/syncstate` and its twin in `loop-guard.test.ts` failed without the fix. The tester's script took 0.8 s, and its control 0.4 s.
+**Tests.** `TestSuperlinearDurationIsDetectedWithinSeconds` in `internal/device/syncstate` and its twin in `loop-guard.test.ts` failed without the fix. The tester's script took 0.8 s, and its control 0.4 s. `repro/sdk/threshold-reducer-blocks-device` shows what remains.
 
 **Cost,** by calculation. At `seq` 10,000, a reducer of 5 µs is timed 9 times instead of 4, and one of 20 ms 17 times instead of 7. A store's first 128 events need up to 32 more runs each. Measured with K78's command and `--conflict-scope keys`, twice each on shared cores, the generator used 1.87 and 2.14 cores before the fix and 2.14 and 1.95 after it. The p99 from commit to outcome was 716 and 676 ms against 676 and 692 ms.
