@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -53,7 +54,7 @@ func inferGroupID(event syncstate.OwnEvent, earlier []syncstate.OwnEvent) string
 	record, _ := eventlog.DecodeRecord(event.Record) // It was decoded before.
 	prefix, suffix, _ := strings.Cut(record.ID, ".")
 	counter, err := strconv.ParseUint(suffix, 10, 48)
-	if err != nil || counter <= minRunCounter || !generatedEventIDPattern.MatchString(record.ID) {
+	if err != nil || counter <= minRunCounter || !eventstream.IsGeneratedID(record.ID) {
 		return ""
 	}
 	size := len(event.Record)

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/wistera/lineal/internal/device/eventstream"
 )
 
 // randomIDPattern matches the results of newRandomID.
 var randomIDPattern = regexp.MustCompile(`^[\w-]{12}$`)
-
-// generatedEventIDPattern matches the event IDs that Commit assigns, which no other device draws.
-var generatedEventIDPattern = regexp.MustCompile(`^[\w-]{12}\.\d+$`)
 
 // identityOrigin says where the client ID of a storage came from.
 type identityOrigin struct {
@@ -50,7 +49,7 @@ func markCopyableEvents(state *storedState) {
 		pending, formerID := &state.Pending[index], state.origin.FormerClientID
 		hasRandomID := (formerID != "" && (pending.Event.ClientID == formerID || pending.BaseSeq == nil)) ||
 			(!state.origin.IsChosen && randomIDPattern.MatchString(state.clientID))
-		pending.MayHaveOtherClientID = hasRandomID && generatedEventIDPattern.MatchString(pending.Event.ID)
+		pending.MayHaveOtherClientID = hasRandomID && eventstream.IsGeneratedID(pending.Event.ID)
 	}
 }
 

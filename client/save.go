@@ -207,6 +207,7 @@ func (s *Store) saveChange(change *storageChange) {
 
 // forgetOutcomes records that the storage no longer holds these events as pending.
 func (s *Store) forgetOutcomes(outcomes []Outcome) {
+	previousDropCount := len(s.drops)
 	for _, outcome := range outcomes {
 		s.unresolved.Remove(outcome.Event.ID)
 		if outcome.Kind != Confirmed {
@@ -214,8 +215,8 @@ func (s *Store) forgetOutcomes(outcomes []Outcome) {
 		}
 	}
 	// Streams hold earlier slices of drops, so elements are never overwritten.
-	if excess := len(s.drops) - eventstream.MaxDropCount; excess > 0 {
-		s.drops = slices.Clone(s.drops[excess:])
+	if len(s.drops) > previousDropCount {
+		s.drops = eventstream.CompactDrops(s.drops)
 	}
 	if len(outcomes) > 0 {
 		s.notifyChange()

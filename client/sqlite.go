@@ -201,9 +201,19 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	for _, outcome := range checkpoint.Outcomes {
 		t.execute(`DELETE FROM pending WHERE event_id = ?`, outcome.Event.ID)
 		if outcome.Kind != Confirmed {
-			t.execute(`INSERT INTO drops (event_id, kind, reason) VALUES (?, ?, ?)`, outcome.Event.ID, outcome.Kind, outcome.Reason)
-			t.execute(`DELETE FROM drops WHERE position <= last_insert_rowid() - ?`, eventstream.MaxDropCount)
+			t.insertDrop(&outcome)
 		}
+	}
+}
+
+// insertDrop keeps the same rows as eventstream.CompactDrops.
+func (t *sqliteTransaction) insertDrop(outcome *Outcome) {
+	t.execute(`INSERT INTO drops (event_id, kind, reason) VALUES (?, ?, ?)`, outcome.Event.ID, outcome.Kind, outcome.Reason)
+	var id, nextID string
+	t.scanRows(`SELECT expired.event_id, successor.event_id FROM drops expired JOIN drops successor ON successor.position = expired.position + 1
+		WHERE expired.position = last_insert_rowid() - ?`, []any{&id, &nextID}, func() error { return nil }, eventstream.MaxDropCount)
+	if eventstream.IsLaterID(nextID, id) {
+		t.execute(`DELETE FROM drops WHERE position = last_insert_rowid() - ?`, eventstream.MaxDropCount)
 	}
 }
 

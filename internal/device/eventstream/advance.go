@@ -20,16 +20,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// MaxDropCount is how many of its latest drops a device remembers.
-const MaxDropCount = 4096
-
-// Drop is the stored outcome of an event that was dropped or refused.
-type Drop struct {
-	EventID string
-	Kind    syncstate.OutcomeKind
-	Reason  string
-}
-
 // Device is a device's state at one instant.
 type Device struct {
 	ClientID string
@@ -39,7 +29,7 @@ type Device struct {
 	// Unresolved lists the events whose outcome is not stored yet. A crash can
 	// make any of them pending again.
 	Unresolved IDList
-	// Drops holds the latest MaxDropCount stored drops.
+	// Drops holds the stored drops that CompactDrops keeps.
 	Drops []Drop
 }
 
@@ -128,7 +118,8 @@ func (s *step) rollBack(keptCount int) bool {
 }
 
 func (s *step) confirm(record *eventlog.Record) bool {
-	isOpen := len(s.open) > 0 && record.ClientID == s.device.ClientID && s.open.Contains(record.ID)
+	// The log may have the event under the former client ID, or under that of a copy of the storage.
+	isOpen := len(s.open) > 0 && s.open.Contains(record.ID) && (record.ClientID == s.device.ClientID || IsGeneratedID(record.ID))
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
@@ -206,8 +197,8 @@ func (s *step) reportDrops() bool {
 			if drops[index].Kind == syncstate.Refused {
 				message.Kind = Refused
 			}
-		} else if len(drops) < MaxDropCount {
-			// No drop was forgotten, so the event belongs to another copy of the device.
+		} else if len(drops) < MaxDropCount || !slices.ContainsFunc(drops, func(drop Drop) bool { return IsLaterID(drop.EventID, id) }) {
+			// The event belongs to another copy of the storage, and may still be confirmed.
 			s.hasSkipped = true
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 
@@ -277,13 +278,45 @@ func TestConfirmedOnlyStreamRollsBackShownEvents(t *testing.T) {
 	require.Equal(t, expected, slices.Collect(showBacklog(t, device).Advance(nil, nil, apiwire.Filter{})))
 }
 
-func TestUnknownEventIsDroppedOnlyIfDropsWereForgotten(t *testing.T) {
-	for dropCount, expected := range map[int]Kind{0: Progress, MaxDropCount: Dropped} {
-		position, device := showBacklog(t, newBacklog(1)), newBacklog(0)
-		device.Drops = make([]Drop, dropCount)
-		messages := slices.Collect(position.Advance(nil, device, apiwire.Filter{}))
-		require.Equal(t, []Kind{Rollback, expected}, []Kind{messages[0].Kind, messages[1].Kind})
+func listKinds(messages iter.Seq[Message]) (kinds []Kind) {
+	for message := range messages {
+		kinds = append(kinds, message.Kind)
 	}
+	return kinds
+}
+
+func newDrops(prefix string, dropCount int) (drops []Drop) {
+	for index := range dropCount {
+		drops = append(drops, Drop{EventID: fmt.Sprintf("%s.%d", prefix, index+1)})
+	}
+	return drops
+}
+
+func TestUnknownEventIsDroppedOnlyIfItsDropWasForgotten(t *testing.T) {
+	for _, test := range []struct {
+		drops    []Drop
+		expected Kind
+	}{
+		{nil, Progress},
+		{newDrops("other", MaxDropCount+1), Progress},
+		{newDrops("prefix", MaxDropCount+1), Dropped},
+		{append(newDrops("prefix", 3), newDrops("other", MaxDropCount+1)...), Dropped},
+	} {
+		position, device := showBacklog(t, newBacklog(1)), newBacklog(0)
+		device.Drops = CompactDrops(test.drops)
+		require.LessOrEqual(t, len(device.Drops), MaxDropCount+1)
+		require.Equal(t, []Kind{Rollback, test.expected}, listKinds(position.Advance(nil, device, apiwire.Filter{})))
+	}
+}
+
+func TestEventConfirmedUnderAnotherClientIDIsNotDropped(t *testing.T) {
+	const id = "Zk3vQ1x9bA2c.0"
+	device := newBacklog(0)
+	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
+	device.Unresolved.Append(id)
+	position, confirmed := showBacklog(t, device), device.Pending
+	device = &Device{ClientID: "chosen", Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
+	require.Equal(t, []Kind{Confirmed}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
 }
 
 func TestIDListMatchesSlice(t *testing.T) {

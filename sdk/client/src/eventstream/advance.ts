@@ -5,18 +5,9 @@
 import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Filter, Message, MessageBody } from "../types.js";
-import { IdList } from "./id-list.js";
+import { type Drop, MAX_DROP_COUNT } from "./drops.js";
+import { GENERATED_EVENT_ID_PATTERN, IdList, isLaterId } from "./id-list.js";
 import { formatPosition, type Position } from "./token.js";
-
-/** How many of its latest drops a device remembers. */
-export const MAX_DROP_COUNT = 4096;
-
-/** The stored outcome of an event that was dropped or refused. */
-export interface Drop {
-  readonly id: string;
-  readonly kind: "dropped" | "refused";
-  readonly reason: string;
-}
 
 /** A device's state at one instant. */
 export interface Device {
@@ -26,7 +17,7 @@ export interface Device {
   readonly pending: readonly LogRecord[];
   /** The events whose outcome is not stored yet. A crash can make any of them pending again. */
   readonly unresolved: IdList;
-  /** The latest MAX_DROP_COUNT stored drops. */
+  /** The stored drops that compactDrops keeps. */
   readonly drops: readonly Drop[];
 }
 
@@ -62,7 +53,11 @@ export function* advancePosition(
   }
   for (const record of confirmed) {
     const hasOpenEvents = position.open.ranges.length > 0;
-    const isOpen = hasOpenEvents && record.clientId === device?.clientId && position.open.has(record.id);
+    // The log may have the event under the former client ID, or under that of a copy of the storage.
+    const isOpen =
+      hasOpenEvents &&
+      position.open.has(record.id) &&
+      (record.clientId === device?.clientId || GENERATED_EVENT_ID_PATTERN.test(record.id));
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);
@@ -162,10 +157,10 @@ class Step {
       if (unresolved.has(id)) continue;
       this.position.open.remove(id);
       const drop = drops.findLast((candidate) => candidate.id === id);
-      if (drop || drops.length >= MAX_DROP_COUNT) {
+      if (drop || (drops.length >= MAX_DROP_COUNT && drops.some((later) => isLaterId(later.id, id)))) {
         yield this.createMessage({ kind: drop?.kind ?? "dropped", eventIds: [id], reason: drop?.reason ?? "" });
       } else {
-        // No drop was forgotten, so the event belongs to another copy of the device.
+        // The event belongs to another copy of the storage, and may still be confirmed.
         this.hasSkipped = true;
       }
     }

@@ -21,7 +21,7 @@ import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
-import { type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
+import { type Drop, findLastDrops, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import type { IdRange } from "../eventstream/id-list.js";
 import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
@@ -222,6 +222,8 @@ export class SavedState {
   checkpointSize = 0;
   /** The sum of the device rows so far. */
   #identity: Identity | undefined;
+  /** The rows that the index of drops tracks. */
+  readonly #dropRows: Drop[][] = [];
 
   constructor(
     readonly database: Database,
@@ -298,7 +300,12 @@ export class SavedState {
       appendRow("outcomes", value, weighRow(value));
     }
     const drops = listDrops(outcomes);
-    if (drops.length > 0) appendRow("drops", JSON.stringify(drops), drops.length);
+    if (drops.length > 0) {
+      const copies = [...findLastDrops(this.#addDropRow(drops))].map((drop) => ({ ...drop, isCopy: true }));
+      for (const copy of copies) drops.push(copy);
+      append.drops = [JSON.stringify(drops)];
+      deleteThrough.drops = this.#indexes.drops.obsoleteKey;
+    }
     this.#indexes.own.addUpdate(batch, checkpoint.own);
     if (checkpoint.recovery) appendRow("recovery", JSON.stringify([checkpoint.recovery]), 1);
     if (confirmed) {
@@ -327,6 +334,20 @@ export class SavedState {
     this.checkpointSize = viewSize + rebuildSize;
   }
 
+  /** Tracks row, and returns the drops of the rows that it makes obsolete. */
+  #addDropRow(row: Drop[], key?: number): Drop[] {
+    const index = this.#indexes.drops;
+    index.add(row.filter((drop) => !drop.isCopy).length, key);
+    this.#dropRows.push(row);
+    return this.#dropRows.splice(0, this.#dropRows.length - (index.lastKey - index.obsoleteKey)).flat();
+  }
+
+  #decodeDropRow({ key, value }: Row): Drop[] {
+    const drops: Drop[] = JSON.parse(value as string);
+    this.#addDropRow(drops, key);
+    return drops;
+  }
+
   async #decodeRows(rows: ByLog<Row[]>): Promise<LoadedRows> {
     const parseLists = <Element>(name: IndexedLogName, weigh: (value: RowValue, list: Element[]) => number) =>
       (rows[name] ?? []).flatMap(({ key, value }) => {
@@ -347,7 +368,7 @@ export class SavedState {
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,
       confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
-      drops: parseLists<Drop>("drops", (_, drops) => drops.length),
+      drops: (rows.drops ?? []).flatMap((row) => this.#decodeDropRow(row)),
       own: this.#indexes.own.decodeRows(rows.own),
       recovery: parseLists<Recovery>("recovery", () => 1).at(-1),
     };

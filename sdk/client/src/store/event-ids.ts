@@ -3,9 +3,9 @@
 // skipped one ends a run. A run consists of whole commits, and is within the limits of an atomic commit.
 import { decodeRecord, type LogRecord } from "../eventlog/record.js";
 import { createValidRecord, MAX_GROUP_EVENT_COUNT, MAX_GROUP_SIZE } from "../eventlog/validate.js";
+import { GENERATED_EVENT_ID_PATTERN } from "../eventstream/id-list.js";
 import type { OwnEvent } from "../syncstate/recovery.js";
 import type { NewEvent } from "../types.js";
-import { GENERATED_EVENT_ID_PATTERN } from "./identity.js";
 import { measureRecords } from "./retained.js";
 
 const MIN_RUN_COUNTER = 1e9;

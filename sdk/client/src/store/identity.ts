@@ -2,12 +2,11 @@ import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { StoreOptions } from "../api.js";
 import { LinealError } from "../errors.js";
 import { formatJson } from "../eventlog/json.js";
+import { GENERATED_EVENT_ID_PATTERN } from "../eventstream/id-list.js";
 import { createIdentityBatch, type Identity, type SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 
 const RANDOM_ID_PATTERN = /^[\w-]{12}$/;
-/** Matches the event IDs that commit assigns, which no other device draws. */
-export const GENERATED_EVENT_ID_PATTERN = /^[\w-]{12}\.\d+$/;
 
 /** Returns 72 random bits as 12 characters. */
 export function createRandomId(): string {

@@ -2,7 +2,8 @@ import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
-import { type Device, type Drop, MAX_DROP_COUNT } from "../eventstream/advance.js";
+import type { Device } from "../eventstream/advance.js";
+import { compactDrops, type Drop } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { UploadMarker } from "../storage/database.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
@@ -295,7 +296,7 @@ export class Replica {
 
   #addDrops(drops: readonly Drop[]): void {
     // Streams hold earlier lists, so it is replaced and not modified.
-    if (drops.length > 0) this.#drops = this.#drops.concat(drops).slice(-MAX_DROP_COUNT);
+    if (drops.length > 0) this.#drops = compactDrops(this.#drops.concat(drops));
   }
 
   /** Records the result of the owner's machine.flush. If hasOutcomeCallback, each outcome waits for completeOutcomes. */

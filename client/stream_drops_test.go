@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/device/eventstream"
+)
+
+func TestRestoredDeviceReportsOnlyItsForgottenDrops(t *testing.T) {
+	urls, path := startCluster(t).URLs(), newPath(t)
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Bob"))
+	var log timeline
+	readOffline := func(events ...client.Event) []client.MessageKind {
+		store := openStore(t, nil, client.Options{Storage: client.SQLite(path)})
+		_, err := store.CommitAll(events)
+		require.NoError(t, err)
+		log.kinds = nil
+		for _, message := range collectMessages(t, store.Stream(newContext(t), client.StreamOptions{After: log.cursor, IncludePending: true})) {
+			require.NoError(t, log.apply(message))
+		}
+		require.NoError(t, store.Close())
+		return slices.DeleteFunc(log.kinds, func(kind client.MessageKind) bool {
+			return kind != client.MessageConfirmed && kind != client.MessageDropped
+		})
+	}
+	syncEvents := func(events ...client.Event) {
+		store := openStore(t, urls, client.Options{Storage: client.SQLite(path)})
+		_, err := store.CommitAll(events)
+		require.NoError(t, err)
+		require.NoError(t, store.WaitUntilSynced(newContext(t)))
+		require.NoError(t, store.Close())
+	}
+	claims := slices.Repeat([]client.Event{newClaim(1, "Alice")}, eventstream.MaxDropCount+1)
+	// The first claim hides the second, whose drop is the one that the storage keeps.
+	readOffline(claims[:2]...)
+	require.Len(t, log.pending, 1)
+	syncEvents(claims...)
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, []client.MessageKind{client.MessageConfirmed, client.MessageDropped}, readOffline(newNotes(1)...))
+
+	syncEvents()
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	require.Empty(t, readOffline())
+	syncEvents()
+	require.Equal(t, []client.MessageKind{client.MessageConfirmed}, readOffline())
+}

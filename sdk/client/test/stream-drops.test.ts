@@ -1,0 +1,57 @@
+import { copyFileSync } from "node:fs";
+import { expect, test } from "vitest";
+import { MAX_DROP_COUNT } from "../src/eventstream/drops.js";
+import type { NewEvent } from "../src/index.js";
+import { sqliteFileStorage } from "../src/node.js";
+import { createTemporaryPath, openDevice, shareNode } from "./support/fixture.js";
+import { createNotes, type Events } from "./support/jobs.js";
+import { createStoreId } from "./support/server.js";
+
+const getNode = shareNode();
+const createClaims = (count: number): NewEvent<Events>[] =>
+  Array(count).fill({ type: "claim", data: { job: "1", by: "me" } });
+
+/** Returns a device that drops every claim. Each step opens and closes its file. */
+async function createFixture() {
+  const [storeId, path] = [createStoreId(), createTemporaryPath()];
+  await getNode().seed(storeId, 1, () => '{"job":"1","by":"other"}', "claim");
+  const readOffline = async (events: NewEvent<Events>[], after = "") => {
+    const store = await openDevice(storeId, undefined, { storage: sqliteFileStorage(path) });
+    await store.commitAll(events);
+    const { cursor, messages } = await store.readPage({ after, includePending: true });
+    await store.close();
+    return {
+      cursor,
+      kinds: messages.map(({ kind }) => kind).filter((kind) => kind !== "pending" && kind !== "rollback"),
+    };
+  };
+  const syncEvents = async (events: NewEvent<Events>[], options: { clientId?: string } = {}) => {
+    const store = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path), ...options });
+    await store.commitAll(events);
+    await store.waitUntilSynced();
+    await store.close();
+  };
+  return { path, readOffline, syncEvents };
+}
+
+test.each(["a restore", "a new clientId"])("a confirmed event is not reported as dropped after %s", async (trigger) => {
+  const [{ path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+  const isRestore = trigger === "a restore";
+  await syncEvents(createClaims(MAX_DROP_COUNT));
+  if (isRestore) copyFileSync(path, backupPath);
+  const shown = await readOffline(createNotes(1));
+  if (!isRestore) copyFileSync(path, backupPath);
+  await syncEvents([]);
+  copyFileSync(backupPath, path);
+  const { cursor, kinds } = await readOffline([], shown.cursor);
+  await syncEvents([], isRestore ? {} : { clientId: "tablet-7" });
+  expect([...kinds, ...(await readOffline([], cursor)).kinds]).toEqual(["confirmed"]);
+});
+
+test("forgotten drops of an earlier open are reported", async () => {
+  const { readOffline, syncEvents } = await createFixture();
+  // The first claim hides the second, whose drop is the one that the storage keeps.
+  const { cursor } = await readOffline(createClaims(2));
+  for (const claimCount of [0, MAX_DROP_COUNT, MAX_DROP_COUNT]) await syncEvents(createClaims(claimCount));
+  expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
+});
