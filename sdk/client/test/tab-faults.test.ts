@@ -176,6 +176,13 @@ describeBrowsers(({ browserName, loadPage }) => {
     await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
   });
 
+  test.each([1, 2])("a single tab replaces its random client ID during a close, in %i opens", async (openCount) => {
+    const page = await openTab(createStoreId());
+    await page.evaluate(async (clientIds) => {
+      await Promise.all([tab.store.close(), tab.reopenStores(tab.store.storeId, clientIds)]);
+    }, Array<string>(openCount).fill("tablet-7"));
+  });
+
   test("lastError ends when the quota has room again, in every tab", async () => {
     const storeId = createStoreId();
     const pages = [await openTab(storeId), await openTab(storeId)];

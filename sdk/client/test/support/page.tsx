@@ -33,6 +33,12 @@ class Tab {
     });
   }
 
+  /** Opens and closes an offline store for each of clientIds without waiting in between, as React's effects do. */
+  async reopenStores(storeId: string, clientIds: readonly string[]): Promise<void> {
+    const options = { storeId, storage: indexedDbStorage(storeId), server: { urls: [] } };
+    await Promise.all(clientIds.map((clientId) => openStore({ ...options, clientId }).then((store) => store.close())));
+  }
+
   /** Replaces store with the one of its recovered storage. */
   async recover(url: string, name = `${this.store.storeId}.recovered`): Promise<void> {
     const { storeId, clientId } = this.store;
