@@ -24,5 +24,8 @@ The same mistake was in `accept-data-loss` and `assert-disk-current` ([K216](k21
 
 The commands of 0.2.0 and of this version worked on five processes at each of four stages of an upgrade. Four concurrent operators ran 80 commands on one node without a failure.
 
+## Check
+An independent tester found the new tests as strict for the command, and for the script of K204. Four planted bugs each failed some: no condition from the command, none between nodes, the node's version for the caller's, and no raised version. The expected failure's unconditional request is the first limit above. The tester found [K234](k234-refused-removal-executes-later.md) and [K235](k235-repeated-drain-never-ends.md).
+
 ## Cost
 Each command takes one more round trip and 0.1 s. A `drain` or `activate` without effect writes a map. A command fails after five conflicts in a row. The messages between nodes have new optional fields.

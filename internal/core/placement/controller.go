@@ -42,6 +42,8 @@ type nodeHealth struct {
 	isOnProbation bool
 	mapVersion    uint64
 	settings      *Node
+	// stateVersion, if not 0, is a map version since which the node has had its state. Any request raises Node.Version.
+	stateVersion uint64
 }
 
 type groupHealth struct {

@@ -333,3 +333,49 @@ func TestLateCopyOfARequestReversesNoLaterOne(t *testing.T) {
 		require.Equal(t, placement.NodeActive, target.State, laterActions)
 	}
 }
+
+func (c *testCluster) buildConditionalRequest(action placement.Action, nodeID uint64) placement.Request {
+	return placement.Request{Action: action, Node: placement.Node{ID: nodeID}, BaseVersion: c.submit(placement.ActionDescribe, 0).Status.MapVersion}
+}
+
+func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionRemove} {
+		c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+		c.waitUntilSettled()
+		request := c.buildConditionalRequest(action, 3)
+		require.ErrorIs(t, c.submitAll(request)[0].Err, placement.ErrInvalid, action)
+		c.joinNodes(1)
+		c.waitUntilSettled()
+		c.GetNode(3).Crash(true)
+		c.Run(30 * time.Second)
+		require.ErrorIs(t, c.submitAll(request)[0].Err, placement.ErrStateChanged, action)
+		require.NoError(t, c.submit(action, 3).Err, action)
+	}
+}
+
+func TestRepeatedJoinRefusesALateRemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	join := placement.Request{Action: placement.ActionJoin, Node: c.describeNode(4)}
+	require.NoError(t, c.submitAll(join)[0].Err)
+	removal := c.buildConditionalRequest(placement.ActionRemove, 4)
+	require.NoError(t, c.submitAll(join)[0].Err)
+	require.ErrorIs(t, c.submitAll(removal)[0].Err, placement.ErrStateChanged)
+}
+
+func TestRepeatedDrainKeepsANodeDrained(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+	require.NoError(t, c.submit(placement.ActionDrain, 4).Err)
+	c.waitUntilSettled()
+	drainNode := func() placement.NodeStatus {
+		require.NoError(t, c.submit(placement.ActionDrain, 4).Err)
+		return c.submit(placement.ActionDescribe, 0).Status.Nodes[3]
+	}
+	for range 10 {
+		require.False(t, drainNode().MayBeMember)
+	}
+	require.NoError(t, c.submit(placement.ActionActivate, 4).Err)
+	require.True(t, drainNode().MayBeMember, "a new drain waits for new reports")
+}

@@ -58,7 +58,7 @@ type Node struct {
 	// FailureDomain names the nodes that may fail together. Empty means a domain of its own.
 	FailureDomain string    `json:"failure_domain,omitempty"`
 	State         NodeState `json:"state"`
-	// Version is the version of the Map that last changed the node, or confirmed its state for a request.
+	// Version is the version of the Map that last changed the node, or answered a request for it.
 	Version uint64 `json:"version"`
 }
 

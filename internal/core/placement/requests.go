@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,7 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	}
 	node, err := c.changeNode(now, next, request)
 	if err != nil {
+		c.raiseNodeVersion(now, next, node.ID)
 		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err)}
 	}
 	if listed, _ := next.FindNode(node.ID); listed != node {
@@ -29,12 +31,21 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 		}
 		c.config.Logger.Info("changing a node", "action", request.Action, "node", node.ID, "peer_address", node.PeerAddress)
 		next.updateNode(node)
-	} else if request.Action == ActionDrain || request.Action == ActionActivate {
-		// The request that this one cancels may have timed out, and still be in transit.
-		node.Version = next.Version
-		next.setNode(node)
+		c.getNodeHealth(now, node.ID).stateVersion = next.Version
+	} else {
+		c.raiseNodeVersion(now, next, node.ID)
 	}
 	return &response{NodeID: node.ID}
+}
+
+// raiseNodeVersion outdates the requests for nodeID that are still in transit after one without effect:
+// a copy of a refused request, or the request that a repeated one cancels.
+func (c *controller) raiseNodeVersion(now time.Duration, next *Map, nodeID uint64) {
+	if node, isFound := next.FindNode(nodeID); isFound && node.State != NodeRemoved {
+		health := c.getNodeHealth(now, nodeID)
+		health.stateVersion, node.Version = cmp.Or(health.stateVersion, node.Version), next.Version
+		next.setNode(node)
+	}
 }
 
 // findChangeAfter returns a node, maybe a removed one, with the ID or the peer address of
@@ -149,9 +160,10 @@ func (c *controller) checkCancelledMove(now time.Duration, next *Map, index int,
 
 // mayBeMember reports whether a leader names the draining node as incoming, or has not reported since it learned of the drain.
 func (c *controller) mayBeMember(now time.Duration, m *Map, draining Node) bool {
+	drainVersion := cmp.Or(c.getNodeHealth(now, draining.ID).stateVersion, draining.Version)
 	for index, health := range c.groups {
 		isReported := m.groups[index].Version > 1 && health.leader != 0 && now-health.reportTime < c.getSilenceLimit()
-		if isReported && (slices.Contains(health.incomingNodes, draining.ID) || c.getNodeHealth(now, health.leader).mapVersion < draining.Version) {
+		if isReported && (slices.Contains(health.incomingNodes, draining.ID) || c.getNodeHealth(now, health.leader).mapVersion < drainVersion) {
 			return true
 		}
 	}
