@@ -67,6 +67,24 @@ func TestVerifyDetectsMissingKeys(t *testing.T) {
 	}
 }
 
+func TestVerifyAcceptsAnyRepetitionOfAnAnnotation(t *testing.T) {
+	key := buildCounterKey(1)
+	unknownKind := eventlog.EventKey{ClientID: key.ClientID + "\x01unknown", ID: key.ID}
+	for _, annotation := range []eventlog.EventKey{
+		eventlog.NewRefusalKey(key), eventlog.NewFailureKey(key), eventlog.NewAliasKey(key), eventlog.NewMarkKey(1), unknownKind,
+	} {
+		db := openDB(t, kv.NewMemory(), smallOptions)
+		commit := eventlog.Commit{Block: buildBlock(eventlog.StartCursor("store")), Tombstones: []eventlog.EventKey{annotation}}
+		data := EncodeCommand(Command{Term: testTerm, Commits: []StoreCommit{{"store", commit}}})
+		for index := range uint64(4) {
+			results, err := db.Apply([]ApplyRequest{{Group: testGroup, Entries: []*raftpb.Entry{newEntry(index+1, testTerm, data)}}})
+			require.NoError(t, err)
+			require.Equal(t, StatusCommitted, results[0].Status)
+			require.NoError(t, db.Verify(t.Context(), testGroup), "write %d of %q", index+1, annotation.ClientID)
+		}
+	}
+}
+
 // The fuzz targets add a valid checksum, so that the input reaches the decoders.
 
 func FuzzApplyCommand(f *testing.F) {

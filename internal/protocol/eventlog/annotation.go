@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -24,14 +25,18 @@ const MaxMarkCount = 10_000
 // NewRefusalKey returns the annotation that makes the tombstone of key a refusal.
 func NewRefusalKey(key EventKey) EventKey { return EventKey{key.ClientID + refusalSuffix, key.ID} }
 
-// ParseRefusalKey is the inverse of NewRefusalKey.
-func ParseRefusalKey(annotation EventKey) (key EventKey, isRefusal bool) {
-	clientID, isRefusal := strings.CutSuffix(annotation.ClientID, refusalSuffix)
-	return EventKey{clientID, annotation.ID}, isRefusal
-}
-
 // NewFailureKey returns the annotation that the author withdrew the event key because its own functions failed on it.
 func NewFailureKey(key EventKey) EventKey { return EventKey{key.ClientID + failureSuffix, key.ID} }
+
+// ParseDropReasonKey is the inverse of NewRefusalKey and NewFailureKey.
+func ParseDropReasonKey(annotation EventKey) (key EventKey, isDropReason bool) {
+	for _, suffix := range []string{refusalSuffix, failureSuffix} {
+		if clientID, hasSuffix := strings.CutSuffix(annotation.ClientID, suffix); hasSuffix {
+			return EventKey{clientID, annotation.ID}, true
+		}
+	}
+	return annotation, false
+}
 
 // NewAliasKey returns the annotation that another client has pushed the event key from a copy of its storage.
 // A lookup of the annotation gives the outcome under that client's ID.
@@ -47,19 +52,25 @@ func ParseAliasKey(annotation EventKey) (key EventKey, isAlias bool) {
 func IsAnnotationClientID(clientID string) bool { return strings.Contains(clientID, "\x01") }
 
 // TombstoneTally counts the stored tombstones of a store, whose head counts their writes.
-type TombstoneTally struct{ KeyCount, repeatableCount uint64 }
+type TombstoneTally struct {
+	KeyCount      uint64
+	hasAnnotation bool
+}
 
 // AddKey counts one tombstone or annotation.
 func (t *TombstoneTally) AddKey(key EventKey) {
 	t.KeyCount++
-	if strings.HasSuffix(key.ClientID, refusalSuffix) || strings.HasSuffix(key.ClientID, aliasSuffix) {
-		t.repeatableCount++
-	}
+	t.hasAnnotation = t.hasAnnotation || IsAnnotationClientID(key.ClientID)
 }
 
-// GetMaxWriteCount returns the highest count in the head that the keys explain. Version 0.2.0
-// could back up a refusal or an alias without the outcome that it refers to, and a retry writes it again.
-func (t *TombstoneTally) GetMaxWriteCount() uint64 { return t.KeyCount + t.repeatableCount }
+// GetMaxWriteCount returns the highest count in the head that the keys explain. A leader writes
+// an annotation with an outcome, without a lookup of its own key, so its writes have no bound.
+func (t *TombstoneTally) GetMaxWriteCount() uint64 {
+	if t.hasAnnotation {
+		return math.MaxUint64
+	}
+	return t.KeyCount
+}
 
 // NewMarkKey returns the annotation that lets a device pass event seq if its reducer fails on it.
 func NewMarkKey(seq uint64) EventKey { return EventKey{MarkClientID, strconv.FormatUint(seq, 10)} }
@@ -79,9 +90,9 @@ func ValidateTombstoneKey(key EventKey) error {
 		_, err := ParseMarkID(key.ID)
 		return err
 	}
-	key, _ = ParseRefusalKey(key)
+	key, _ = ParseDropReasonKey(key)
 	key, _ = ParseAliasKey(key)
-	tombstone := Event{ClientID: strings.TrimSuffix(key.ClientID, failureSuffix), ID: key.ID}
+	tombstone := Event{ClientID: key.ClientID, ID: key.ID}
 	return tombstone.ValidateIdentity()
 }
 

@@ -95,3 +95,13 @@ func TestRefusalThatVersion020RestoredWithoutItsTombstoneIsNoDamage(t *testing.T
 	assert.EqualValues(t, 3, manifest.TombstoneCount)
 	assert.Zero(t, startFixture(t, 1, 1).restoreBackup(directory, manifest).ConflictCount)
 }
+
+func TestRestoreAddsTheTombstoneOfAFailure(t *testing.T) {
+	target := startFixture(t, 1, 1)
+	failedKey := eventlog.EventKey{ClientID: "device", ID: "failed"}
+	page := &backupwire.Page{Fragments: []*backupwire.Fragment{{
+		StoreId: "crew", EndHash: eventlog.StartCursor("crew").Hash, Tombstones: []*backupwire.EventKey{backupwire.EncodeEventKey(eventlog.NewFailureKey(failedKey))},
+	}}}
+	require.NoError(t, target.client.CallMessage(t.Context(), backupwire.RestorePath, backupwire.ContentType, page, &backupwire.RestoreResult{}))
+	assert.Equal(t, []sequencer.Duplicate{{}}, target.appendTombstone(failedKey, "").Duplicates)
+}

@@ -176,7 +176,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 }
 
 // decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0
-// backed up some of the keys that were written after it had fixed the head. So a refusal gets its
+// backed up some of the keys that were written after it had fixed the head. So a refusal or failure gets its
 // tombstone, and the mark of a later event is left out, because another event will take that seq.
 func decodeTombstones(encoded []*backupwire.EventKey, headSeq uint64) (keys []eventlog.EventKey, _ error) {
 	for _, message := range encoded {
@@ -189,8 +189,8 @@ func decodeTombstones(encoded []*backupwire.EventKey, headSeq uint64) (keys []ev
 				continue
 			}
 		}
-		if refused, isRefusal := eventlog.ParseRefusalKey(key); isRefusal && !slices.Contains(keys, refused) {
-			keys = append(keys, refused)
+		if dropped, isDropReason := eventlog.ParseDropReasonKey(key); isDropReason && !slices.Contains(keys, dropped) {
+			keys = append(keys, dropped)
 		}
 		keys = append(keys, key)
 	}
