@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,10 +59,37 @@ func waitUntilReady(t *testing.T, url string) {
 	})
 }
 
-func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
+func skipWithoutNginx(t *testing.T) {
 	if _, err := exec.LookPath("nginx"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("nginx is not installed")
 	}
+}
+
+func TestNginxCarriesTheLargestRedirect(t *testing.T) {
+	skipWithoutNginx(t)
+	// Location escapes each of these bytes as three.
+	token := strings.Repeat("/", 16<<10)
+	f := startClientFixture(t, nil)
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
+	url := startNginx(f, slices.Repeat([]devNode{{URL: cluster.URL(0)}}, 3))
+	f.mustRun(formatLines(1, 30_000), "import", "crew", "--url", url)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/v1/stores/crew/next-block?access_token="+token, nil)
+	require.NoError(t, err)
+	var status int
+	var location string
+	waitUntil(t, func(t *assert.CollectT) {
+		response, err := http.DefaultTransport.RoundTrip(request)
+		require.NoError(t, err)
+		response.Body.Close()
+		status, location = response.StatusCode, response.Header.Get("Location")
+		assert.NotEqual(t, http.StatusOK, status, "the first block is not sealed")
+	})
+	require.Equal(t, http.StatusTemporaryRedirect, status)
+	require.Greater(t, len(location), 3*len(token))
+}
+
+func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
+	skipWithoutNginx(t)
 	f := startClientFixture(t, nil)
 	nodes, _ := startDev(f, reserveDevPort(t))
 	url := startNginx(f, nodes)
