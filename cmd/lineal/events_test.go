@@ -136,6 +136,20 @@ func TestImportContinuesAStore(t *testing.T) {
 	assert.Equal(t, formatLines(11, 20), f.mustRun("", "export", "crew", "--after-seq=10", "--until-seq=20"))
 }
 
+func TestExportRefusesAFileBeyondUntilSeq(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.mustRun(formatLines(1, 10), "import", "crew")
+	for range 2 {
+		f.mustRun("", "export", "crew", "--output=out.jsonl", "--until-seq=10")
+		f.mustRun("", "export", "crew", "--output=empty.jsonl", "--after-seq=8", "--until-seq=5")
+	}
+	f.requireFailure("already at seq 10, after --until-seq 5", "", "export", "crew", "--output=out.jsonl", "--until-seq=5")
+	assert.Equal(t, formatLines(1, 10), f.readFile("out.jsonl"))
+	f.mustRun("", "export", "crew", "--output=out.jsonl")
+	f.mustRun("", "export", "crew", "--output=out.jsonl", "--until-seq=5", "--overwrite")
+	assert.Equal(t, formatLines(1, 5), f.readFile("out.jsonl"))
+}
+
 func TestExportResumesAfterKill(t *testing.T) {
 	const roundCount, roundEventCount = 12, 3000
 	f := startClientFixture(t, nil)

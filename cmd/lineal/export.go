@@ -45,6 +45,9 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 		job.writeLines = file.WriteLines
 	}
 	start, err := resolveStart(ctx, client, c.Store, query)
+	if err == nil {
+		err = c.checkResumeSeq(start.Cursor.Seq)
+	}
 	if err == nil && file != nil {
 		err = file.Start(start.Cursor)
 	}
@@ -58,6 +61,14 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintf(os.Stderr, "Exported %d events of store %q, up to seq %d (cursor %s).\n", job.exportedCount, c.Store, job.cursor.Seq, job.cursor)
 	}
 	return err
+}
+
+// checkResumeSeq refuses a file that an earlier run has continued beyond the requested range.
+func (c *exportCommand) checkResumeSeq(resumeSeq uint64) error {
+	if c.UntilSeq == nil || resumeSeq <= max(*c.UntilSeq, c.Read.getStartSeq()) {
+		return nil
+	}
+	return fmt.Errorf("%s is already at seq %d, after --until-seq %d; choose another file or pass --overwrite", c.Output, resumeSeq, *c.UntilSeq)
 }
 
 func writeStandardOutput(text []byte, _ eventlog.Cursor) error {

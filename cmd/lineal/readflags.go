@@ -21,6 +21,16 @@ func (f *readFlags) getQuery() apiwire.Query {
 	return apiwire.Query{Cursor: f.Cursor, AfterSeq: f.AfterSeq, Filter: apiwire.Filter{Types: f.Type, ClientIDs: f.ClientID, ConflictKeys: f.ConflictKey}}
 }
 
+func (f *readFlags) getStartSeq() uint64 {
+	switch {
+	case f.Cursor != nil:
+		return f.Cursor.Seq
+	case f.AfterSeq != nil:
+		return *f.AfterSeq
+	}
+	return 0
+}
+
 // resolveStart verifies the start position of query and reads no event.
 func resolveStart(ctx context.Context, client *apiclient.Client, storeID string, query apiwire.Query) (apiwire.PageEnd, error) {
 	query.UntilSeq, query.IsUntilHead = new(uint64), false
