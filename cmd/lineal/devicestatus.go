@@ -14,6 +14,9 @@ func printStoreDetails(output io.Writer, details *node.StoreDetails) {
 	if len(details.MarkedSeqs) > 0 {
 		fmt.Fprintf(output, "\nMarked events: %v\n", details.MarkedSeqs)
 	}
+	if details.MayOmitMarks {
+		fmt.Fprintln(output, "\nMarked events may be missing: no replica was confirmed as current.")
+	}
 	fmt.Fprintf(output, "\nConnected devices: %d\n", details.DeviceCount)
 	if len(details.UnlistedNodes) > 0 {
 		fmt.Fprintf(output, "The nodes %v did not list their devices.\n", details.UnlistedNodes)

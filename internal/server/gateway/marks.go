@@ -13,7 +13,7 @@ import (
 const markPollInterval = 2 * time.Second
 
 // MarkReader returns the marked events of a store. If isFresh, they include every mark that
-// a reachable replica has.
+// was acknowledged before the call.
 type MarkReader func(ctx context.Context, storeID string, isFresh bool) ([]uint64, error)
 
 // markCache lets all stopped devices of a store share one read.

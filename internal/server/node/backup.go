@@ -24,14 +24,11 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 		return nil, fmt.Errorf("partition %d of cluster %.64q was requested from cluster %q, which has %d partitions: %w",
 			partition, request.GetClusterId(), current.ClusterID, current.PartitionCount(), eventlog.ErrInvalid)
 	}
-	barrier, err := b.startRequest(ctx, peerwire.NewReadBarrierRequest(partition))()
+	barrier, err := b.readBarrier(ctx, partition)
 	if err != nil {
-		return nil, fmt.Errorf("reach the leader of partition %d: %w", partition, err)
+		return nil, err
 	}
-	if barrier.GetAppliedTerm() == 0 {
-		return nil, fmt.Errorf("the leader of partition %d runs a version without backups: %w", partition, backend.ErrUnavailable)
-	}
-	request.MinAppliedTerm, request.MinAppliedIndex = barrier.GetAppliedTerm(), barrier.GetAppliedIndex()
+	request.MinAppliedTerm, request.MinAppliedIndex = barrier.Term, barrier.Index
 	page, err := b.replicas.readBackupPage(request)
 	if err == nil {
 		return page, nil

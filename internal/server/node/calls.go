@@ -33,6 +33,8 @@ const (
 	maxCallDuration     = time.Minute
 	// An argument beyond unreservedArgumentSize, such as a part of a view snapshot, counts as received and as decoded.
 	unreservedArgumentSize, argumentCopyCount = 16 << 10, 2
+	// unknownProcedureMessage is the same in every release.
+	unknownProcedureMessage = "unknown procedure"
 )
 
 // callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
@@ -182,7 +184,7 @@ func (c *peerCalls) serveCall(from uint64, call *peerwire.Call) {
 	} else if serve := c.procedures[call.GetProcedure().GetName()]; serve != nil {
 		reply.Result, err = serve(c.ctx, call.GetProcedure().GetArgument())
 	} else {
-		err = fmt.Errorf("unknown procedure %q", call.GetProcedure().GetName())
+		err = fmt.Errorf("%s %q", unknownProcedureMessage, call.GetProcedure().GetName())
 	}
 	if err != nil {
 		reply.Error, reply.IsStoreDeleted = err.Error(), errors.Is(err, backend.ErrStoreDeleted)
@@ -249,4 +251,15 @@ func (c *peerCalls) listRemoteReplicas(partition uint64) []uint64 {
 		}
 	}
 	return append(healthy, suspect...)
+}
+
+// listReplicas returns this node first, and the replicas that have failed a call recently last.
+func (c *peerCalls) listReplicas(storeID string) []uint64 {
+	current := c.placement.Load()
+	partition := current.FindPartition(storeID)
+	nodeIDs := c.listRemoteReplicas(partition)
+	if self := c.config.NodeID; slices.Contains(current.Replicas(partition), self) {
+		return slices.Insert(nodeIDs, 0, self)
+	}
+	return nodeIDs
 }

@@ -64,7 +64,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.Scheduler().GetLaneDelay() }); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering
 	}
-	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b.environment, b.calls, b.replicas, marks)
+	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: b, Gateway: s.gateway, Replica: b, Snapshots: s.snapshots, Authenticator: authenticator,
 		Logger: b.logger, Registerer: registry,
@@ -83,7 +83,8 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{
-		Handler: httpapi.GuardOrigin(origins, s.guardStart(httpapi.ExpandStoreParameter(mux))), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		Handler:           httpapi.GuardOrigin(origins, s.guardStart(httpapi.ExpandStoreParameter(mux))),
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(b.logger.Handler(), slog.LevelDebug),

@@ -17,6 +17,8 @@ type StoreDetails struct {
 	StoreStatus
 	DeviceList
 	MarkedSeqs []uint64 `json:"marked_seqs,omitempty"`
+	// MayOmitMarks means that MarkedSeqs is from replicas that may lag.
+	MayOmitMarks bool `json:"may_omit_marks,omitempty"`
 }
 
 // DeviceList describes the connected devices of a store.
@@ -58,7 +60,7 @@ func (c *ClusterInspector) listDevices(ctx context.Context, storeID string) Devi
 func (c *ClusterInspector) InspectStore(ctx context.Context, storeID string) (details StoreDetails) {
 	var queries sync.WaitGroup
 	queries.Go(func() { details.DeviceList = c.listDevices(ctx, storeID) })
-	queries.Go(func() { details.MarkedSeqs, _ = c.marks.readMarks(ctx, storeID, true) }) // Copies names the replicas that fail.
+	queries.Go(func() { details.MarkedSeqs, details.MayOmitMarks = c.marks.inspectMarks(ctx, storeID) })
 	details.StoreStatus = c.DescribeStore(ctx, storeID)
 	queries.Wait()
 	return details

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // markTimeout covers a leader election.
@@ -24,8 +26,24 @@ type EventMark struct {
 // eventMarks writes and reads the marks of all stores.
 type eventMarks struct {
 	*environment
-	backend   backend.Backend
-	listMarks procedure[string, []uint64]
+	backend          *Backend
+	listMarks        procedure[string, []uint64]
+	listCurrentMarks procedure[markCall, []uint64]
+}
+
+type markCall struct {
+	StoreID string          `json:"store_id"`
+	Barrier storage.EntryID `json:"barrier"`
+}
+
+func newEventMarks(b *Backend) *eventMarks {
+	return &eventMarks{
+		environment: b.environment, backend: b,
+		listMarks: registerProcedure(b.calls, "list_marks", b.replicas.listMarks),
+		listCurrentMarks: registerProcedure(b.calls, "list_current_marks", func(ctx context.Context, call markCall) ([]uint64, error) {
+			return readAfterBarrier(b.replicas, call.StoreID, call.Barrier, func() ([]uint64, error) { return b.replicas.listMarks(ctx, call.StoreID) })
+		}),
+	}
 }
 
 // markEvent returns once mark is durable on a majority. It is idempotent.
@@ -57,15 +75,62 @@ func (m *eventMarks) markEvent(ctx context.Context, mark EventMark) error {
 	return nil
 }
 
-// readMarks is a gateway.MarkReader. Any replica may answer, because a mark is permanent.
+// readMarks is a gateway.MarkReader.
 func (m *eventMarks) readMarks(ctx context.Context, storeID string, isFresh bool) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
-	defer cancel()
-	current := m.placement.Load()
-	nodeIDs := current.Replicas(current.FindPartition(storeID))
-	if !isFresh && slices.Contains(nodeIDs, m.config.NodeID) {
+	if isFresh {
+		return retryAtBarrier(ctx, m.backend, storeID, func(ctx context.Context, barrier storage.EntryID) ([]uint64, error) {
+			return m.readCurrentMarks(ctx, markCall{storeID, barrier})
+		})
+	}
+	nodeIDs := m.getReplicas(storeID)
+	if slices.Contains(nodeIDs, m.config.NodeID) {
 		nodeIDs = []uint64{m.config.NodeID}
 	}
+	return m.mergeMarks(ctx, storeID, nodeIDs, 1)
+}
+
+func (m *eventMarks) getReplicas(storeID string) []uint64 {
+	current := m.placement.Load()
+	return current.Replicas(current.FindPartition(storeID))
+}
+
+func (m *eventMarks) readCurrentMarks(ctx context.Context, call markCall) (_ []uint64, failures error) {
+	oldNodeCount := 0
+	for _, nodeID := range m.backend.calls.listReplicas(call.StoreID) {
+		seqs, err := m.listCurrentMarks(ctx, nodeID, call)
+		if err == nil {
+			return seqs, nil
+		}
+		if failures = errors.Join(failures, err); strings.Contains(err.Error(), unknownProcedureMessage) {
+			oldNodeCount++
+		}
+	}
+	if nodeIDs := m.getReplicas(call.StoreID); oldNodeCount == len(nodeIDs) {
+		// Version 0.2.0 checks no barrier, but the answers of all replicas include the leader's.
+		return m.mergeMarks(ctx, call.StoreID, nodeIDs, len(nodeIDs))
+	}
+	return nil, describeReplicaFailures(call.StoreID, failures)
+}
+
+// inspectMarks returns the marks of the reachable replicas if it gets no fresh list within storeQueryTimeout.
+func (m *eventMarks) inspectMarks(ctx context.Context, storeID string) (seqs []uint64, mayBeIncomplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
+	defer cancel()
+	reachableSeqs := make(chan []uint64, 1)
+	go func() {
+		seqs, _ := m.mergeMarks(ctx, storeID, m.getReplicas(storeID), 0) // It requires no answer.
+		reachableSeqs <- seqs
+	}()
+	if seqs, err := m.readMarks(ctx, storeID, true); err == nil {
+		return seqs, false
+	}
+	return <-reachableSeqs, true
+}
+
+// mergeMarks returns the marks that any of nodeIDs has, if at least minAnswerCount of them answer.
+func (m *eventMarks) mergeMarks(ctx context.Context, storeID string, nodeIDs []uint64, minAnswerCount int) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
+	defer cancel()
 	type answer struct {
 		seqs []uint64
 		err  error
@@ -80,7 +145,7 @@ func (m *eventMarks) readMarks(ctx context.Context, storeID string, isFresh bool
 			failures = append(failures, received.err)
 		}
 	}
-	if len(failures) == len(nodeIDs) {
+	if len(nodeIDs)-len(failures) < minAnswerCount {
 		return nil, fmt.Errorf("read the marks of store %q (%w): %w", storeID, errors.Join(failures...), backend.ErrUnavailable)
 	}
 	slices.Sort(seqs)

@@ -86,7 +86,7 @@ func (n *Node) createComponents() (err error) {
 	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
 	n.calls = newPeerCalls(env, replicas, n.memory)
 	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
-	marks := &eventMarks{environment: env, backend: n.Backend, listMarks: registerProcedure(n.calls, "list_marks", replicas.listMarks)}
+	marks := newEventMarks(n.Backend)
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +35,28 @@ func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
 	call.Cursor = buildBlock("current").End
 	_, err = findOutcomesInHistory(replicas, call)
 	require.ErrorContains(t, err, "another history")
+}
+
+func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
+	db, err := storage.Open(kv.NewMemory(), storage.Options{})
+	require.NoError(t, err)
+	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
+	require.NoError(t, err)
+	env := &environment{config: Config{NodeID: 1, DataDirectory: t.TempDir()}}
+	env.placement.Store(initial)
+	calls := &peerCalls{environment: env, procedures: map[string]func(context.Context, []byte) ([]byte, error){}}
+	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: &disk{db: db}}}, nil)
+
+	// The replica has the store's head, seq 0, with and without the tombstone.
+	call := snapshotCall{StoreID: "crew", IDPrefix: "prefix", Barrier: storage.EntryID{Index: 1, Term: 1}}
+	_, err = snapshots.listAuthors(t.Context(), 1, call)
+	require.ErrorContains(t, err, "expected at least entry 1")
+
+	commit := eventlog.Commit{Block: eventlog.NewBlock(eventlog.StartCursor("crew"), nil, 0), Tombstones: []eventlog.EventKey{{ClientID: "c", ID: "prefix.1"}}}
+	command := storage.Command{Term: 1, Commits: []storage.StoreCommit{{StoreID: "crew", Commit: commit}}}
+	_, err = db.Apply([]storage.ApplyRequest{{Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: storage.EncodeCommand(command)}}}})
+	require.NoError(t, err)
+	clientIDs, err := snapshots.listAuthors(t.Context(), 1, call)
+	require.NoError(t, err)
+	require.Equal(t, []string{"c"}, clientIDs)
 }

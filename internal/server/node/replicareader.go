@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/backup/pager"
+	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
@@ -144,10 +145,8 @@ func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte,
 		return nil, r.convertReadError(partition, err)
 	}
 	defer snapshot.Close()
-	// A node without a replica has applied nothing.
-	if applied := snapshot.Applied; applied.Term < request.GetMinAppliedTerm() || applied.Index < request.GetMinAppliedIndex() {
-		return nil, fmt.Errorf("partition %d on node %d has applied entry %d of term %d, expected at least entry %d and term %d: %w",
-			partition, r.config.NodeID, applied.Index, applied.Term, request.GetMinAppliedIndex(), request.GetMinAppliedTerm(), backend.ErrUnavailable)
+	if err := r.checkBarrier(partition, snapshot.Applied, storage.EntryID{Index: request.GetMinAppliedIndex(), Term: request.GetMinAppliedTerm()}); err != nil {
+		return nil, err
 	}
 	page, err := pager.ReadPage(snapshot, request.GetPosition(), maxForwardedReadSize)
 	if err != nil {

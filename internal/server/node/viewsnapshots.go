@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 // viewSnapshots implements httpapi.Snapshots.
 type viewSnapshots struct {
 	*environment
+	backend      *Backend
 	calls        *peerCalls
 	replicas     *replicaReader
 	marks        *eventMarks
@@ -49,12 +51,14 @@ type snapshotCall struct {
 	Cursor   eventlog.Cursor        `json:"cursor,omitzero"`
 	Events   apiwire.OutcomeRequest `json:"events,omitzero"`
 	IDPrefix string                 `json:"id_prefix,omitzero"`
+	Barrier  storage.EntryID        `json:"barrier,omitzero"`
 }
 
-func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReader, marks *eventMarks) *viewSnapshots {
+func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
+	env, calls, replicas := b.environment, b.calls, b.replicas
 	files := snapshotstore.New(filepath.Join(env.config.DataDirectory, snapshotDirectoryName))
 	return &viewSnapshots{
-		environment: env, calls: calls, replicas: replicas, marks: marks, files: files,
+		environment: env, backend: b, calls: calls, replicas: replicas, marks: marks, files: files,
 		readManifest: registerProcedure(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
 			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
 		}),
@@ -74,7 +78,9 @@ func newViewSnapshots(env *environment, calls *peerCalls, replicas *replicaReade
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
 		}),
 		listAuthors: registerProcedure(calls, "list_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
-			return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefix)
+			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
+				return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefix)
+			})
 		}),
 		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 			return findOutcomesInHistory(replicas, call)
@@ -101,17 +107,6 @@ func findOutcomesInHistory(replicas *replicaReader, call snapshotCall) ([]apiwir
 	return replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
 }
 
-// listReplicas returns this node first, and the replicas that have failed a call recently last.
-func (v *viewSnapshots) listReplicas(storeID string) []uint64 {
-	current := v.placement.Load()
-	partition := current.FindPartition(storeID)
-	nodeIDs := v.calls.listRemoteReplicas(partition)
-	if self := v.config.NodeID; slices.Contains(current.Replicas(partition), self) {
-		return slices.Insert(nodeIDs, 0, self)
-	}
-	return nodeIDs
-}
-
 // callReplicas returns the results of the replicas that answer, and fails if none does. It
 // skips suspect ones if it can, since each part would otherwise wait for a silent node.
 func callReplicas[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
@@ -119,7 +114,7 @@ func callReplicas[R any](ctx context.Context, v *viewSnapshots, run procedure[sn
 		result R
 		err    error
 	}
-	nodeIDs := v.listReplicas(call.StoreID)
+	nodeIDs := v.calls.listReplicas(call.StoreID)
 	if index := slices.IndexFunc(nodeIDs, v.calls.isSuspect); index > 0 {
 		nodeIDs = nodeIDs[:index]
 	}
@@ -160,7 +155,7 @@ func (v *viewSnapshots) Publish(ctx context.Context, storeID string, manifest *v
 
 func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error) {
 	var failures []error
-	nodeIDs := v.listReplicas(storeID)
+	nodeIDs := v.calls.listReplicas(storeID)
 	for _, nodeID := range nodeIDs {
 		if data, err := v.readPart(ctx, nodeID, snapshotCall{StoreID: storeID, PartID: id}); data != nil {
 			return data, nil
@@ -180,12 +175,14 @@ func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor
 }
 
 func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefix string) ([]string, error) {
-	return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefix: idPrefix})
+	return retryAtBarrier(ctx, v.backend, storeID, func(ctx context.Context, barrier storage.EntryID) ([]string, error) {
+		return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefix: idPrefix, Barrier: barrier})
+	})
 }
 
 // callFirstReplica returns the result of the first replica that succeeds.
 func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (none R, failures error) {
-	for _, nodeID := range v.listReplicas(call.StoreID) {
+	for _, nodeID := range v.calls.listReplicas(call.StoreID) {
 		result, err := run(ctx, nodeID, call)
 		if err == nil {
 			return result, nil
@@ -199,7 +196,7 @@ func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run procedur
 func (v *viewSnapshots) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
 		_, err := v.replicas.readHead(storeID)
-		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.listReplicas(storeID), v.config.NodeID)
+		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.calls.listReplicas(storeID), v.config.NodeID)
 	})
 	if err != nil {
 		v.logger.Warn("cannot remove old view snapshots", "error", err)

@@ -17,11 +17,12 @@ const DEVICE_COLUMNS = [
   },
 ];
 
-export function renderDevices({ devices = [], device_count = 0, unlisted_nodes, marked_seqs }) {
+export function renderDevices({ devices = [], device_count = 0, unlisted_nodes, marked_seqs, may_omit_marks }) {
   const facts = [`${formatNumber(device_count)} connected`];
   if (devices.length < device_count) facts.push(`${formatNumber(devices.length)} shown`);
   if (unlisted_nodes) facts.push(`no list from node ${unlisted_nodes.join(", ")}`);
   if (marked_seqs) facts.push(`marked events: ${marked_seqs.join(", ")}`);
+  if (may_omit_marks) facts.push("marked events may be missing");
   renderText("devices-summary", facts.join(" · "));
   renderTable("devices", DEVICE_COLUMNS, devices, "No device is connected.");
 }
