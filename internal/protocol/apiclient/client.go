@@ -189,11 +189,14 @@ func (a *attempt) sendOnce(ctx context.Context, request call) (*http.Response, e
 		httpRequest.ContentLength = int64(len(request.body))
 		httpRequest.Header.Set("Content-Type", request.contentType)
 	}
-	if a.token != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+a.token)
+	a.setAuthorization(httpRequest)
+	stopWatching := func() {}
+	if len(request.body) > maxHedgedBodySize {
+		stopWatching = a.watchUpload(httpRequest, watchdog)
 	}
 	startTime := time.Now()
 	response, err := a.config.HTTPClient.Do(httpRequest)
+	stopWatching()
 	if err != nil {
 		watchdog.stop()
 		return nil, err
@@ -213,4 +216,10 @@ func (a *attempt) sendOnce(ctx context.Context, request call) (*http.Response, e
 		return nil, decodeError(response, mayBeOldNode || a.hasSeenNodeHeader.Load())
 	}
 	return response, nil
+}
+
+func (a *attempt) setAuthorization(request *http.Request) {
+	if a.token != "" {
+		request.Header.Set("Authorization", "Bearer "+a.token)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,7 @@ type watchdog struct {
 	timer   *time.Timer
 	timeout time.Duration
 	cancel  context.CancelCauseFunc
+	armTime atomic.Pointer[time.Time]
 }
 
 // silenceError ends an attempt that has transferred nothing for duration.
@@ -24,10 +26,18 @@ func (e silenceError) Error() string { return fmt.Sprintf("node was silent for %
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(silenceError{timeout}) })
-	return ctx, &watchdog{timer, timeout, cancel}
+	started := &watchdog{timer: timer, timeout: timeout, cancel: cancel}
+	started.arm()
+	return ctx, started
 }
 
-func (w *watchdog) arm()    { w.timer.Reset(w.timeout) }
+func (w *watchdog) arm() {
+	w.armTime.Store(new(time.Now()))
+	w.timer.Reset(w.timeout)
+}
+
+func (w *watchdog) getSilenceDuration() time.Duration { return time.Since(*w.armTime.Load()) }
+
 func (w *watchdog) disarm() { w.timer.Stop() }
 
 func (w *watchdog) stop() {

@@ -83,7 +83,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{
-		Handler:           httpapi.GuardOrigin(origins, s.guardStart(httpapi.ExpandStoreParameter(mux))),
+		Handler:           httpapi.GuardOrigin(origins, s.guardStart(httpapi.TrackUploads(httpapi.ExpandStoreParameter(mux)))),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
