@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // Estimated memory use in bytes, for Options.MaxActiveSize.
@@ -42,7 +44,8 @@ type activeStore struct {
 	openSpanSize int64
 	writeCache   writeCache
 	// resetCount counts the times that a part of storeState may have left the memory.
-	resetCount int
+	resetCount        int
+	unlockedReadCount int
 	// buffered holds the commits that follow the segments in the engine. Its elements are immutable.
 	buffered     []bufferedCommit
 	bufferedSize uint64
@@ -59,6 +62,8 @@ type activeStore struct {
 	isQueued       bool
 	accountedSize  int64
 	isOverdue      bool
+	// lastUse is the activeStores.useCount of the store's latest activate.
+	lastUse uint64
 
 	isRemoved atomic.Bool
 }
@@ -74,6 +79,7 @@ type activeStores struct {
 	// overdueQueue holds the stores whose tail fills two blocks. They stay in workQueue too.
 	overdueQueue []*activeStore
 	size         int64
+	useCount     uint64
 	// now is the time of the latest DB.Maintain.
 	now time.Time
 }
@@ -90,6 +96,8 @@ func (a *activeStores) activate(space space, storeID string) *activeStore {
 		a.byAge = append(a.byAge, store)
 		a.size += store.accountedSize
 	}
+	a.useCount++
+	store.lastUse = a.useCount
 	return store
 }
 
@@ -185,6 +193,12 @@ func (a *activeStores) isOverdue(options *Options) bool {
 		len(a.byAge) > 0 && a.now.Sub(a.byAge[0].activationTime) >= options.ActivePeriod+options.ActivePeriod/overdueDivisor
 }
 
+func (a *activeStores) exceedsSize(maxSize int64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.size > maxSize
+}
+
 // hasRoomForCaches reports whether a store may take memory that only speeds up lookups.
 func (a *activeStores) hasRoomForCaches(options *Options) bool {
 	a.mutex.Lock()
@@ -222,11 +236,14 @@ func (a *activeStores) shouldRetain(writeTime time.Time, options *Options) bool 
 	return isInUse || a.size <= options.MaxActiveSize/sizeDivisor && a.now.Sub(writeTime) < retainedPeriodCount*options.ActivePeriod
 }
 
-// renewOldest starts a new active period for the result of findExpired.
-func (a *activeStores) renewOldest() {
+// renewOldest starts a new active period for store, which is the result of findExpired.
+func (a *activeStores) renewOldest(store *activeStore) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	store := popFront(&a.byAge)
+	if store.isRemoved.Load() {
+		return // An eviction may have taken it out of byAge.
+	}
+	popFront(&a.byAge)
 	store.activationTime = a.now
 	a.byAge = append(a.byAge, store)
 }
@@ -239,13 +256,16 @@ func popFront(queue *[]*activeStore) (store *activeStore) {
 
 // scheduleDirtyStores activates the stores whose maintenance is unfinished, without loading them.
 func (db *DB) scheduleDirtyStores(space space) error {
-	prefix := space.buildKey(tableDirty)
-	return scanValues(db.engine, prefix, prefixEnd(prefix), func(key, _ []byte) (bool, error) {
+	return scanDirtyStores(db.engine, space, space.buildKey(tableDirty), func(_ []byte, storeID string) bool {
+		db.active.activate(space, storeID)
+		return true
+	})
+}
+
+func scanDirtyStores(reader kv.Reader, space space, startKey []byte, visit func(key []byte, storeID string) (shouldContinue bool)) error {
+	return scanValues(reader, startKey, prefixEnd(space.buildKey(tableDirty)), func(key, _ []byte) (bool, error) {
 		names, err := parseNames(key, 1)
-		if err == nil {
-			db.active.activate(space, names[0])
-		}
-		return true, err
+		return err == nil && visit(key, names[0]), err
 	})
 }
 

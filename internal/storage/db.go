@@ -9,8 +9,8 @@
 // Every value has a checksum that covers its key; damage gives an error that wraps
 // eventlog.ErrCorrupt.
 //
-// The package starts no goroutine and reads no clock, so the simulator runs it on
-// kv.Memory. A DB is safe for concurrent use. The caller must not apply entries
+// Without Options.ReleaseTimeout, the package starts no goroutine and reads no clock, so the
+// simulator runs it on kv.Memory. A DB is safe for concurrent use. The caller must not apply entries
 // to a group while it installs a snapshot of that group or removes it.
 package storage
 
@@ -74,6 +74,9 @@ type Options struct {
 	// MaxActiveSize is the estimated memory of all active stores, in bytes, above
 	// which Maintain releases them early. From a quarter more, so does each load of a store. The default is 64 MiB.
 	MaxActiveSize int64
+	// ReleaseTimeout is the duration of such a release after which loads stop waiting for it, and
+	// evict stores instead. The default is no timeout.
+	ReleaseTimeout time.Duration
 	// CheckpointInterval is the time within which Maintain writes applied commits to the
 	// engine. The default is 8 s.
 	CheckpointInterval time.Duration
@@ -86,7 +89,7 @@ type Options struct {
 
 // DB is the storage of one node.
 //
-// Lock order: maintenanceMutex, raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
+// Lock order: maintenanceMutex, evictions.mutex, raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
 type DB struct {
 	engine  kv.Engine
 	options Options
@@ -122,7 +125,9 @@ type DB struct {
 	// releaseErr is a failure of releaseOldestStores, which the next Maintain returns.
 	releaseErr error
 
-	active activeStores
+	active    activeStores
+	releases  *releaseRunner
+	evictions evictions
 	// postponed maps the storeKey of each store with postponed commits to the error of its reads.
 	postponed     sync.Map
 	openSnapshots sync.Map // a set of *Snapshot
@@ -139,6 +144,7 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 			SpanSize:             cmp.Or(options.SpanSize, 4<<20),
 			ActivePeriod:         cmp.Or(options.ActivePeriod, 30*time.Second),
 			MaxActiveSize:        cmp.Or(options.MaxActiveSize, 64<<20),
+			ReleaseTimeout:       options.ReleaseTimeout,
 			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 8*time.Second),
 			MaxBufferSize:        cmp.Or(options.MaxBufferSize, 64<<20),
 			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
@@ -150,6 +156,8 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 		replacementCounts: map[uint64]uint64{},
 		checkpointIndexes: map[uint64]uint64{},
 		active:            activeStores{stores: map[storeKey]*activeStore{}},
+		releases:          newReleaseRunner(),
+		evictions:         evictions{groups: map[uint64]struct{}{}},
 	}
 	if err := db.checkFormat(); err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
@@ -162,6 +170,7 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 
 // Close takes checkpoints and closes the open snapshots and the engine.
 func (db *DB) Close() error {
+	db.releases.waitUntilIdle()
 	for snapshot := range db.openSnapshots.Range {
 		_ = snapshot.(*Snapshot).Close() // Releasing a view changes no data.
 	}

@@ -76,7 +76,9 @@ func (db *DB) lockLoadedStore(group uint64, storeID string, events []indexedEven
 		return nil, err
 	}
 	if db.IsReleaseBehind() && !db.isLoaded(group, storeID) {
-		db.releaseOldestStores()
+		if err := db.freeActiveMemory(); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		db.generationMutex.RLock()
@@ -110,9 +112,11 @@ func (db *DB) isLoaded(group uint64, storeID string) bool {
 // store's memory meanwhile, because a change to the engine is first made in memory.
 func (s *activeStore) readUnlocked(read func() error) (isCurrent bool, err error) {
 	resetCount := s.resetCount
+	s.unlockedReadCount++
 	s.mutex.Unlock()
 	err = read()
 	s.mutex.Lock()
+	s.unlockedReadCount--
 	return s.resetCount == resetCount && !s.isRemoved.Load(), err
 }
 

@@ -48,7 +48,7 @@ func (db *DB) Maintain(now time.Time) (hasMore bool, err error) {
 	for stepCount := 0; stepCount < maxExpiryCount && db.mergedSize < db.options.BlockSize; stepCount++ {
 		expired := db.active.findExpired(&db.options)
 		if expired == nil {
-			return hasMore, nil
+			return hasMore, db.scheduleEvictedStores()
 		}
 		if err := db.expireStore(expired); err != nil {
 			return true, wrapMaintenanceError(expired, err)
@@ -81,9 +81,7 @@ func (db *DB) releaseOldestStores() {
 
 // IsReleaseBehind reports that the active stores exceed Options.MaxActiveSize by a quarter.
 func (db *DB) IsReleaseBehind() bool {
-	db.active.mutex.Lock()
-	defer db.active.mutex.Unlock()
-	return db.active.size > db.options.MaxActiveSize+db.options.MaxActiveSize/overdueDivisor
+	return db.active.exceedsSize(db.options.MaxActiveSize + db.options.MaxActiveSize/overdueDivisor)
 }
 
 func wrapMaintenanceError(store *activeStore, err error) error {
@@ -139,7 +137,7 @@ func (db *DB) expireStore(store *activeStore) error {
 	if store.renewalCount < maxRenewalCount && db.active.isInUse(store.writeTime, &db.options) {
 		store.renewalCount++
 		db.stateMutex.Unlock()
-		db.active.renewOldest()
+		db.active.renewOldest(store)
 		return nil
 	}
 	err := db.checkpointStore(store)
@@ -184,7 +182,7 @@ func (db *DB) expireStore(store *activeStore) error {
 			store.mutex.Unlock()
 		}
 		store.renewalCount = 0
-		db.active.renewOldest()
+		db.active.renewOldest(store)
 	}
 	return err
 }

@@ -84,6 +84,7 @@ func (c Config) applyDefaults() (Config, error) {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, defaultMemoryBudget)
 	c.Storage.MaxBufferSize = cmp.Or(c.Storage.MaxBufferSize, int(min(c.MemoryBudget/appliedEventsDivisor, maxAppliedEventsSize)))
 	c.Storage.MaxActiveSize = cmp.Or(c.Storage.MaxActiveSize, c.MemoryBudget/activeStoresDivisor)
+	c.Storage.ReleaseTimeout = cmp.Or(c.Storage.ReleaseTimeout, 500*time.Millisecond)
 	c.Replication.MaxBacklogSize = int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, c.Replication.MaxBacklogSize/4)
 	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
