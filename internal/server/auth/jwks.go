@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,11 @@ const (
 	maxRedirectCount   = 10
 )
 
+var (
+	keySetAlgorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+	errUnknownKey    = errors.New("JWKS has no key")
+)
+
 // keySet is a copy of the JWKS at address.
 type keySet struct {
 	// ctx bounds the fetches. They outlive the requests that cause them.
@@ -35,6 +41,8 @@ type keySet struct {
 	logger       *slog.Logger
 	fetchLimiter *rate.Limiter
 	keys         atomic.Pointer[[]publicKey]
+	// hasFetchFailed refers to the latest fetch.
+	hasFetchFailed atomic.Bool
 
 	mutex sync.Mutex
 	// fetchDone is nil unless a fetch is running.
@@ -93,15 +101,19 @@ func (s *keySet) checkKeys() error {
 	return nil
 }
 
-// findKeys waits for a fetch only if no known key fits token.
+// isKeyMissing reports whether err, the result of parsing token, can mean that the copy of the JWKS is outdated.
+func isKeyMissing(token *jwt.Token, err error) bool {
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		_, hasKeyID := token.Header["kid"].(string)
+		return !hasKeyID && slices.Contains(keySetAlgorithms, token.Method.Alg())
+	}
+	return errors.Is(err, errUnknownKey)
+}
+
 func (s *keySet) findKeys(token *jwt.Token) (any, error) {
 	selected := s.selectKeys(token)
 	if len(selected.Keys) == 0 {
-		s.refreshKeys(true)
-		selected = s.selectKeys(token)
-	}
-	if len(selected.Keys) == 0 {
-		return nil, cmp.Or(s.checkKeys(), fmt.Errorf("JWKS has no key for kid %.64q and alg %s", fmt.Sprint(token.Header["kid"]), token.Method.Alg()))
+		return nil, fmt.Errorf("%w for kid %.64q and alg %s", errUnknownKey, fmt.Sprint(token.Header["kid"]), token.Method.Alg())
 	}
 	return selected, nil
 }
@@ -116,8 +128,8 @@ func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet) 
 	return selected
 }
 
-// refreshKeys waits for the running fetch, or else makes one.
-func (s *keySet) refreshKeys(isRateLimited bool) {
+// refreshKeys waits for the running fetch, or else makes one. The result refers to the latest fetch.
+func (s *keySet) refreshKeys(isRateLimited bool) (hasFailed bool) {
 	s.mutex.Lock()
 	if s.fetchDone == nil && (!isRateLimited || s.fetchLimiter.Allow()) {
 		s.fetchDone = make(chan struct{})
@@ -128,14 +140,17 @@ func (s *keySet) refreshKeys(isRateLimited bool) {
 	if fetchDone != nil {
 		<-fetchDone
 	}
+	return s.hasFetchFailed.Load()
 }
 
 func (s *keySet) runFetch() {
-	if keys, err := s.fetchKeys(); len(keys) == 0 {
+	keys, err := s.fetchKeys()
+	if len(keys) == 0 {
 		s.logger.Warn("JWKS fetch failed; the previous keys stay in use", "error", cmp.Or(err, errors.New("response has no signature key")))
 	} else if s.keys.Store(&keys); err != nil {
 		s.logger.Warn("JWKS has unusable keys, which are skipped", "error", err)
 	}
+	s.hasFetchFailed.Store(len(keys) == 0)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.fetchDone)

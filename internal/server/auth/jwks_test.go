@@ -21,6 +21,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 var (
@@ -82,7 +83,7 @@ func TestUnusableResponseKeepsTheKeys(t *testing.T) {
 		authenticator, fetchCount := startProvider(t, formatKeySet(formatTestKey("old", "")), func(response http.ResponseWriter, _ *http.Request) {
 			fmt.Fprint(response, body)
 		})
-		assert.ErrorIs(t, authenticateKeyID(t, authenticator, "new"), ErrUnauthenticated, "%.40s", body)
+		assert.ErrorIs(t, authenticateKeyID(t, authenticator, "new"), ErrNoKeys, "%.40s", body)
 		assert.EqualValues(t, 2, fetchCount.Load())
 		assert.NoError(t, authenticateKeyID(t, authenticator, "old"), "%.40s", body)
 	}
@@ -121,5 +122,55 @@ func TestNonconformingKeysDoNotAffectOthers(t *testing.T) {
 	} {
 		_, err := authenticator.Authenticate(testCase.token)
 		assert.Equal(t, testCase.isAccepted, err == nil, "case %d: %v", index, err)
+	}
+}
+
+var rotatedKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func serveRotatedKey(response http.ResponseWriter, _ *http.Request) {
+	fmt.Fprintf(response, `{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"new","x":%q}]}`, encodeBase64(rotatedKey.Public().(ed25519.PublicKey)))
+}
+
+func signWithoutKeyID(t *testing.T, method jwt.SigningMethod, key any) string {
+	token, err := jwt.NewWithClaims(method, jwt.MapClaims{"aud": "lineal", "exp": time.Now().Add(time.Hour).Unix(), "lineal": AllPermissions()}).SignedString(key)
+	require.NoError(t, err)
+	return token
+}
+
+func TestRotationWithoutKeyID(t *testing.T) {
+	authenticator, fetchCount := startProvider(t, formatKeySet(formatTestKey("", "")), serveRotatedKey)
+	_, err := authenticator.Authenticate(signWithoutKeyID(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType))
+	require.ErrorIs(t, err, ErrUnauthenticated)
+	require.EqualValues(t, 1, fetchCount.Load())
+	_, err = authenticator.Authenticate(signWithoutKeyID(t, jwt.SigningMethodEdDSA, rotatedKey))
+	require.NoError(t, err)
+	_, err = authenticator.Authenticate(signWithoutKeyID(t, jwt.SigningMethodEdDSA, testKey))
+	require.ErrorIs(t, err, ErrUnauthenticated)
+	require.EqualValues(t, 2, fetchCount.Load())
+}
+
+func TestRotationDuringAnOutage(t *testing.T) {
+	for _, token := range []string{signToken(t, jwt.SigningMethodEdDSA, rotatedKey, "new", nil), signWithoutKeyID(t, jwt.SigningMethodEdDSA, rotatedKey)} {
+		var hasRecovered atomic.Bool
+		authenticator, _ := startProvider(t, formatKeySet(formatTestKey("old", "")), func(response http.ResponseWriter, request *http.Request) {
+			if hasRecovered.Load() {
+				serveRotatedKey(response, request)
+			} else {
+				response.WriteHeader(http.StatusInternalServerError)
+			}
+		})
+		for range 2 { // The rate limit suppresses the second fetch.
+			_, err := authenticator.Authenticate(token)
+			require.Equal(t, ErrNoKeys, err)
+		}
+		require.NoError(t, authenticator.CheckKeys(), "the node stays ready")
+		_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, rotatedKey, "withdrawn", jwt.MapClaims{"exp": time.Now().Unix() - 1}))
+		require.ErrorIs(t, err, ErrUnauthenticated, "a device must replace an expired token")
+
+		hasRecovered.Store(true)
+		authenticator.keySet.fetchLimiter.SetLimit(rate.Inf)
+		_, err = authenticator.Authenticate(token)
+		require.NoError(t, err)
+		require.ErrorIs(t, authenticateKeyID(t, authenticator, "old"), ErrUnauthenticated)
 	}
 }

@@ -74,7 +74,7 @@ func New(ctx context.Context, config Config) (*Authenticator, error) {
 		if authenticator.keySet, err = followKeySet(ctx, config.JWKSURL, config.Logger); err != nil {
 			return nil, err
 		}
-		algorithms = append(algorithms, "RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA")
+		algorithms = append(algorithms, keySetAlgorithms...)
 	}
 	if len(algorithms) == 0 {
 		if config.Issuer != "" || config.Audience != "" {
@@ -112,7 +112,7 @@ func (a *Authenticator) CheckKeys() error {
 }
 
 // Authenticate verifies token. Errors are ErrNoKeys or wrap ErrUnauthenticated. An unknown
-// key ID can block the call while the JWKS is fetched.
+// key can block the call while the JWKS is fetched.
 func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	switch {
 	case !a.IsEnabled():
@@ -124,10 +124,16 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	}
 	var content claims
 	parsed, err := a.parser.ParseWithClaims(token, &content, a.findKey)
-	if errors.Is(err, ErrNoKeys) {
-		return nil, ErrNoKeys
+	if a.keySet != nil && isKeyMissing(parsed, err) {
+		hasFetchFailed := a.keySet.refreshKeys(true)
+		content = claims{}
+		parsed, err = a.parser.ParseWithClaims(token, &content, a.findKey)
+		// No key makes an expired token valid, and clients replace a token only after ErrUnauthenticated.
+		if hasFetchFailed && isKeyMissing(parsed, err) && !content.isExpired() {
+			return nil, ErrNoKeys
+		}
 	}
-	if err == nil && !time.Now().Before(content.ExpiresAt.Time) {
+	if err == nil && content.isExpired() {
 		// The parser applies its leeway to the expiry too.
 		err = jwt.ErrTokenExpired
 	}
@@ -143,6 +149,8 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	}
 	return newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time), nil
 }
+
+func (c *claims) isExpired() bool { return c.ExpiresAt != nil && !time.Now().Before(c.ExpiresAt.Time) }
 
 func isSignedWithSecret(token *jwt.Token) bool {
 	_, isHMAC := token.Method.(*jwt.SigningMethodHMAC)
