@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,8 +36,11 @@ func (s *Server) limitPushWait(ctx context.Context, storeID string, push *apiwir
 // store's leader has answered no read for timeout.
 func (s *Server) limitQueueWait(ctx context.Context, storeID string, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, apiwire.MaxTurnWait)
+	ctx, cancelWithCause := context.WithCancelCause(ctx)
 	interval := s.config.BackendTimeout / 4
-	expiry := time.AfterFunc(timeout, cancel)
+	expiry := time.AfterFunc(timeout, func() {
+		cancelWithCause(fmt.Errorf("the store's leader has not answered for %s: %w", timeout.Round(time.Second), backend.ErrUnavailable))
+	})
 	watch := time.AfterFunc(interval, func() {
 		for ctx.Err() == nil {
 			deadline := time.Now().Add(timeout)
