@@ -30,6 +30,7 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 						httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
 						return
 					}
+					maps.Copy(response.Header(), releasedNodeHeader)
 					response.WriteHeader(status)
 					fmt.Fprint(response, body)
 				}))}}

@@ -20,6 +20,6 @@ export function createAlternatingFetch(status: number, body: string) {
     const request = `${init.method} ${new URL(url).pathname}`;
     if (failedRequests.delete(request)) return fetch(url, init);
     failedRequests.add(request);
-    return new Response(body, { status });
+    return new Response(body, { status, headers: { "Cache-Control": "no-store" } });
   };
 }
