@@ -293,9 +293,9 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	if c.eventCount == 0 {
 		push.WaitMs = c.window.getWaitMs(now)
 	}
-	pushed := selected
+	pushed, maxTotalDuration := selected, m.loopGuard.totalDuration+maxPushTimingDuration
 	// Replacements may be larger than their originals.
-	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
+	for len(selected) > 0 && m.loopGuard.totalDuration < maxTotalDuration && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
 		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) {

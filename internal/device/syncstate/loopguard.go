@@ -24,12 +24,16 @@ const (
 	measurementCount = 3
 	// One check is skipped for each durationPerSkip of a slow run, which bounds the average cost.
 	durationPerSkip = 100 * time.Microsecond
+	// A push takes no further event after this much timing, which blocks the device. Its response starts the next push.
+	maxPushTimingDuration = 250 * time.Millisecond
 )
 
 // loopGuard detects a reducer whose duration grows with Seq. A false alarm only widens versions.
 type loopGuard struct {
 	// skipCount is the number of further checks that repeat the last result.
 	skipCount int
+	// totalDuration is the sum of all measurements.
+	totalDuration time.Duration
 }
 
 // detectLoop reports whether reduce must not be called with distantSeq. seq is the predicted Seq.
@@ -48,6 +52,7 @@ func (g *loopGuard) detectLoop(getTime func() time.Time, seq uint64, reduce func
 			reduce(seq)
 			shortest = min(shortest, getTime().Sub(startTime))
 		}
+		g.totalDuration += shortest
 		return shortest
 	}
 	seq++

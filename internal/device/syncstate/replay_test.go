@@ -218,3 +218,27 @@ func TestSlowOrPreemptedReducerIsNoLoop(t *testing.T) {
 	})
 	require.Nil(t, pushEvent().GetOriginalScope())
 }
+
+func TestTimingSplitsThePushOfABacklog(t *testing.T) {
+	pushBacklog := func(runDuration time.Duration) (versionCount int, elapsed time.Duration) {
+		m := New(Config{StoreID: "store", ClientID: "device", GetTime: func() time.Time { return now.Add(elapsed) }, Reduce: func(Transaction, *eventlog.Event) error {
+			elapsed += runDuration
+			return nil
+		}}, State{})
+		new(testQueue).publish(t, m)
+		for index := range 100 {
+			id := strconv.Itoa(index)
+			m.Commit(eventlog.Event{ID: id, Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{id}})
+		}
+		versions := m.Flush(now).Messages[0].GetPush().GetVersions()
+		for _, version := range versions {
+			require.Nil(t, version.GetOriginalScope())
+		}
+		return len(versions), elapsed
+	}
+	versionCount, _ := pushBacklog(5 * time.Microsecond)
+	require.Equal(t, 100, versionCount)
+	versionCount, elapsed := pushBacklog(5 * time.Millisecond)
+	require.Positive(t, versionCount)
+	require.Less(t, elapsed, 2*time.Second)
+}

@@ -1,5 +1,8 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { LoopGuard } from "../src/syncstate/loop-guard.js";
+import { openDevice, readServerLog, startOwnNode } from "./support/fixture.js";
+import { createNotes } from "./support/jobs.js";
+import { createStoreId } from "./support/server.js";
 
 test.each([1000, 100_000, 1_000_000, 5_000_000])("a loop up to seq %d is detected within seconds", (seq) => {
   let elapsedMs = 0;
@@ -34,4 +37,22 @@ test.each([
       expect(elapsedMs, `${baseDurationMs} + ${loopDurationMs} ms`).toBeLessThan(4000);
     }
   }
+});
+
+test("the timing of a slow reducer splits the push of a backlog", async () => {
+  const [storeId, node, eventCount] = [createStoreId(), await startOwnNode(), 8];
+  const timedIds = new Set<string>();
+  let maxTimedCount = 0;
+  const store = await openDevice(storeId, node.url, {
+    reduce(_, { id, seq }) {
+      if (seq > 1e6) maxTimedCount = Math.max(maxTimedCount, timedIds.add(id).size);
+      queueMicrotask(() => timedIds.clear());
+      for (const endTime = performance.now() + 3; performance.now() < endTime;);
+    },
+  });
+  await store.waitUntilSynced();
+  await store.commitAll(createNotes(eventCount).map((note, index) => ({ ...note, conflictKeys: [`note/${index}`] })));
+  await store.waitUntilSynced();
+  expect(maxTimedCount).toBeLessThan(eventCount);
+  expect(await readServerLog(storeId, node.url)).toHaveLength(eventCount);
 });

@@ -34,6 +34,8 @@ const STEPS_PER_MS = 64;
 // A late store has long chains, and would otherwise use up the processor time that it lacks.
 const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
+/** A push takes no further event after timing the reducer for this long. Its response starts the next push. */
+const MAX_PUSH_TIMING_DURATION_MS = 250;
 const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
@@ -286,7 +288,9 @@ export class Chain {
     this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
     const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
+    const maxTimingDurationMs = this.#context.scratch.timingDurationMs + MAX_PUSH_TIMING_DURATION_MS;
     for (const group of selected) {
+      if (this.#context.scratch.timingDurationMs >= maxTimingDurationMs) break;
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);

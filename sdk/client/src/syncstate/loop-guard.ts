@@ -21,6 +21,8 @@ const SKIPS_PER_MS = 10;
 
 /** Detects a reducer whose duration grows with seq. A false alarm only widens versions. */
 export class LoopGuard {
+  /** The sum of all measurements. */
+  totalDurationMs = 0;
   /** The number of further checks that repeat the last result. */
   #skipCount = 0;
 
@@ -37,6 +39,7 @@ export class LoopGuard {
         reduce(probedSeq);
         shortestMs = Math.min(shortestMs, performance.now() - startTime);
       }
+      this.totalDurationMs += shortestMs;
       return shortestMs;
     };
     const baseDurationMs = measureDurationMs(seq + 1, MIN_SLOW_DURATION_MS);

@@ -37,6 +37,11 @@ export class ScratchView {
     this.#layer = new Layer(confirmed);
   }
 
+  /** How long all replays have timed the reducer; see LoopGuard. */
+  get timingDurationMs(): number {
+    return this.#layer.loopGuard.totalDurationMs;
+  }
+
   get stepCount(): number {
     return this.#nextIndex;
   }
