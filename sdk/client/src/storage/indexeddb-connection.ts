@@ -1,5 +1,4 @@
 // Opens an IndexedDB database, and runs transactions that are atomic in every browser.
-import { type IDBPDatabase, openDB, unwrap, wrap } from "idb";
 import { getMessage, LinealError } from "../errors.js";
 import { type Batch, FORMAT_VERSION, LOG_NAMES, OLDEST_FORMAT_VERSION } from "./database.js";
 
@@ -18,7 +17,7 @@ export function isQuotaError(error: unknown): boolean {
   return hasName(error, "QuotaExceededError");
 }
 
-function hasStores(database: IDBPDatabase, storeNames: readonly string[]): boolean {
+function hasStores(database: IDBDatabase, storeNames: readonly string[]): boolean {
   return storeNames.every((storeName) => database.objectStoreNames.contains(storeName));
 }
 
@@ -30,34 +29,34 @@ async function openDatabase(name: string, version: number | undefined, initialRo
   );
   let isForeign = false;
   let upgrade: IDBTransaction | undefined;
-  const database: IDBPDatabase = await openDB(name, version, {
-    upgrade(created, oldVersion, _newVersion, transaction) {
-      // openDB reports that this transaction was aborted, but not why.
-      transaction.done.catch(() => {});
-      upgrade = unwrap(transaction);
-      isForeign = oldVersion > 0 && (oldVersion < OLDEST_FORMAT_VERSION || !hasStores(created, OLDEST_STORE_NAMES));
-      if (isForeign || (oldVersion === 0 && !initialRows)) return transaction.abort();
-      for (const logName of LOG_NAMES.filter((logName) => !hasStores(created, [logName]))) {
-        const store = unwrap(created).createObjectStore(logName, { keyPath: "key", autoIncrement: true });
-        if (oldVersion === 0) for (const value of initialRows?.[logName] ?? []) store.add({ value });
-      }
-      if (oldVersion === 0) created.createObjectStore(TERM_STORE_NAME);
-    },
-    // Another tab deletes or upgrades the database. The next transaction then fails.
-    blocking: () => database.close(),
-  }).catch((error) => {
+  const request = indexedDB.open(name, version);
+  request.onupgradeneeded = ({ oldVersion }) => {
+    const created = request.result;
+    // request reports that this transaction was aborted, but not why.
+    upgrade = request.transaction as IDBTransaction;
+    isForeign = oldVersion > 0 && (oldVersion < OLDEST_FORMAT_VERSION || !hasStores(created, OLDEST_STORE_NAMES));
+    if (isForeign || (oldVersion === 0 && !initialRows)) return upgrade.abort();
+    for (const logName of LOG_NAMES.filter((logName) => !hasStores(created, [logName]))) {
+      const store = created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
+      if (oldVersion === 0) for (const value of initialRows?.[logName] ?? []) store.add({ value });
+    }
+    if (oldVersion === 0) created.createObjectStore(TERM_STORE_NAME);
+  };
+  const database = await waitForResult(request).catch((error) => {
     throw isForeign || hasName(error, "VersionError") ? formatError : (upgrade?.error ?? error);
   });
+  // Another tab deletes or upgrades the database. The next transaction then fails.
+  database.onversionchange = () => database.close();
   if (hasStores(database, version ? STORE_NAMES : OLDEST_STORE_NAMES)) return database;
   database.close();
   throw formatError;
 }
 
 export class IndexedDbConnection {
-  #database: IDBPDatabase;
+  #database: IDBDatabase;
   #isCommitAtomic: boolean | undefined;
 
-  private constructor(database: IDBPDatabase) {
+  private constructor(database: IDBDatabase) {
     this.#database = database;
   }
 
@@ -125,7 +124,7 @@ export class IndexedDbConnection {
 
   /** Reports whether a failed request aborts a transaction after commit. It changes nothing: no term has the key 0. */
   async #probeCommit(): Promise<boolean> {
-    const transaction = unwrap(this.#database).transaction(TERM_STORE_NAME, "readwrite");
+    const transaction = this.#database.transaction(TERM_STORE_NAME, "readwrite");
     const store = transaction.objectStore(TERM_STORE_NAME);
     store.add(true, 0);
     store.add(true, 0);
@@ -139,13 +138,9 @@ export class IndexedDbConnection {
   async #sendRequests(writes: readonly Operation[], reads: readonly Operation[], callsCommit: boolean) {
     const operations = [...writes, ...reads];
     const storeNames = new Set(operations.map(([storeName]) => storeName));
-    const transaction = unwrap(this.#database).transaction(
-      [...storeNames],
-      writes.length > 0 ? "readwrite" : "readonly",
-      {
-        durability: "strict",
-      },
-    );
+    const transaction = this.#database.transaction([...storeNames], writes.length > 0 ? "readwrite" : "readonly", {
+      durability: "strict",
+    });
     let requests: IDBRequest[];
     try {
       requests = operations.map(([storeName, sendRequest]) => sendRequest(transaction.objectStore(storeName)));
@@ -162,7 +157,7 @@ export class IndexedDbConnection {
       };
     }
     // After commit, Chromium can report completion before it has loaded the large rows.
-    const results = Promise.all(requests.slice(writes.length).map((request) => wrap(request)));
+    const results = Promise.all(requests.slice(writes.length).map(waitForResult));
     results.catch(() => {});
     const isComplete = await waitForEnd(transaction);
     const writeErrors = requests
@@ -179,6 +174,13 @@ export class IndexedDbConnection {
   close(): void {
     this.#database.close();
   }
+}
+
+function waitForResult<Result>(request: IDBRequest<Result>): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    request.addEventListener("success", () => resolve(request.result));
+    request.addEventListener("error", () => reject(request.error));
+  });
 }
 
 /** Returns false if transaction was aborted. */
