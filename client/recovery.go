@@ -155,10 +155,10 @@ func addLateEvents(database *sqliteDatabase, state, initial *storedState, start 
 }
 
 // loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
-func (s *Store) loadOwnEvents(stored ownLog) {
+func (s *Store) loadOwnEvents(stored ownLog, snapshotSeq uint64) {
 	var events []syncstate.OwnEvent
 	for _, record := range s.retained.decodeAll() {
-		if record.Seq > stored.getLastSeq() && s.machine.IsOwnClient(record.ClientID) {
+		if record.Seq > max(stored.getLastSeq(), snapshotSeq) && s.machine.IsOwnClient(record.ClientID) {
 			events = append(events, syncstate.OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
 		}
 	}

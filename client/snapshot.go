@@ -44,6 +44,8 @@ type snapshotSelection struct {
 	localParts snapshotsync.LocalParts
 	// loggedEvents holds the pending events that the snapshot includes, once isDownloaded.
 	loggedEvents []Event
+	// tail holds the latest events that the snapshot includes, for offline reads. Only the running download modifies it.
+	tail         retainedLog
 	isDownloaded bool
 }
 
@@ -98,7 +100,7 @@ func (s *Store) searchSnapshot(ctx context.Context) {
 	}
 	s.nextSearchTime = time.Now().Add(snapshotSearchInterval)
 	candidates := slices.DeleteFunc([]*viewsnapshot.Manifest{s.header.manifest, latest}, func(manifest *viewsnapshot.Manifest) bool {
-		return manifest == nil || manifest.Cursor.Seq <= max(s.unusableSeq, s.getViewSeq())
+		return manifest == nil || manifest.Cursor.Seq <= max(s.unusableSeq, s.getViewSeq()) || s.retainsBacklog(manifest)
 	})
 	if len(candidates) == 0 {
 		return
@@ -166,10 +168,10 @@ func (s *Store) installDownload() {
 	if s.selection == nil || !s.selection.isDownloaded {
 		return
 	}
-	cursor, logged := s.header.manifest.Cursor, s.selection.loggedEvents
+	cursor, selection := s.header.manifest.Cursor, s.selection
 	s.selection, s.isLoadingSnapshot = nil, false
 	s.notifyChange()
-	if err := s.installSnapshot(cursor, logged); err != nil {
+	if err := s.installSnapshot(cursor, selection); err != nil {
 		s.rejectSnapshot(cursor.Seq, err)
 		return
 	}
@@ -188,20 +190,22 @@ func (s *Store) rejectSnapshot(seq uint64, err error) {
 
 // installSnapshot adds the view, its cursor and the outcomes to one checkpoint. A snapshot
 // that precedes the device's cursor only shortens a rebuild. The caller holds the mutex.
-func (s *Store) installSnapshot(cursor Cursor, logged []Event) error {
+func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) error {
 	view, previous := s.downloadView, s.machineStatus.Cursor
 	if s.rebuildView != nil && cursor.Seq <= previous.Seq {
 		s.finishDownload()
 		s.rebuildView, s.header.RebuildCursor, s.header.StartSeq = view, cursor, cursor.Seq
 		return nil
 	}
-	checkpoint, err := s.machine.InstallSnapshot(view, cursor, logged)
+	checkpoint, err := s.machine.InstallSnapshot(view, cursor, selection.loggedEvents)
 	if err != nil {
 		return err
 	}
 	s.finishDownload()
 	s.completeRebuild()
-	s.retained, s.machineStatus = retainedLog{}, s.machine.Status()
+	s.retained, s.machineStatus = selection.tail, s.machine.Status()
+	// The tail may overlap the stored events, so the checkpoint stores all of it.
+	s.savedSeq, s.header.SnapshotSeq = 0, cursor.Seq
 	for _, backlog := range s.streamBacklogs {
 		*backlog = retainedLog{}
 	}

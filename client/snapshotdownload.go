@@ -44,11 +44,12 @@ func (s *Store) startDownload(primary *connection) {
 // runDownload releases the caller's mutex while it waits. After an error, s.selection is nil
 // unless another attempt should follow.
 func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) error {
-	cursor, parts := s.header.manifest.Cursor, s.header.manifest.Parts[s.header.PartCount:]
+	manifest := s.header.manifest
+	cursor, parts := manifest.Cursor, manifest.Parts[s.header.PartCount:]
 	s.isLoadingSnapshot = true
 	s.notifyChange()
 	s.mutex.Unlock()
-	logged, err := s.downloadSnapshot(ctx, cursor, parts, selection.localParts)
+	logged, err := s.downloadSnapshot(ctx, manifest, parts, selection)
 	s.endpoint.close()
 	s.mutex.Lock()
 	if err == nil && ctx.Err() == nil {
@@ -69,15 +70,17 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 	return err
 }
 
-// downloadSnapshot completes downloadView, and returns the pending events that it includes.
-func (s *Store) downloadSnapshot(ctx context.Context, cursor Cursor, parts []viewsnapshot.PartInfo, local snapshotsync.LocalParts) (logged []Event, err error) {
+// downloadSnapshot completes downloadView and selection.tail, and returns the pending events that the view includes.
+func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []Event, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
-		logged, err = s.findIncludedEvents(ctx, cursor)
-		return err
+		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
+			return err
+		}
+		return s.endpoint.readTail(ctx, manifest, &selection.tail, s.options.RetainedSize)
 	})
 	tasks.Go(func() error {
-		for entries, err := range s.endpoint.readParts(ctx, parts, local, s.options.decodeCache) {
+		for entries, err := range s.endpoint.readParts(ctx, parts, selection.localParts, s.options.decodeCache) {
 			if err != nil {
 				return err
 			}

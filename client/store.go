@@ -151,7 +151,7 @@ func openStore(options Options) (*Store, error) {
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor
-	s.loadOwnEvents(state.own)
+	s.loadOwnEvents(state.own, state.header.SnapshotSeq)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.planner = failover.New(failover.Config{URLs: endpoint.urls, Random: mathrand.Float64, CheckRedirect: checkRedirect})

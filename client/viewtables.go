@@ -23,6 +23,9 @@ type viewHeader struct {
 	PartCount int `json:"part_count,omitzero"`
 	// CallbackCursor is the position of OnConfirmed while a snapshot has left it behind the view.
 	CallbackCursor Cursor `json:"callback_cursor,omitzero"`
+	// SnapshotSeq is the position of the last installed snapshot. The retained events up to it
+	// may begin inside an atomic commit, so a recovery must not push them.
+	SnapshotSeq uint64 `json:"snapshot_seq,omitzero"`
 }
 
 // tableChange is a checkpoint's change to an incomplete view, in the order of its fields.

@@ -1,9 +1,15 @@
 # K225: after a snapshot, the latest events are not readable offline
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients. A device that had synced through a snapshot could not read even the last event offline, in both SDKs and without a fault.
 
-**Cause.** `installSnapshot` in `client/snapshot.go` and `sdk/client/src/store/replica.ts` empties the retained events, and nothing fetches those before the snapshot's cursor. By the same code, a `retainedSize` that covers the whole log no longer permits an offline rebuild; that was not run.
+**Cause.** `installSnapshot` in `client/snapshot.go` and `sdk/client/src/store/replica.ts` emptied the retained events, and nothing fetched those before the snapshot's cursor. By the same code, a `retainedSize` that covers the whole log no longer permitted an offline rebuild; that was not run.
 
-**Test.** [`repro/sdk/snapshot-discards-offline-events`](../repro/sdk/snapshot-discards-offline-events/README.md).
+**Fix.** Beside the parts, a device downloads the last `RetainedSize` bytes before the snapshot's cursor, and one checkpoint stores both. The API has no range in bytes, so the device reads backward in estimated ranges, and checks each against the hash of the next. A device whose raised `RetainedSize` covers the backlog reads the log instead.
+
+An open adds the client's retained events to those for a recovery. The downloaded ones may begin inside an atomic commit of an earlier storage, so the checkpoint has the snapshot's position, and the open skips them.
+
+**Test.** `TestEventsBeforeASnapshotAreReadableOffline`, and "reads the last … bytes offline" in `sdk/client/test/snapshots.test.ts`.
+
+**Cost.** Each snapshot downloads about `RetainedSize` more bytes before compression, plus the rest of the blocks at the ends of each range. A restart repeats that part of the download. A storage that 0.2.0 has emptied fills only with new events.

@@ -275,6 +275,24 @@ describe("a device", () => {
     expect(reopened.getStatus().callbackLag).toBe(0);
   });
 
+  test.each([
+    [1 << 20, 128],
+    [1 << 30, EVENT_COUNT],
+  ])("reads the last %i bytes offline although a snapshot includes them", async (retainedSize, limit) => {
+    const { storeId, open, publish, allowBlocks, countParts } = await createFixture();
+    const usesSnapshot = limit < EVENT_COUNT;
+    await publish();
+    if (!usesSnapshot) allowBlocks();
+    const store = await open({ retainedSize, clientId: "seed" });
+    await store.waitUntilSynced();
+    await store.close();
+    expect(countParts() > 0).toBe(usesSnapshot);
+    const offline = await open({ retainedSize, startOffline: true });
+    const { messages } = await offline.readPage({ before: offline.getStatus().cursor, limit });
+    expect(listEvents(messages).reverse()).toEqual((await readServerLog(storeId, getNode().url)).slice(-limit));
+    expect(offline.getRecoverySnapshot().pending?.length).toBe(usesSnapshot ? 0 : EVENT_COUNT);
+  });
+
   test("rebuilds from a snapshot that precedes its cursor", async () => {
     const { open, publish, seed, allowBlocks, countParts, expectReplayedView } = await createFixture();
     await publish(2);

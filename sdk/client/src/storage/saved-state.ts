@@ -88,6 +88,11 @@ interface CheckpointHeader {
   readonly callbackCursor?: string | undefined;
   /** The key of the first commit without a final outcome, if the owner knew one. Release 0.2.0 omits it. */
   readonly unresolvedKey?: number | undefined;
+  /**
+   * The position of the last installed snapshot. The retained events up to it may begin inside
+   * an atomic commit, so a recovery must not push them.
+   */
+  readonly snapshotSeq?: number | undefined;
 }
 
 /** Describes the view in the rebuild log. */
@@ -132,6 +137,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly recovery: Recovery | undefined;
   readonly isStoreDeleted: boolean;
   readonly callbackCursor: Cursor | undefined;
+  readonly snapshotSeq?: number | undefined;
 }
 
 export function listDrops(outcomes: readonly Resolution[]): Drop[] {
@@ -325,6 +331,7 @@ export class SavedState {
       reducerVersion,
       progress,
       isStoreDeleted: checkpoint.isStoreDeleted,
+      snapshotSeq: checkpoint.snapshotSeq,
       callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),
     };
     const [viewSize, rebuildSize = 0] = await Promise.all([

@@ -20,10 +20,9 @@ import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
 import { createLateCommitBatch, createMissingRecovery } from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
+import { DEFAULT_RETAINED_SIZE } from "./retained.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
-
-const DEFAULT_RETAINED_SIZE = 1 << 20;
 
 /** Loads a store from its storage and starts to sync in the background. It does not wait for the network. */
 export async function openStore<Events = Untyped, Values = Untyped>(

@@ -79,6 +79,7 @@ export class Replica {
   /** The sum of the checkpoints since the one at savedSeq. */
   #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
   #savedSeq = 0;
+  #snapshotSeq: number | undefined;
   #savedRecovery: Recovery | undefined;
   #uploadMarker: UploadMarker | undefined;
 
@@ -168,6 +169,7 @@ export class Replica {
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
     this.#addDrops(rows.drops);
+    this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
     this.#savedRecovery = rows.recovery ?? this.#savedRecovery;
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
@@ -207,7 +209,7 @@ export class Replica {
     const { clientId, formerClientId } = this.config;
     this.own.applyRows(own);
     // In a storage of format version 2, the retained events are the only copy.
-    const records = confirmed.flatMap((batch) => batch.records);
+    const records = confirmed.flatMap((batch) => batch.records).filter(({ seq }) => seq > (this.#snapshotSeq ?? 0));
     const ownRecords = records.filter((record) => record.clientId === clientId || record.clientId === formerClientId);
     this.own.add(ownRecords.map((record) => createOwnEvent(record)));
   }
@@ -242,9 +244,13 @@ export class Replica {
   }
 
   /** Is like replaceView for a later cursor. The machine must be flushed in the same task. */
-  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
+  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[], tail: readonly RecordBatch[]): void {
     this.callbackCursor ??= this.machine.cursor;
     this.retained.clear();
+    for (const batch of tail) this.retained.add(batch, this.retainedSize);
+    // tail may overlap the stored events, so the checkpoint stores all of it.
+    this.#savedSeq = 0;
+    this.#snapshotSeq = cursor.seq;
     this.machine.installSnapshot(cursor, view, records);
     this.#adoptView(view);
   }
@@ -363,6 +369,7 @@ export class Replica {
       recovery: hasRecoveryChanged ? recovery : undefined,
       isStoreDeleted: this.isStoreDeleted,
       callbackCursor: this.reportedCursor,
+      snapshotSeq: this.#snapshotSeq,
     };
   }
 

@@ -2,6 +2,8 @@ import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 
+export const DEFAULT_RETAINED_SIZE = 1 << 20;
+
 export function measureRecords(records: readonly LogRecord[]): number {
   return records.reduce((size, record) => size + record.bytes.length, 0);
 }

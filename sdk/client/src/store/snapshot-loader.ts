@@ -4,11 +4,13 @@ import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { computePartId, decodePart, type Entry, splitView } from "../snapshot/part.js";
 import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
+import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
 import type { StoredView } from "../syncstate/stored-view.js";
 import { listOtherAuthors } from "./copies.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
+import { DEFAULT_RETAINED_SIZE } from "./retained.js";
 
 export const DEFAULT_MIN_SNAPSHOT_BACKLOG = 10_000;
 const CHECK_INTERVAL_MS = 60_000;
@@ -34,13 +36,14 @@ export class SnapshotLoader {
   readonly #entriesById = new Map<string, readonly Entry[]>();
   /** The parts that an earlier term downloaded. */
   #storedDataById: Map<string, Uint8Array> | undefined;
+  #tail: SnapshotTail | undefined;
   #hasHashedView = false;
   #rejectedCursor: string | undefined;
   #nextCheckTime = 0;
   /** The choice or the download that runs beside a connection. */
   #task: Promise<unknown> | undefined;
   /** A complete download. records are the pending events that the view includes. */
-  #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[] } | undefined;
+  #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[]; tail: SnapshotTail } | undefined;
 
   constructor(
     readonly replica: Replica,
@@ -105,7 +108,12 @@ export class SnapshotLoader {
   }
 
   async #isCheaperThanLog({ cursor, event_size, parts }: Manifest, signal: AbortSignal): Promise<boolean> {
-    const getMaxSize = () => (parseCursor(cursor).seq - this.#reducedSeq) * event_size - SWITCH_COST;
+    const { seq } = parseCursor(cursor);
+    const getBacklogSize = () => (seq - this.#reducedSeq) * event_size;
+    // A raised retainedSize may need about all the events that the snapshot would skip.
+    if (seq > this.replica.machine.cursor.seq && getBacklogSize() + DEFAULT_RETAINED_SIZE <= this.replica.retainedSize)
+      return false;
+    const getMaxSize = () => getBacklogSize() - SWITCH_COST;
     const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
     const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getMaxSize();
     if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getMaxSize()) await this.#hashView(signal);
@@ -127,7 +135,7 @@ export class SnapshotLoader {
   }
 
   #discardDownload(): void {
-    this.#manifest = this.#downloaded = this.progress = undefined;
+    this.#manifest = this.#tail = this.#downloaded = this.progress = undefined;
     this.#isChosen = this.#hasHashedView = false;
     this.#entriesById.clear();
     this.#storedDataById?.clear();
@@ -154,12 +162,12 @@ export class SnapshotLoader {
       await this.#downloadChosen(signal, onProgress);
     }
     if (!this.#downloaded) return;
-    const { cursor, view, records } = this.#downloaded;
+    const { cursor, view, records, tail } = this.#downloaded;
     // On a link slower than the log, one download after another would leave no time to answer conflicts.
     this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
     // This frees the quota for the checkpoint.
     this.#discardDownload();
-    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records);
+    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records, tail.batches);
     else if (replica.isViewOutdated) replica.startRebuild(cursor, view);
     onProgress(false);
   }
@@ -218,13 +226,21 @@ export class SnapshotLoader {
       onProgress(!local);
       return entries;
     };
+    if (this.#tail?.manifest.cursor !== manifest.cursor) this.#tail = new SnapshotTail(manifest);
+    const tail = this.#tail;
+    const readEvents = async (readSignal: AbortSignal) => {
+      const logged = await this.#readLoggedCommits(cursor, readSignal);
+      const { machine, retainedSize } = this.replica;
+      if (cursor.seq > machine.cursor.seq) await tail.readBatches(this.remote, retainedSize, readSignal);
+      return logged;
+    };
     const controller = deriveController(signal);
     const [view, records] = await Promise.all([
       assembleView(manifest, loadPart, controller.signal),
-      this.#readLoggedCommits(cursor, controller.signal),
+      readEvents(controller.signal),
     ]).finally(() => controller.abort());
     throwIfAborted(signal);
-    this.#downloaded = { cursor, view, records };
+    this.#downloaded = { cursor, view, records, tail };
   }
 
   async #findLocalPart(id: string): Promise<readonly Entry[] | undefined> {
