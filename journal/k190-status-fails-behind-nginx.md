@@ -10,7 +10,7 @@ The fix of [K155](k155-backup-start-fails-behind-nginx.md) hedges the attempts t
 ## Fix
 With a single URL, they hedge their first attempt. A longer retry timeout would have delayed the error for a cluster that is down.
 
-The requests of `accept-data-loss` and `assert-disk-current` are left out, because no test shows that concurrent copies of them are safe. They can still fail that way, and the manual advises a node's own URL.
+The requests of `accept-data-loss` and `assert-disk-current` are left out, because no test shows that concurrent copies of them are safe. [K248](k248-recovery-commands-fail-behind-nginx.md) covers them.
 
 ## Test
 `TestOperatorCommandsPassASilentNodeBehindALoadBalancer` in `cmd/lineal` failed without the fix. Through nginx, all 12 commands then succeeded.

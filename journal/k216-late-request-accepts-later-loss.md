@@ -14,4 +14,4 @@ Status: fixed
 
 **Rerun.** The late request got 409 and the event was kept, in 2 of 2 runs. The control held.
 
-**Cost.** `accept-data-loss --yes` and `assert-disk-current ID` ask the nodes once more, which takes up to 2 s beside a silent one. The unhedged request of [K190](k190-status-fails-behind-nginx.md) can now reach the same node in every run: behind an otherwise idle nginx, with one of five nodes paused, `accept-data-loss --yes` failed 6 of 6 times, against 1 of 6 before. The manual advises a node's own URL.
+**Cost.** `accept-data-loss --yes` and `assert-disk-current ID` ask the nodes once more, which takes up to 2 s beside a silent one. That request caused [K248](k248-recovery-commands-fail-behind-nginx.md).

@@ -13,3 +13,5 @@ Status: fixed
 **Rerun.** Node 5 stayed active in 2 of 2 runs and in the control. The other two cases held in one run each.
 
 **Cost.** A refusal and a repeated join write a map. Each can make a concurrent command for that node read the state again; beside a loop of refused removals, 40 of 40 drains succeeded.
+
+**Check.** A second tester delivered 687 copies of answered requests again, across 26 kills and pauses of the controller or the addressed node. None changed a node's state, and all 16,747 acknowledged events were kept. Each of 145 removed nodes exited. In 3 of the 120 removals in clusters mixed with 0.2.0, the first `remove` after `drain` was refused with "has no leader", so the node ran until the command was repeated.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestRepeatedDrainKeepsANodeDrained` in `placement` failed without the fix.
 
-**Rerun.** The command took 0.1 s at both rates.
+**Rerun.** The command took 0.1 s at both rates. A second tester drained and removed the controller, with 32 partitions, beside three such requests a second: 8 s in 2 of 2 runs.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -33,10 +34,12 @@ type adminCommand struct {
 
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.
 func (f *clientFlags) callAdmin(ctx context.Context, method, path string, body, result any) error {
+	hedgePolicy := apiclient.HedgeAlways
 	// These two change many groups in several steps, which concurrent copies could interleave.
-	loss, _ := body.(node.LossRequest)
-	isGroupReset := loss.IsConfirmed || strings.HasSuffix(path, "assert-disk-current")
-	client, err := f.getAdminClient(!isGroupReset)
+	if loss, _ := body.(node.LossRequest); loss.IsConfirmed || strings.HasSuffix(path, "assert-disk-current") {
+		hedgePolicy = apiclient.HedgeNever
+	}
+	client, err := f.getAdminClient(hedgePolicy)
 	if err != nil {
 		return err
 	}

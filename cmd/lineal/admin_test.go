@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -142,4 +143,28 @@ func TestLateAssertionCoversNoLaterStart(t *testing.T) {
 	assert.Equal(t, http.StatusConflict, deliverNodeAssertion())
 	assert.Equal(t, http.StatusConflict, deliverClusterAssertion())
 	assert.Contains(t, f.mustRun("", "admin", "assert-disk-current", "--retry-timeout=1m"), "All partitions are available")
+}
+
+func TestRecoveryCommandsPassASilentNodeBehindALoadBalancer(t *testing.T) {
+	for _, arguments := range [][]string{{"accept-data-loss", "--yes"}, {"assert-disk-current", "1"}} {
+		t.Run(arguments[0], func(t *testing.T) {
+			f := startAdminFixture(t, 1)
+			target, err := url.Parse(f.URL(0))
+			require.NoError(t, err)
+			var changeCount atomic.Int64
+			balancer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				body, _ := io.ReadAll(request.Body) // Only a cancelled request fails here.
+				if bytes.Contains(body, []byte("start_ids")) && changeCount.Add(1) == 1 {
+					assert.Never(t, func() bool { return changeCount.Load() > 1 }, time.Second, 10*time.Millisecond, "concurrent copies")
+					<-request.Context().Done()
+					return
+				}
+				request.Body = io.NopCloser(bytes.NewReader(body))
+				httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
+			}))
+			defer balancer.Close()
+			f.mustRun("", append([]string{"admin", "--url", balancer.URL}, arguments...)...)
+			assert.Greater(t, changeCount.Load(), int64(1))
+		})
+	}
 }

@@ -22,20 +22,24 @@ type clientFlags struct {
 	adminClient *apiclient.Client
 }
 
-func (f *clientFlags) newClient() (*apiclient.Client, error) { return f.buildClient(false) }
+func (f *clientFlags) newClient() (*apiclient.Client, error) {
+	return f.buildClient(apiclient.HedgeAfterSilence)
+}
 
 // newHedgingClient is for the commands whose retry timeout ends with their first silent attempt.
-func (f *clientFlags) newHedgingClient() (*apiclient.Client, error) { return f.buildClient(true) }
+func (f *clientFlags) newHedgingClient() (*apiclient.Client, error) {
+	return f.buildClient(apiclient.HedgeAlways)
+}
 
 // getAdminClient keeps the client of several URLs, which never hedges, so that a command waits for a silent one only once.
-func (f *clientFlags) getAdminClient(hedgesFirstAttempt bool) (_ *apiclient.Client, err error) {
+func (f *clientFlags) getAdminClient(hedgePolicy apiclient.HedgePolicy) (_ *apiclient.Client, err error) {
 	if f.adminClient == nil || len(f.URL) == 1 {
-		f.adminClient, err = f.buildClient(hedgesFirstAttempt)
+		f.adminClient, err = f.buildClient(hedgePolicy)
 	}
 	return f.adminClient, err
 }
 
-func (f *clientFlags) buildClient(hedgesFirstAttempt bool) (*apiclient.Client, error) {
+func (f *clientFlags) buildClient(hedgePolicy apiclient.HedgePolicy) (*apiclient.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	if f.CAFile != "" {
@@ -46,7 +50,7 @@ func (f *clientFlags) buildClient(hedgesFirstAttempt bool) (*apiclient.Client, e
 		transport.TLSClientConfig = &tls.Config{RootCAs: authorities}
 	}
 	return apiclient.New(apiclient.Config{
-		URLs: f.URL, HTTPClient: &http.Client{Transport: transport}, GetToken: f.getToken, RetryTimeout: f.RetryTimeout, HedgesFirstAttempt: hedgesFirstAttempt,
+		URLs: f.URL, HTTPClient: &http.Client{Transport: transport}, GetToken: f.getToken, RetryTimeout: f.RetryTimeout, HedgePolicy: hedgePolicy,
 	})
 }
 

@@ -41,8 +41,8 @@ type Config struct {
 	RetryTimeout time.Duration
 	// SilenceTimeout ends an attempt that transfers no byte. The default is 15 s.
 	SilenceTimeout time.Duration
-	// HedgesFirstAttempt repeats a late request to a single URL without waiting for SilenceTimeout.
-	HedgesFirstAttempt bool
+	// HedgePolicy applies to a single URL, which may be a load balancer.
+	HedgePolicy HedgePolicy
 	// OnRetry is called with the cause of each retry.
 	OnRetry func(err error)
 }

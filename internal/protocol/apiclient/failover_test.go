@@ -70,6 +70,20 @@ func TestAnyRequestIsHedgedAfterASilentAttemptOnOneAddress(t *testing.T) {
 	require.NoError(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
 }
 
+func TestHedgeNeverSendsBoundedSequentialCopies(t *testing.T) {
+	t.Parallel()
+	var retryCount int
+	var requestCount atomic.Int64
+	config := Config{HedgePolicy: HedgeNever, SilenceTimeout: 2 * minHedgeDelay, RetryTimeout: time.Millisecond, OnRetry: func(error) { retryCount++ }}
+	client := newTestClient(t, config, func(response http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		holdRequest(response, request)
+	})
+	require.ErrorContains(t, client.CallJSON(t.Context(), http.MethodPost, "/", struct{}{}, nil), "silent")
+	assert.Equal(t, maxHedgeCount, retryCount)
+	assert.LessOrEqual(t, requestCount.Load(), int64(maxHedgeCount+1))
+}
+
 // callWithLargeBody returns the number of uploads, of which the first silentCount get no response.
 func callWithLargeBody(t *testing.T, silentCount int64, serveProbe http.HandlerFunc) (int64, error) {
 	var uploadCount, activeCount atomic.Int64

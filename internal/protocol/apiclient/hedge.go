@@ -21,6 +21,22 @@ const (
 	maxHedgedBodySize = 8 << 10
 )
 
+// HedgePolicy selects the attempts that send concurrent copies of a late request.
+type HedgePolicy int
+
+const (
+	// HedgeAfterSilence hedges the attempts that follow a silent one.
+	HedgeAfterSilence HedgePolicy = iota
+	// HedgeAlways also hedges the first attempt.
+	HedgeAlways
+	// HedgeNever sends as many copies, but each after the SilenceTimeout of the previous one.
+	HedgeNever
+)
+
+func (p HedgePolicy) shouldHedge(silentCount int) bool {
+	return p == HedgeAlways || p == HedgeAfterSilence && silentCount > 0
+}
+
 // decayingMaximum is not an average, because a node answers at once from its own replicas, however slow its links are.
 type decayingMaximum struct{ nanoseconds atomic.Int64 }
 

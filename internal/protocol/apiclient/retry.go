@@ -63,7 +63,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))],
 		}
 		// A single address may be a load balancer, which can choose the silent node again.
-		if (silentCount > 0 || c.config.HedgesFirstAttempt) && len(c.config.URLs) == 1 {
+		if c.config.HedgePolicy.shouldHedge(silentCount) && len(c.config.URLs) == 1 {
 			current.sendHedged = c.sendHedged
 		}
 		err := current.run(ctx, refusal, operation)
@@ -123,8 +123,9 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			}
 		}
 		// Silent nodes must not use up the time of a working one.
-		hasUntriedURL := isSilent && failureCount < len(c.config.URLs)
-		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedURL && time.Since(firstFailureTime)+delay > timeout {
+		hasUnsentCopy := c.config.HedgePolicy == HedgeNever && len(c.config.URLs) == 1 && silentCount <= maxHedgeCount
+		hasUntriedNode := isSilent && (failureCount < len(c.config.URLs) || hasUnsentCopy)
+		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedNode && time.Since(firstFailureTime)+delay > timeout {
 			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
 		}
 		if c.config.OnRetry != nil && !isRefused {
