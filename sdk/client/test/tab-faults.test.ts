@@ -36,6 +36,17 @@ async function downgradeOwnRows(name: string): Promise<void> {
   request.result.close();
 }
 
+/** Runs in a page. It makes the next store answer a ping as release 0.2.0 does. */
+function answerPingsWithPong(): void {
+  Object.defineProperty(BroadcastChannel.prototype, "onmessage", {
+    set(this: BroadcastChannel, handleMessage: (event: MessageEvent) => void) {
+      this.addEventListener("message", (event) =>
+        event.data.kind === "ping" ? this.postMessage({ kind: "pong" }) : handleMessage(event),
+      );
+    },
+  });
+}
+
 describeBrowsers(({ browserName, loadPage }) => {
   async function openTab(storeId: string, startOffline = true, page?: TestPage): Promise<TestPage> {
     page ??= await loadPage();
@@ -154,27 +165,31 @@ describeBrowsers(({ browserName, loadPage }) => {
     );
   });
 
-  test("a former owner becomes live although it has ignored its successor's messages", async () => {
-    const storeId = createStoreId();
-    const former = await loadPage();
-    await former.evaluate(() => {
-      // The tab learns of the theft of its lock only after the successor's messages.
-      const request = navigator.locks.request.bind(navigator.locks) as (...values: unknown[]) => Promise<unknown>;
-      const isNotified = new Promise((resolve) => addEventListener("notify", resolve));
-      navigator.locks.request = ((...values: unknown[]) =>
-        request(...values).catch((error) => isNotified.then(() => Promise.reject(error)))) as LockManager["request"];
-    });
-    await syncStore(await openTab(storeId, false, former));
-    const successor = await openTab(storeId, false);
-    await syncStore(successor);
-    const resumePage = await blockPage(former, () => {});
-    await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
-    await syncStore(successor);
-    await resumePage();
-    await former.evaluate(() => dispatchEvent(new Event("notify")));
-    await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
-    await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
-  });
+  test.each(["link", "pong"])(
+    "a former owner becomes live although it has ignored its successor's messages, if a ping gets %s",
+    async (answerKind) => {
+      const storeId = createStoreId();
+      const former = await loadPage();
+      await former.evaluate(() => {
+        // The tab learns of the theft of its lock only after the successor's messages.
+        const request = navigator.locks.request.bind(navigator.locks) as (...values: unknown[]) => Promise<unknown>;
+        const isNotified = new Promise((resolve) => addEventListener("notify", resolve));
+        navigator.locks.request = ((...values: unknown[]) =>
+          request(...values).catch((error) => isNotified.then(() => Promise.reject(error)))) as LockManager["request"];
+      });
+      await syncStore(await openTab(storeId, false, former));
+      const successor = await loadPage();
+      if (answerKind === "pong") await successor.evaluate(answerPingsWithPong);
+      await syncStore(await openTab(storeId, false, successor));
+      const resumePage = await blockPage(former, () => {});
+      await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
+      await syncStore(successor);
+      await resumePage();
+      await former.evaluate(() => dispatchEvent(new Event("notify")));
+      await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
+      await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
+    },
+  );
 
   test.each([1, 2])("a single tab replaces its random client ID during a close, in %i opens", async (openCount) => {
     const page = await openTab(createStoreId());

@@ -107,6 +107,10 @@ export class DeviceRuntime {
       },
       onQuotaExceeded: () => this.saver.requestSpace(),
       onPing: () => this.#shareLinkState(true),
+      onPong: () => {
+        // Only a join gets the state of such an owner. It cannot replace the ping, because it makes failed tabs yield again.
+        if (!this.#syncer && this.#ownerLink === INITIAL_LINK) this.#tabs.send({ kind: "join" });
+      },
       onLinkState: (link, setting) => this.#followOwner(link, setting),
       onOfflineChanged: (setting) => this.#applyOffline(setting),
       onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),

@@ -42,6 +42,8 @@ export interface TabHost {
   onTabJoined(): void;
   /** The owner must answer with its link state. */
   onPing(): void;
+  /** Reports an answer of release 0.2.0, which has no link state. */
+  onPong(): void;
   onLinkState(link: LinkState, setting: OfflineSetting): void;
   onOfflineChanged(setting: OfflineSetting): void;
   onOutcomes(outcomes: readonly SavedOutcome[]): void;
@@ -108,6 +110,9 @@ export class Tabs {
     switch (message.kind) {
       case "ping":
         this.host.onPing();
+        break;
+      case "pong":
+        this.host.onPong();
         break;
       case "join":
         this.host.onTabJoined();
