@@ -5,6 +5,7 @@ import { shareNode, startProxy } from "./support/fixture.js";
 import { limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
 import { publishSnapshot, seedNotes } from "./support/snapshots.js";
+import { countRows, refuseAdditions } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const PAGE_PATH = fileURLToPath(new URL("support/versions-page.ts", import.meta.url));
@@ -13,7 +14,10 @@ const EVENT_COUNT = 10_000;
 const SKIPPED_EVENT_COUNT = 900;
 
 /** Leaves a storage of version 1, and a later snapshot of version 2. */
-async function prepareUpgrade(loadPage: () => Promise<TestPage>) {
+async function prepareUpgrade(
+  loadPage: () => Promise<TestPage>,
+  onSynced?: (page: TestPage, storeId: string) => Promise<void>,
+) {
   const [node, storeId] = [getNode(), createStoreId()];
   const proxy = await startProxy(node.url);
   const openTab = async (version: number, failedSeq: number) => {
@@ -24,7 +28,9 @@ async function prepareUpgrade(loadPage: () => Promise<TestPage>) {
   };
   await node.seed(storeId, EVENT_COUNT, () => '{"index":0}');
   const old = await openTab(1, -1);
-  await old.evaluate(() => versionedTab.store.waitUntilSynced().then(() => versionedTab.store.close()));
+  await old.evaluate(() => versionedTab.store.waitUntilSynced());
+  await onSynced?.(old, storeId);
+  await old.evaluate(() => versionedTab.store.close());
   await seedNotes(node, storeId, SKIPPED_EVENT_COUNT);
   await publishSnapshot(node.url, storeId, { reducerVersion: 2 });
   return { proxy, openTab };
@@ -48,6 +54,23 @@ describeBrowsers((fixture) => {
     await expect
       .poll(() => tabs[0]?.evaluate(() => versionedTab.confirmedSeqs))
       .toEqual(Array.from({ length: SKIPPED_EVENT_COUNT }, (_, index) => EVENT_COUNT + 1 + index));
+  });
+
+  test("a device keeps the events that it uploaded at a full quota, although a snapshot includes them", async () => {
+    const { openTab } = await prepareUpgrade(fixture.loadPage, async (page, storeId) => {
+      await page.evaluate(async () => {
+        versionedTab.store.goOffline();
+        await versionedTab.store.commitAtomic([1, 2].map((index) => ({ type: "note", data: { index } })));
+      });
+      await refuseAdditions(page);
+      await page.evaluate(() => versionedTab.store.goOnline());
+      await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+    });
+    const page = await openTab(2, 1);
+    await page.evaluate(() => versionedTab.store.waitUntilSynced());
+    const { pending, recovery } = await page.evaluate(() => versionedTab.store.getRecoverySnapshot());
+    expect(pending?.map(({ dataJson }) => dataJson)).toEqual(['{"index":1}', '{"index":2}']);
+    expect(recovery?.groupIds).toHaveLength(2);
   });
 
   test.skipIf(fixture.browserName === "webkit")("parts that exceed the quota are held in memory", async () => {

@@ -101,6 +101,20 @@ export class RemoteSnapshots extends RemoteLog {
     return records;
   }
 
+  /** Returns the events of clientIds after cursor, up to untilSeq. */
+  async readClientEvents(
+    clientIds: string[],
+    cursor: Cursor,
+    untilSeq: number,
+    signal: AbortSignal,
+  ): Promise<LogRecord[]> {
+    const records: LogRecord[] = [];
+    const parseRecord = (json: string) => decodeJsonRecord(splitMembers(json));
+    for await (const messages of this.readMessageGroups(cursor, untilSeq, { clientIds }, parseRecord, signal))
+      for (const { event } of messages) if (event) records.push(event);
+    return records;
+  }
+
   /** Each page starts at a missing event, so the node does not scan the long gaps between them. */
   async #readEvents(clientId: string, missingSeqs: Set<number>, signal: AbortSignal): Promise<LogRecord[]> {
     const records: LogRecord[] = [];

@@ -6,6 +6,7 @@ import { computePartId, decodePart, type Entry, splitView } from "../snapshot/pa
 import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
 import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
+import { countOwnEvents } from "../storage/own-rows.js";
 import type { StoredView } from "../syncstate/stored-view.js";
 import { listOtherAuthors } from "./copies.js";
 import type { Rebuilder } from "./rebuilder.js";
@@ -42,7 +43,7 @@ export class SnapshotLoader {
   #nextCheckTime = 0;
   /** The choice or the download that runs beside a connection. */
   #task: Promise<unknown> | undefined;
-  /** A complete download. records are the pending events that the view includes. */
+  /** A complete download. records are the commits that only its view includes. */
   #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[]; tail: SnapshotTail } | undefined;
 
   constructor(
@@ -257,7 +258,21 @@ export class SnapshotLoader {
     return entries;
   }
 
-  /** Returns the pending events that the view at cursor includes, in log order. A later commit cannot be among them. */
+  /** Returns the own events up to cursor that a full quota has left only on the server. A recovery needs them. */
+  async #readUploadedEvents(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
+    const { config, machine, own, unreadUpload } = this.replica;
+    if (!unreadUpload || cursor.seq <= machine.cursor.seq || unreadUpload.ownEventCount <= countOwnEvents(own))
+      return [];
+    const clientIds = config.formerClientId ? [config.clientId, config.formerClientId] : [config.clientId];
+    return this.remote.readClientEvents(
+      clientIds,
+      machine.cursor,
+      Math.min(unreadUpload.cursor.seq, cursor.seq),
+      signal,
+    );
+  }
+
+  /** Returns the commits that only the view at cursor includes, in log order. A later commit cannot be among them. */
   async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
     const { config, machine } = this.replica;
     // The history may have changed since the manifest or the last connection.
@@ -268,6 +283,10 @@ export class SnapshotLoader {
     const otherAuthors = await listOtherAuthors(this.replica, this.remote, signal);
     for (const clientId of new Set([config.clientId, config.formerClientId, ...otherAuthors]))
       if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
+    const pendingSeqs = new Set(records.map(({ seq }) => seq));
+    records = records.concat(
+      (await this.#readUploadedEvents(cursor, signal)).filter(({ seq }) => !pendingSeqs.has(seq)),
+    );
     const last = records.sort((first, second) => first.seq - second.seq).at(-1);
     if (last?.seq === cursor.seq && this.replica.machine.hasSuccessor(last))
       throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);

@@ -160,11 +160,12 @@ export class Machine {
     this.#connection.isPaused = true;
   }
 
-  /** Is like replaceView for the view at a later cursor. records are the logged versions of the pending events in it, in order. */
+  /** Is like replaceView for the view at a later cursor. records are the logged versions of the own events in it, in order. */
   installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
     for (const record of records) {
       const own = this.#pending.findUnresolved(record.id, record.clientId);
       if (own) this.#resolveConfirmed(own, record);
+      else if (record.seq > this.cursor.seq) this.#observeConfirmed(record);
     }
     this.cursor = cursor;
     this.#raiseHead(cursor.seq);
