@@ -109,10 +109,6 @@ func addLateEvents(database *sqliteDatabase, state, initial *storedState, start 
 	if state.Recovery == nil {
 		// checkRecoveryTarget admits only a storage of an earlier release, whose recovery begins now.
 		state.Recovery, change.recovery = initial.Recovery, initial.Recovery
-		if state.Cursor.Seq > 0 {
-			// The awaited events may precede the cursor, where the device would never see them.
-			state.Recovery.Anchor, state.Recovery.Awaited = nil, nil
-		}
 	}
 	isStored, isDropped := map[string]bool{}, map[string]bool{}
 	for _, own := range state.own.events {

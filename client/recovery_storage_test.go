@@ -103,6 +103,29 @@ func TestReleasedStorageWithoutARecoveryTakesASnapshot(t *testing.T) {
 	}
 }
 
+func TestRecoveredEventWaitsInAReleasedStorageThatHasReadEvents(t *testing.T) {
+	server, oldURLs := client.Server{URLs: startCluster(t).URLs()}, testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()
+	claim := confirm(t, openStore(t, oldURLs, client.Options{}), newClaim(1, "Alice"))
+	old, office, path := openStore(t, oldURLs, client.Options{ClientID: "tablet"}), openStore(t, server.URLs, client.Options{}), newPath(t)
+	waitForSeq(t, old, claim.Seq)
+	confirm(t, old, jobs.NewEvent(jobs.Released, jobs.Payload{Job: 1, Technician: "Alice"}))
+
+	options := client.Options{ClientID: "tablet", Storage: client.SQLite(path)}
+	store := openStore(t, server.URLs, options)
+	waitForSeq(t, store, confirm(t, office, newNotes(1)...).Seq)
+	require.NoError(t, store.Close())
+	deleteProperty(t, path, "recovered_ids")
+
+	options.Start = old.RecoverySnapshot()
+	store = openStore(t, server.URLs, options)
+	status := waitForStatus(t, store, func(status client.Status) bool {
+		return status.State == client.StateRecovering || status.PendingCount == 0
+	})
+	require.EqualValues(t, 1, status.PendingCount)
+	confirm(t, office, newClaim(1, "Alice"))
+	require.Len(t, checkConvergence(t, server, store), 3)
+}
+
 func TestRecoveryKeepsARandomClientIDReplaceable(t *testing.T) {
 	for _, clientID := range []string{"", "AliceTablet1"} {
 		old := openStore(t, nil, client.Options{ClientID: clientID})

@@ -10,10 +10,10 @@ Status: fixed
 
 Adding the events was rejected for such a storage. The storage has already read a part of the log, so it cannot tell which awaited or discarded events have returned.
 
-**Released storages.** One that 0.1.0 or 0.2.0 created has no such list. It may have begun with a recovery of 0.1.0, whose app passes the snapshot at every start, and a refusal would lock that app out. So its recovery begins at that open, in one transaction with the snapshot's events after the last one that it knows. The server recognizes those that have an outcome. Unless the cursor is 0, the recovery awaits no event, because one before the cursor would block commits until the timeout.
+**Released storages.** One that 0.1.0 or 0.2.0 created has no such list. It may have begun with a recovery of 0.1.0, whose app passes the snapshot at every start, and a refusal would lock that app out. So its recovery begins at that open, in one transaction with the snapshot's events after the last one that it knows. The server recognizes those that have an outcome.
 
 **Test.** `TestStorageWithoutARecoveryRefusesASnapshot`, and "a storage that began without a recovery refuses a snapshot" in `recovery.test.ts`. Both failed without the fix. So did `TestReleasedStorageWithoutARecoveryTakesASnapshot` and its twin.
 
 **Rerun.** The script and its control hold.
 
-**Cost,** only in a released storage that has read events. A recovered event is dropped at once if its dependency has not returned, and `unrecoverableCount` includes the discarded events before the cursor. After a recovery of 0.1.0 whose events the storage no longer retains, they are pending once more: the local view applies them twice until the next sync, and their outcomes repeat. If that storage has also replaced its random client ID, only an upgraded leader recognizes them ([K137](k137-copy-commits-dropped-event.md)).
+**Cost,** only in a released storage that has read events. A recovered event may wait until the timeout ([K236](k236-released-storage-drops-recovered-event.md)), and `unrecoverableCount` includes the discarded events before the cursor. After a recovery of 0.1.0 whose events the storage no longer retains, they are pending once more: the local view applies them twice until their outcomes, which repeat. If that storage has also replaced its random client ID, only an upgraded leader recognizes them ([K137](k137-copy-commits-dropped-event.md)).

@@ -41,6 +41,33 @@ describeBrowsers((fixture) => {
     expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
   });
 
+  test("only the owner begins a recovery in a storage of an earlier release", async () => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await openStore(page, storeId, getOldNode().url);
+    await recoverStore(page);
+    await page.evaluate(async (name) => {
+      const { storeId, clientId } = tab.store;
+      await tab.store.close();
+      const request = indexedDB.open(name);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const transaction = request.result.transaction(["device", "recovery"], "readwrite");
+      transaction.objectStore("device").put({ key: 1, value: JSON.stringify({ storeId, clientId }) });
+      transaction.objectStore("recovery").clear();
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+      // This is the lock of an owner without the snapshot. It lasts until the reload.
+      await new Promise((resolve) => navigator.locks.request(`lineal:${name}`, () => new Promise(() => resolve(0))));
+    }, `${storeId}.recovered`);
+    await openStore(page, storeId, getOldNode().url);
+    await commitNote(page);
+    await expect(recoverStore(page)).rejects.toThrow("close its other tabs");
+
+    await page.reload();
+    await page.evaluate((name) => navigator.locks.request(`lineal:${name}`, () => {}), `${storeId}.recovered`);
+    await openStore(page, storeId, getOldNode().url);
+    await recoverStore(page);
+    expect(await readServerLog(storeId, getNewNode().url)).toHaveLength(1);
+  });
+
   test.each(["close", "commit"])("after a mismatch at a full quota, a %s keeps the uploaded events", async (step) => {
     const [storeId, page] = [createStoreId(), await loadPage()];
     await page.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url, true] as const);

@@ -402,6 +402,27 @@ test("a storage that an earlier release created without a recovery takes a snaps
   }
 });
 
+test("a recovered event waits in a storage of an earlier release that has read events", async () => {
+  const [storeId, oldNode, node] = [createStoreId(), await startOwnNode(), await startOwnNode()];
+  await confirmEvents(await openDevice(storeId, oldNode.url), createOrder(2));
+  const old = await openDevice(storeId, oldNode.url, { clientId: "tablet", reduce });
+  await old.waitUntilSynced();
+  await confirmEvents(old, createClaim("2"));
+
+  const office = await openDevice(storeId, node.url);
+  await confirmEvents(office, createOrder(1));
+  const options = { clientId: "tablet", reduce, storage: omitIdentityField(createStorage(), "recoveredIds") };
+  const released = await openDevice(storeId, node.url, options);
+  await released.waitUntilSynced();
+  await released.close();
+
+  const store = await openDevice(storeId, node.url, { ...options, start: old.getRecoverySnapshot() });
+  await expect.poll(() => store.getStatus()).toMatchObject({ state: "recovering", pendingCount: 1 });
+  await confirmEvents(office, createOrder(2));
+  await store.waitUntilSynced();
+  expect(store.queryConfirmed((view) => view.get("job/2"))).toBe("Alice");
+});
+
 test.each(["none", "recoveredIds"])("a late commit is added once after discards, with %s missing", async (field) => {
   const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
   const old = await openDevice(storeId, node.url);

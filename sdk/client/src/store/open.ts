@@ -1,5 +1,5 @@
 import type { Store, StoreOptions } from "../api.js";
-import { wrapError } from "../errors.js";
+import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -81,6 +81,9 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       options.start?.recovery?.confirmedCount,
       addedRecovery,
     );
+    // The owner reads no recovery that another tab adds, so it would drop the events that must wait.
+    if (addedRecovery && !isOwner && lateBatch?.append.pending?.length)
+      throw new LinealError("invalid", "the storage is open without the recovery of start; close its other tabs");
     if (lateBatch) {
       // At a full quota the store must still open, unless it would lack a commit.
       await database.runBatch(lateBatch).catch((error) => {

@@ -1,5 +1,4 @@
 import { LinealError } from "../errors.js";
-import { parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { decodeRecord } from "../eventlog/record.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -49,18 +48,12 @@ export function createRecoverySnapshot(
 }
 
 /** Returns the recovery that start begins in an existing storage. It throws unless an earlier release created that. */
-export function createMissingRecovery(
-  { recovery, identity, view }: LoadedRows,
-  start?: Snapshot,
-): Recovery | undefined {
+export function createMissingRecovery({ recovery, identity }: LoadedRows, start?: Snapshot): Recovery | undefined {
   if (recovery || !start?.recovery) return undefined;
   // Without recoveredIds, the storage may have begun with a recovery of release 0.1.0, whose app must not be locked out.
   if (identity?.recoveredIds)
     throw new LinealError("invalid", "start is a recovery snapshot, but the storage exists and did not begin with one");
-  const history = { ...start.recovery.history, startTime: Date.now() };
-  const cursor = view.at(-1)?.header?.cursor;
-  // The awaited events may precede the cursor, where the device would never see them.
-  return cursor && parseCursor(cursor).seq > 0 ? { ...history, anchor: undefined, awaited: [] } : history;
+  return { ...start.recovery.history, startTime: Date.now() };
 }
 
 /**
