@@ -16,4 +16,4 @@ A body above 8 KiB has a random ID in a header. After 5 s of silence, the client
 `TestRestorePassesASlowBufferingTunnel` failed without the fix. `TestUploadThatStallsInATunnelTimesOut` checks that an answer without new bytes is no progress. The restore above now takes 110 s, the time that the link needs.
 
 ## Cost and limits
-One small request every 5 s during such an upload, and four a second while it shows no progress. The timeout still ends an upload to a node of 0.2.0, or if a poll gets no answer for 10 s, as in a tunnel with one queue for all connections.
+One small request every 5 s during such an upload, and four a second while it shows no progress. The timeout still ends an upload to a node of 0.2.0, or if no poll gets an answer for 10 s, as in a tunnel with one queue for all connections.

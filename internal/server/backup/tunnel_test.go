@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,11 +33,17 @@ func (r blockedReader) Read([]byte) (int, error) {
 }
 
 // connectThroughTunnel gives f a client whose proxy accepts each body at once, and slowly forwards up to maxForwardedSize bytes of it.
-func (f *fixture) connectThroughTunnel(maxForwardedSize int) {
+// It never answers the first silentPollCount progress polls, like a load balancer that chooses a paused node.
+func (f *fixture) connectThroughTunnel(maxForwardedSize int, silentPollCount int64) {
 	target, err := url.Parse(f.URL(0))
 	require.NoError(f.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
+	var pollCount atomic.Int64
 	tunnel := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" && pollCount.Add(1) <= silentPollCount {
+			<-request.Context().Done()
+			return
+		}
 		body, _ := io.ReadAll(request.Body)
 		var source io.Reader = bytes.NewReader(body)
 		if len(body) > maxForwardedSize {
@@ -52,10 +59,19 @@ func (f *fixture) connectThroughTunnel(maxForwardedSize int) {
 
 func TestRestorePassesASlowBufferingTunnel(t *testing.T) {
 	t.Parallel()
+	restoreThroughTunnel(t, 0)
+}
+
+func TestUnansweredPollsDoNotEndAnUpload(t *testing.T) {
+	t.Parallel()
+	restoreThroughTunnel(t, 2)
+}
+
+func restoreThroughTunnel(t *testing.T, silentPollCount int64) {
 	source, target := startFixture(t, 1, 1), startFixture(t, 1, 1)
 	source.appendEvents("crew", newEvent("large", 800<<10))
 	directory, manifest := source.createBackup()
-	target.connectThroughTunnel(1 << 20)
+	target.connectThroughTunnel(1<<20, silentPollCount)
 	require.Zero(t, target.restoreBackup(directory, manifest).ConflictCount)
 	require.Equal(t, source.readHead("crew"), target.readHead("crew"))
 }
@@ -63,7 +79,7 @@ func TestRestorePassesASlowBufferingTunnel(t *testing.T) {
 func TestUploadThatStallsInATunnelTimesOut(t *testing.T) {
 	t.Parallel()
 	target := startFixture(t, 1, 1)
-	target.connectThroughTunnel(64 << 10)
+	target.connectThroughTunnel(64<<10, 0)
 	err := target.client.CallJSON(t.Context(), http.MethodPost, apiclient.FormatStorePath("crew", "events"), make([]byte, 128<<10), nil)
 	require.ErrorContains(t, err, "node was silent for 3s")
 }

@@ -231,6 +231,8 @@ func TestForeignPagesAreRefused(t *testing.T) {
 	preflight := f.send(http.MethodOptions, eventsPath, "", "Origin", allowedOrigin, "Access-Control-Request-Method", http.MethodPost)
 	assert.Equal(t, http.StatusNoContent, preflight.status)
 	assert.Contains(t, preflight.header.Get("Access-Control-Allow-Headers"), "Authorization")
+	assert.Contains(t, preflight.header.Get("Access-Control-Allow-Headers"), "Lineal-Upload-Id")
+	assert.Contains(t, preflight.header.Get("Access-Control-Expose-Headers"), "Lineal-Received-Size")
 	assert.Equal(t, allowedOrigin, f.send(http.MethodGet, eventsPath, "", "Origin", allowedOrigin).header.Get("Access-Control-Allow-Origin"))
 }
 

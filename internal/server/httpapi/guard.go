@@ -7,7 +7,8 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
-const exposedHeaders = "Retry-After, ETag, Content-Range, " + apiwire.StartCursorHeader + ", " + apiwire.HeadSeqHeader + ", " + apiwire.NodeHeader
+const exposedHeaders = "Retry-After, ETag, Content-Range, " + apiwire.StartCursorHeader + ", " + apiwire.HeadSeqHeader + ", " + apiwire.NodeHeader +
+	", " + apiwire.ReceivedSizeHeader
 
 // GuardOrigin wraps a node's root handler. It refuses the requests that policy
 // forbids, implements CORS for the others, and disconnects a client that sends a
@@ -27,7 +28,7 @@ func GuardOrigin(policy *auth.OriginPolicy, next http.Handler) http.Handler {
 			header.Set("Access-Control-Expose-Headers", exposedHeaders)
 			if request.Method == http.MethodOptions && request.Header.Get("Access-Control-Request-Method") != "" {
 				header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
-				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, Range, If-Range, If-None-Match")
+				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, Range, If-Range, If-None-Match, "+apiwire.UploadIDHeader)
 				header.Set("Access-Control-Max-Age", "3600")
 				response.WriteHeader(http.StatusNoContent)
 				return
