@@ -2,6 +2,7 @@ import { readdirSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { createCluster, type LinealError } from "../src/index.js";
 import { runSnapshotWorker, type SnapshotWorkerOptions } from "../src/node.js";
@@ -159,4 +160,34 @@ test("the worker reports a feed that makes no progress", async () => {
   onTestFinished(() => void proxy.close());
   const { errors } = startWorker(`http://127.0.0.1:${(proxy.address() as AddressInfo).port}`, {});
   await expect.poll(() => errors[0]?.message, { timeout: 30_000 }).toContain("414");
+});
+
+/** Returns a fetch that sends a part's first 15 bytes at one a second, then the rest unless isStalled. Its first poll gets no answer. */
+function createSlowUplink(isStalled: boolean) {
+  const counts = { upload: 0, poll: 0 };
+  async function* sendSlowly(body: Uint8Array) {
+    for (const byte of body.subarray(0, isStalled ? 1 : 15)) yield await sleep(1000, Uint8Array.of(byte));
+    if (isStalled) await new Promise(() => {});
+    yield body.subarray(15);
+  }
+  async function fetchSlowly(url: string, init: RequestInit): Promise<Response> {
+    if (url.endsWith("/healthz") && ++counts.poll === 1) return new Promise(() => {});
+    if (init.method !== "PUT" || ++counts.upload > 1) return fetch(url, init);
+    return fetch(url, { ...init, body: sendSlowly(init.body as Uint8Array), duplex: "half" } as unknown as RequestInit);
+  }
+  return { counts, fetchSlowly };
+}
+
+test.each([
+  ["continues an upload whose bytes reach the node", false, 1],
+  ["repeats an upload that stalls", true, 2],
+])("the worker %s", async (_, isStalled, expectedUploadCount) => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  await getNode().seed(storeId, 1);
+  const { counts, fetchSlowly } = createSlowUplink(isStalled);
+  await publishSnapshot(url, storeId, {
+    server: { urls: [url], fetch: fetchSlowly },
+    reduce: (view) => view.set("job/", "open"),
+  });
+  expect(counts.upload).toBe(expectedUploadCount);
 });

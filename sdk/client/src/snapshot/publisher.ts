@@ -9,6 +9,7 @@ import { Rebuild } from "../syncstate/rebuild.js";
 import type { AppFunctions } from "../syncstate/replay.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import { normalizeEntries } from "../syncstate/values.js";
+import { sendUpload } from "../transport/upload.js";
 import type { Snapshot } from "../types.js";
 import { compressPart } from "./compression.js";
 import { computePartId, decodePart, splitView } from "./part.js";
@@ -85,7 +86,13 @@ export class Publisher {
         const content = contentById.get(id);
         if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
         const body = content.isCompressed ? content.bytes : await compressPart(content.bytes);
-        await this.remote.requestBytes({ resource: `snapshot-parts/${id}`, method: "PUT", body, signal });
+        await this.remote.requestBytes({
+          resource: `snapshot-parts/${id}`,
+          method: "PUT",
+          body,
+          signal,
+          sendAttempt: sendUpload,
+        });
       });
     }
   }

@@ -9,7 +9,7 @@ import { getBackoffMs } from "./redial.js";
 /** How long a request tries the addresses. It covers an election. */
 const RETRY_TIMEOUT_MS = 5000;
 /** Is longer than a node's wait for a leader and than the keep-alive interval of an event stream, 5 s each. */
-const SILENCE_TIMEOUT_MS = 12_000;
+export const SILENCE_TIMEOUT_MS = 12_000;
 
 /** Tells a node's response from a proxy's. Nodes up to 0.2.0 do not send it. */
 const NODE_HEADER = "Lineal-Node";
@@ -35,6 +35,22 @@ export interface HttpRequest {
   readonly method?: "POST" | "PUT";
   readonly body?: string | Uint8Array | undefined;
   readonly signal: AbortSignal | undefined;
+  /** By default, the response must begin within SILENCE_TIMEOUT_MS. */
+  readonly sendAttempt?: (attempt: HttpAttempt) => Promise<Response>;
+}
+
+/** One try of a request, on one address. */
+export interface HttpAttempt {
+  /** Takes a path below that address. */
+  readonly send: Fetch;
+  readonly path: string;
+  readonly init: RequestInit & { readonly headers: Record<string, string> };
+  /** Ends the attempt unless promise resolves within SILENCE_TIMEOUT_MS. */
+  readonly awaitNetwork: <Result>(promise: Promise<Result>) => Promise<Result>;
+}
+
+function sendWithTimeout({ send, path, init, awaitNetwork }: HttpAttempt): Promise<Response> {
+  return awaitNetwork(send(path, init));
 }
 
 export interface HttpResponse {
@@ -137,7 +153,7 @@ export class HttpClient {
   }
 
   async #send(
-    { resource, parameters = [], method, body, signal }: HttpRequest,
+    { resource, parameters = [], method, body, signal, sendAttempt = sendWithTimeout }: HttpRequest,
     requiredHeader?: string,
   ): Promise<HttpResponse> {
     const { storeId, urls, server } = this.endpoint;
@@ -169,13 +185,16 @@ export class HttpClient {
           error,
         );
       });
-    const response = await awaitNetwork(
-      fetchWithoutDowngrade((server.fetch ?? fetch) as Fetch, `${baseUrl}${path}?${query}`, {
+    const response = await sendAttempt({
+      send: (target, init) => fetchWithoutDowngrade((server.fetch ?? fetch) as Fetch, baseUrl + target, init),
+      path: `${path}?${query}`,
+      init: {
         headers: token ? { Authorization: `Bearer ${token}` } : {},
         signal: controller.signal,
         ...(method && { method, body: body as string | Uint8Array<ArrayBuffer> }),
-      }),
-    );
+      },
+      awaitNetwork,
+    });
     async function* readBody(): AsyncGenerator<Uint8Array, void> {
       try {
         for (const reader = response.body?.getReader(); reader;) {
