@@ -18,7 +18,7 @@ It needs `guardAdapter`, as K180 does.
 - Each pull starts with the leader's log after the last seq that the session knows as confirmed. `SessionLog` compares it with what the session has applied and pushed. It confirms the stored pushes, and then derives one advance or rebase.
 - The handshake travels in LiveStore's pull, so the app's workers need no change.
 
-By the source, a few requests still pass through the shared worker and can block it if the leader closes during one: `store._dev` calls, and a starting tab's snapshot request and pushes before its first handshake. No run showed that.
+[K242](k242-livestore-starting-tab-blocks-leader.md) covers the requests that still pass through the shared worker.
 
 ## Failed attempt
 `guardAdapter` cancelled a push after 2 s and sent it again. That held in 4 of 4 runs in which the closed tab had been idle, and in 0 of 2 in which it had been committing. The change was not kept. By the source, a session that has missed the confirmation of its own event would rebase that event and commit it twice, where it now stops.

@@ -1,6 +1,6 @@
 # K212: LiveStore's shutdown discards queued commits
 
-Status: open
+Status: partly fixed
 
 Found by a developer who checked a limit in the manual. An app committed 300 notes and awaited `shutdownPromise`. After reopening, it had 101, without an error. The count was the same with the provider, with `guardAdapter`, and with no sync backend. Bursts of 1, 5 and 20 commits were stored whole. No node had confirmed the lost commits.
 
@@ -10,8 +10,18 @@ Both faults are in LiveStore 0.4.0.
 1. The session sends its queue to the leader in batches of 100. A shutdown interrupts that loop and drops the queue.
 2. `shutdownPromise` waits for the fork of the shutdown, not for its end. It resolved before the adapter had closed in 12 of 12 runs.
 
+## Fix
+It needs `guardAdapter`, with any adapter.
+
+- The session's `shutdown` first waits until the leader has stored every commit. A finalizer does the same for a store that ends with its scope or its `signal`. The finalizer alone is not enough, because LiveStore's shutdown times out after 1 s.
+- `shutdownPromise` calls `pipe` on the effect that `shutdown` returns. That effect's `pipe` chains the promise to the end of the shutdown.
+- If the leader fails or sends nothing for 30 s, the store closes and the promise rejects.
+
 ## What stays open
-No fix was tried. `SessionGuard` could drain the queue when its pull ends, but nothing that the provider wraps can delay `shutdownPromise`. An app that then exits would still lose the commits, and one that reopens the store would have two leaders writing the same files. An app avoids the loss by waiting until `store.syncStatus().pendingCount` is 0.
+Without `guardAdapter`, the provider sees only the session's pulls and pushes, so it cannot delay `shutdownPromise`. It could reach the store only through LiveStore's debugging global `__debugLiveStore`, and not from a worker. That was not tried. A shutdown because of an error does not wait either, since the session's state may be wrong.
 
 ## Test
-`repro/sdk/livestore-shutdown-discards-commits` is the expected failure.
+The four cases of `sdk/livestore/test/shutdown.test.ts` fail without the fix. `repro/sdk/livestore-shutdown-discards-commits` is the expected failure for the open case, and has 300 of 300 notes with `--guard-adapter`.
+
+## Cost
+A shutdown takes as long as the leader needs for the queue. The leader admits a push only at its head, so other writers can delay it without bound. With 120 queued commits, while two tabs and a device wrote about 30 events/s on a loaded machine, it had not ended after 12 s in 6 of 6 runs. At about 3 events/s, all 15 shutdowns ended and stored every commit.

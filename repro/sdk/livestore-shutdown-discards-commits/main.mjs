@@ -6,13 +6,14 @@ import { LogLevel } from "@livestore/utils/effect";
 import { events, notes, schema } from "./app.mjs";
 
 const [checkout, ...flags] = process.argv.slice(2);
-const { makeLinealSync } = await import(`file://${checkout}/sdk/livestore/dist/index.js`);
+const { guardAdapter, makeLinealSync } = await import(`file://${checkout}/sdk/livestore/dist/index.js`);
 const noteCount = 300;
 
 function openStore() {
   const backend = makeLinealSync({ urls: ["http://offline.invalid"], fetch: () => Promise.reject(new Error("offline")) });
   const sync = flags.includes("--livestore-only") ? undefined : { backend };
-  const adapter = makeAdapter({ clientId: "a", storage: { type: "fs", baseDirectory: "a" }, sync });
+  const plainAdapter = makeAdapter({ clientId: "a", storage: { type: "fs", baseDirectory: "a" }, sync });
+  const adapter = flags.includes("--guard-adapter") ? guardAdapter(plainAdapter) : plainAdapter;
   return createStorePromise({ schema, adapter, storeId: "notes", logLevel: LogLevel.None });
 }
 

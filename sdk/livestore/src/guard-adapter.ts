@@ -5,6 +5,8 @@ import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Updat
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
+import { guardSharedWorker } from "./shared-worker.js";
+import { ShutdownGuard } from "./shutdown-guard.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 type Events = ClientSession["leaderThread"]["events"];
@@ -12,17 +14,26 @@ type Events = ClientSession["leaderThread"]["events"];
 /** How long pushes wait for the channel of a new leader. One with another provider or release opens none. */
 const CHANNEL_TIMEOUT_MS = 10_000;
 
-/** Protects the commits of an adapter whose leader runs in a worker, where the provider cannot reach the session. */
+/** Protects commits where the provider cannot reach the session: at a shutdown, and if the leader runs in a worker. */
 export function guardAdapter(adapter: Adapter): Adapter {
   return (options) =>
     Effect.gen(function* () {
       yield* Effect.try({ try: checkLiveStoreVersion, catch: (cause) => new UnknownError({ cause }) });
-      const session = yield* adapter(options);
+      if (hasSharedWorkers()) guardSharedWorker(options.storeId);
+      const guard = new SessionGuard();
+      const shutdown = new ShutdownGuard(guard, options.shutdown, yield* Effect.scope);
+      const session = yield* adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) });
       const { leaderThread } = session;
       const networkStatus = hasSharedWorkers()
         ? yield* cacheLatest(leaderThread.networkStatus)
         : leaderThread.networkStatus;
-      return { ...session, leaderThread: { ...leaderThread, events: guardEvents(leaderThread), networkStatus } };
+      const events = guardEvents(leaderThread, guard);
+      const pull: Events["pull"] = (options) => Stream.unwrap(Effect.as(shutdown.addFinalizer(), events.pull(options)));
+      return {
+        ...session,
+        leaderThread: { ...leaderThread, events: { ...events, pull }, networkStatus },
+        shutdown: (exit) => shutdown.closeAfterDrain(exit),
+      };
     });
 }
 
@@ -49,8 +60,7 @@ function cacheLatest<Value>({
   );
 }
 
-function guardEvents({ events, initialState }: ClientSession["leaderThread"]): Events {
-  const guard = new SessionGuard();
+function guardEvents({ events, initialState }: ClientSession["leaderThread"], guard: SessionGuard): Events {
   const log = new SessionLog(initialState.leaderHead);
   const direct = repeatInterrupted(events);
   const canPush = Effect.unsafeMakeLatch(true);

@@ -22,12 +22,17 @@ export class SessionGuard {
   readonly #updates = new Notifier();
   /** The last event of the leader that the session has applied. */
   #head: SeqNum = EventSequenceNumber.Client.ROOT;
+  #pushedHead: SeqNum = EventSequenceNumber.Client.ROOT;
+  #activePushCount = 0;
+  /** Counts the updates and the ends of pushes. */
+  readonly #progress = new Notifier();
 
   /** Makes the session apply each update within a task of its own, in which the app cannot commit. */
   pull<Failure>(updates: Stream.Stream<Update, Failure>): Stream.Stream<Update, Failure> {
     const recordUpdate = ({ payload }: Update) => {
       this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
       this.#updates.notify();
+      this.#progress.notify();
     };
     const delivered = Stream.flatMap(updates, (update) =>
       emitBetween(
@@ -51,13 +56,37 @@ export class SessionGuard {
       const { version } = this.#updates;
       const unconfirmed = batch.filter(({ seqNum }) => EventSequenceNumber.Client.isGreaterThan(seqNum, this.#head));
       const waitForUpdate = Effect.promise((signal) => this.#updates.waitForChange(version, signal));
+      this.#pushedHead = batch.at(-1)?.seqNum ?? this.#pushedHead;
+      this.#activePushCount++;
       return send(unconfirmed).pipe(
         Effect.catchIf(
           (error): boolean => isRejectedPushError(error),
           () => Effect.zipRight(waitForUpdate, this.push(unconfirmed, send)),
         ),
+        Effect.ensuring(Effect.sync(() => this.#recordPushEnd())),
       );
     });
+  }
+
+  /** Waits until the leader has stored every commit. It fails after timeoutMs without a message from the leader. */
+  waitUntilStored(timeoutMs: number): Effect.Effect<void, Error> {
+    const onTimeout = () => new Error(`the leader sent nothing for ${timeoutMs} ms`);
+    return Effect.gen(this, function* () {
+      for (;;) {
+        // The session takes its next batch from its queue within the task in which a push ends.
+        yield* startTask;
+        const isConfirmed = EventSequenceNumber.Client.isGreaterThanOrEqual(this.#head, this.#pushedHead);
+        if (isConfirmed && this.#activePushCount === 0) return;
+        const { version } = this.#progress;
+        const waitForProgress = Effect.promise((signal) => this.#progress.waitForChange(version, signal));
+        yield* Effect.timeoutFail(waitForProgress, { duration: timeoutMs, onTimeout });
+      }
+    });
+  }
+
+  #recordPushEnd(): void {
+    this.#activePushCount--;
+    this.#progress.notify();
   }
 }
 

@@ -10,7 +10,8 @@ import { createTemporaryDirectory, TestNode } from "../../client/test/support/se
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
 
 declare const tab: {
-  openStore(storeId: string, url: string): Promise<void>;
+  openStore(storeId: string, url: string, disableFastPath: boolean): Promise<void>;
+  shutDownAfter(texts: string[]): Promise<void>;
   commitNotes(texts: string[]): Promise<void>;
   listNotes(): string[];
 };
@@ -42,20 +43,73 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     rmSync(directory, { recursive: true, force: true });
   });
 
+  /** Returns a function that opens the store in a new tab. */
+  async function launchBrowser(storeId: string, { disableFastPath = false } = {}) {
+    const browser = await launchChromium(join(directory, storeId));
+    onTestFinished(() => browser.close());
+    return async () => {
+      const page = await browser.newPage();
+      page.on("console", (message) => message.type() === "error" && console.error(message.text()));
+      for (;;) {
+        await page.goto(origin);
+        try {
+          await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, disableFastPath] as const);
+          return page;
+        } catch (error) {
+          // LiveStore's fast path fails if the leader writes the state file while the tab reads it.
+          if (!String(error).includes("NotReadableError")) throw error;
+        }
+      }
+    };
+  }
+
+  test.each([0, 1])("the other tabs' commits are stored after tab %i of 3 shuts its store down", async (tabIndex) => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId, { disableFastPath: true });
+    const pages = [await openTab(), await openTab(), await openTab()];
+    const expected: string[] = [];
+    const commitInEachTab = async () => {
+      for (const page of pages) {
+        expected.push(`note${expected.length}`);
+        await page.evaluate((texts) => tab.commitNotes(texts), expected.slice(-1));
+        await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(expected);
+      }
+    };
+    await commitInEachTab();
+    const queuedTexts = createTexts("queued", 150);
+    expected.push(...queuedTexts);
+    await pages.splice(tabIndex, 1)[0]?.evaluate((texts) => tab.shutDownAfter(texts), queuedTexts);
+    await commitInEachTab();
+    pages.push(await openTab());
+    await commitInEachTab();
+  });
+
+  test("a tab whose snapshot request waits for a closed leader blocks no other tab", async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId, { disableFastPath: true });
+    const [leaderPage, secondPage] = [await openTab(), await openTab()];
+    const [leaderWorker] = leaderPage.workers();
+    if (!leaderWorker) throw new Error("the first tab has no worker");
+    await leaderWorker.evaluate("void setTimeout(() => { for (;;); })");
+    const opening = openTab();
+    // A tab requests its snapshot directly after it has queued for the leader's lock.
+    const countLockWaiters = async () =>
+      (await navigator.locks.query()).pending?.filter(({ name }) => name?.startsWith("livestore-tab-lock")).length;
+    await expect.poll(() => secondPage.evaluate(countLockWaiters)).toBe(2);
+    await leaderPage.close();
+
+    await secondPage.evaluate(() => tab.commitNotes(["second"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["second"]);
+    const thirdPage = await opening;
+    await expect.poll(() => thirdPage.evaluate(() => tab.listNotes())).toEqual(["second"]);
+  });
+
   test.each([
     { name: "an idle leader's tab closes", closedCount: 1, otherNoteCount: 0 },
     { name: "two leaders' tabs close while they and another device commit", closedCount: 2, otherNoteCount: 100 },
   ])("a tab's commits apply once and in order if $name", async ({ closedCount, otherNoteCount }) => {
     const [storeId, urls] = [createStoreId(), [node.url]];
-    const browser = await launchChromium(join(directory, storeId));
-    onTestFinished(() => browser.close());
-    const openTab = async () => {
-      const page = await browser.newPage();
-      page.on("console", (message) => message.type() === "error" && console.error(message.text()));
-      await page.goto(origin);
-      await page.evaluate(({ storeId, url }) => tab.openStore(storeId, url), { storeId, url: node.url });
-      return page;
-    };
+    const openTab = await launchBrowser(storeId);
     const leaderPages = [];
     for (let index = 0; index < closedCount; index++) leaderPages.push(await openTab());
     const lastPage = await openTab();

@@ -10,8 +10,11 @@ import worker from "./worker.mjs?worker";
 let store;
 
 globalThis.tab = {
-  async openStore(storeId, url) {
-    const adapter = guardAdapter(makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker }));
+  async openStore(storeId, url, disableFastPath) {
+    const experimental = { disableFastPath };
+    const adapter = guardAdapter(
+      makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental }),
+    );
     store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url } });
     // Like a push, this request would block the shared worker if it waited for a closed leader.
     setInterval(() => Effect.runFork(store.networkStatus.get), 5);
@@ -22,6 +25,10 @@ globalThis.tab = {
       if (index % 7 === 0) store.commit(events.draftChanged({}));
       store.commit(events.noteAdded({ text }));
     }
+  },
+  shutDownAfter(texts) {
+    for (const text of texts) store.commit(events.noteAdded({ text }));
+    return store.shutdownPromise();
   },
   listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
 };

@@ -1,0 +1,91 @@
+// Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
+// See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
+
+const [REQUEST, CLOSE] = [0, 1] as const;
+const [START, CANCEL] = [0, 1] as const;
+const DATA = 0;
+
+type Request = readonly [id: number, kind: typeof START, payload: { readonly _tag: string }, span: unknown];
+type TabMessage = [typeof REQUEST, Request | [id: number, kind: typeof CANCEL]] | [typeof CLOSE];
+type WorkerMessage = [kind: number, response?: [id: number, kind: number]];
+
+interface Attempt {
+  /** The ID that the shared worker knows. `request` has the pool's. */
+  readonly id: number;
+  readonly request: Request;
+  isCancelled: boolean;
+}
+
+/** The first timeout of a request. It doubles with each attempt. */
+const REQUEST_TIMEOUT_MS = 2000;
+/** Reads, and pushes, which LeaderGuard admits at most once. */
+const IDEMPOTENT_TAG_PATTERN = /^(Get|Export|PushToLeader)/;
+const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
+
+const guardedNames = new Set<string | undefined>();
+
+/** Guards the ports that the web adapter opens for storeId from now on. Only the constructor gives access to them. */
+export function guardSharedWorker(storeId: string): void {
+  if (guardedNames.size === 0) {
+    globalThis.SharedWorker = new Proxy(SharedWorker, {
+      construct(target, parameters: [unknown, WorkerOptions?], newTarget) {
+        const worker: SharedWorker = Reflect.construct(target, parameters, newTarget);
+        if (guardedNames.has(parameters[1]?.name)) guardPort(worker.port);
+        return worker;
+      },
+    });
+  }
+  guardedNames.add(`livestore-shared-worker-${storeId}`);
+}
+
+function guardPort(port: MessagePort): void {
+  const post = port.postMessage.bind(port) as (message: TabMessage, transfer?: unknown) => void;
+  const activeAttempts = new Map<number, Attempt>();
+  // The shared worker has one namespace for all tabs, so equal IDs would cancel another tab's request.
+  let nextId = Math.floor(Math.random() * 2 ** 52);
+  let isClosing = false;
+
+  const cancelRequest = (attempt: Attempt): void => {
+    if (!attempt.isCancelled) post([REQUEST, [attempt.id, CANCEL]]);
+    attempt.isCancelled = true;
+  };
+  const sendRequest = (request: Request, transfer: unknown, timeoutMs: number): void => {
+    const [, , payload, span] = request;
+    const id = nextId++;
+    const attempt = { id, request, isCancelled: false };
+    activeAttempts.set(id, attempt);
+    post([REQUEST, [id, START, payload, span]], transfer);
+    if (!IDEMPOTENT_TAG_PATTERN.test(payload._tag)) return;
+    // The shared worker installs no new leader while a request waits for a closed one.
+    setTimeout(() => {
+      if (attempt.isCancelled || !activeAttempts.has(id)) return;
+      cancelRequest(attempt);
+      sendRequest(request, undefined, 2 * timeoutMs);
+    }, timeoutMs);
+  };
+  // A response for a closed port terminates the shared worker.
+  const closeIfIdle = (): void => {
+    if (isClosing && activeAttempts.size === 0) post([CLOSE]);
+  };
+
+  port.postMessage = ([, request]: TabMessage, transfer?: unknown): void => {
+    if (request?.[1] === START) {
+      sendRequest(request, transfer, REQUEST_TIMEOUT_MS);
+      return;
+    }
+    isClosing ||= !request;
+    for (const attempt of activeAttempts.values()) {
+      if (isClosing || attempt.request[0] === request?.[0]) cancelRequest(attempt);
+    }
+    closeIfIdle();
+  };
+  // The pool adds its listener later, and reads the same data.
+  port.addEventListener("message", ({ data: [, response] }: MessageEvent<WorkerMessage>) => {
+    const attempt = response && activeAttempts.get(response[0]);
+    if (!attempt) return;
+    const [poolId, , payload] = attempt.request;
+    if (!attempt.isCancelled) response[0] = poolId;
+    if (response[1] !== DATA || !STREAM_TAG_PATTERN.test(payload._tag)) activeAttempts.delete(attempt.id);
+    closeIfIdle();
+  });
+}

@@ -1,0 +1,76 @@
+// LiveStore 0.4.0 discards queued commits at a shutdown. See journal/k212-livestore-shutdown-discards-commits.md.
+import { LinealError } from "@lineal/client";
+import { type ClientSession, UnknownError } from "@livestore/common";
+import { Effect, Exit, Fiber, Scope } from "@livestore/utils/effect";
+import type { SessionGuard } from "./session-guard.js";
+
+type Shutdown = ClientSession["shutdown"];
+type ShutdownExit = Parameters<Shutdown>[0];
+
+/** How long a drain waits without an update. A catch-up whose node is silent blocks pushes for 12 s. */
+const DRAIN_TIMEOUT_MS = 30_000;
+
+/** Delays the end of a session until the leader has stored its commits. */
+export class ShutdownGuard {
+  readonly #closed = Effect.unsafeMakeLatch();
+  #isClosed = false;
+  #hasFinalizer = false;
+
+  constructor(
+    private readonly session: SessionGuard,
+    private readonly shutdown: Shutdown,
+    private readonly storeScope: Scope.Scope,
+  ) {}
+
+  /**
+   * Covers a store that ends with its scope or its signal. Finalizers run in reverse order, so call this once the
+   * session has started its push and pull loops.
+   */
+  addFinalizer(): Effect.Effect<void> {
+    if (this.#hasFinalizer) return Effect.void;
+    this.#hasFinalizer = true;
+    // The fiber that closes the scope may be interrupted.
+    const drain = Effect.suspend(() => Fiber.join(Effect.runFork(this.#drainCommits())));
+    return Scope.addFinalizer(this.storeScope, Effect.orDie(drain));
+  }
+
+  /** For a shutdown that the adapter starts, because the leader has failed or its storage is being reset. */
+  closeImmediately(exit: ShutdownExit): Effect.Effect<void> {
+    this.#isClosed = true;
+    this.#closed.unsafeOpen();
+    return this.shutdown(exit);
+  }
+
+  /** Like LiveStore's shutdown, it starts when it is called. The drain precedes that one, which times out after 1 s. */
+  closeAfterDrain(exit: ShutdownExit): Effect.Effect<void> {
+    if (Exit.isFailure(exit)) return this.closeImmediately(exit);
+    const fiber = this.#drainCommits().pipe(
+      Effect.tapError((cause) => this.closeImmediately(Exit.fail(new UnknownError({ cause })))),
+      Effect.orDie,
+      Effect.flatMap(() => this.closeImmediately(exit)),
+      Effect.runFork,
+    );
+    return joinThroughPipe(fiber);
+  }
+
+  #drainCommits(): Effect.Effect<void, LinealError> {
+    return Effect.gen(this, function* () {
+      if (this.#isClosed) return;
+      const failAfterClose = Effect.zipRight(this.#closed.await, Effect.fail(new Error("the session has ended")));
+      yield* Effect.raceFirst(this.session.waitUntilStored(DRAIN_TIMEOUT_MS), failAfterClose);
+    }).pipe(Effect.mapError((cause) => new LinealError("storage", `commits may be lost: ${cause.message}`, { cause })));
+  }
+}
+
+/** `store.shutdownPromise` pipes this effect into a promise of its fork alone. That promise must wait for fiber too. */
+function joinThroughPipe(fiber: Fiber.Fiber<void>): Effect.Effect<void> {
+  const join = Fiber.join(fiber);
+  const pipe = (...steps: ((value: unknown) => unknown)[]): unknown => {
+    const result = steps.reduce<unknown>((value, step) => step(value), join);
+    return result instanceof Promise ? result.then(() => Effect.runPromise(join)) : result;
+  };
+  return Object.assign(
+    Effect.suspend(() => join),
+    { pipe },
+  );
+}

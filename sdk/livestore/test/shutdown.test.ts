@@ -1,0 +1,68 @@
+// Commits that are still in the session's queue when the store ends.
+import { rmSync } from "node:fs";
+import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
+import { type Adapter, UnknownError } from "@livestore/common";
+import { createStorePromise } from "@livestore/livestore";
+import { Effect, Exit, LogLevel } from "@livestore/utils/effect";
+import { afterAll, expect, onTestFinished, test } from "vitest";
+import { createTemporaryDirectory } from "../../client/test/support/server.js";
+import { guardAdapter, makeLinealSync } from "../src/index.js";
+import { createStoreId, createTexts } from "./support/device.js";
+import { events, notes, schema } from "./support/schema.js";
+
+/** fetch refuses this port, so the store is offline. */
+const urls = ["http://127.0.0.1:1"];
+const storage = { type: "fs", baseDirectory: createTemporaryDirectory() } as const;
+afterAll(() => rmSync(storage.baseDirectory, { recursive: true, force: true }));
+
+test.each([
+  { usesWorker: false, usesSignal: false },
+  { usesWorker: true, usesSignal: false },
+  { usesWorker: false, usesSignal: true },
+])(
+  "300 queued commits are stored, usesWorker=$usesWorker, usesSignal=$usesSignal",
+  async ({ usesWorker, usesSignal }) => {
+    const workerUrl = new URL("support/leader-worker.mjs", import.meta.url);
+    const inner = usesWorker
+      ? makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls })
+      : makeAdapter({ storage, sync: { backend: makeLinealSync({ urls }) } });
+    let isClosed = false;
+    const recordClose = () =>
+      Effect.sync(() => {
+        isClosed = true;
+      });
+    const adapter = guardAdapter((options) => Effect.zipRight(Effect.addFinalizer(recordClose), inner(options)));
+    const options = { schema, adapter, storeId: createStoreId(), logLevel: LogLevel.None };
+    const controller = new AbortController();
+    const store = await createStorePromise({ ...options, signal: controller.signal });
+    const expected = createTexts("a", 300);
+    for (const text of expected) store.commit(events.noteAdded({ text }));
+    if (usesSignal) {
+      controller.abort();
+      await expect.poll(() => isClosed).toBe(true);
+    } else {
+      await store.shutdownPromise();
+    }
+
+    const reopened = await createStorePromise(options);
+    onTestFinished(() => reopened.shutdownPromise());
+    expect(reopened.query(notes).map(({ text }) => text)).toEqual(expected);
+  },
+);
+
+test("shutdownPromise rejects if the leader fails before it has stored the commits", async () => {
+  let failLeader = () => {};
+  const adapter: Adapter = (options) =>
+    Effect.map(makeAdapter({ storage })(options), (session) => {
+      failLeader = () => void options.shutdown(Exit.fail(new UnknownError({ cause: "leader failure" })));
+      const { leaderThread } = session;
+      const stalled = { ...leaderThread.events, push: () => Effect.never };
+      return { ...session, leaderThread: { ...leaderThread, events: stalled } };
+    });
+  const storeId = createStoreId();
+  const store = await createStorePromise({ schema, adapter: guardAdapter(adapter), storeId, logLevel: LogLevel.None });
+  store.commit(events.noteAdded({ text: "a0" }));
+  const closing = store.shutdownPromise();
+  failLeader();
+  await expect(closing).rejects.toThrow("commits may be lost");
+});
