@@ -18,4 +18,4 @@ Status: partly fixed
 | 155 MiB, 232 MiB | Also no reclaimer pass without room | 34 MiB of log, 199 MiB of tables |
 | 1,016 MiB, 1,523 MiB | None | 172 MiB of log, 1,352 MiB of tables |
 
-The excess of tables is probably the output of a compaction of level 0, whose input is deleted only at its end. A fix must bound that too, for example by pacing snapshots by the size of level 0. The script held once in the third variant, but it ends as soon as the cluster is healthy, which can precede that compaction. It now keeps watching for 10 s.
+The excess of tables is probably the output of a compaction of level 0, whose input is deleted only at its end. A fix must bound that too, for example by pacing snapshots by the size of level 0. The script held once in the third variant, but it ends as soon as the cluster is healthy, which can precede that compaction. It now keeps watching for 10 s, and requires a healthy cluster at the end.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The metadata group follows the same rule if the node would lose its replica. A repair that keeps this replica does not wait for the group, because stores work without it.
 
-**Test.** `TestRebuildLeavesTheMetadataGroupAnIntactMajority` fails without the fix. The approved case of `TestDamagedNodeIsRebuiltOnlyFromIntactVoters` now reports the metadata group too. In the script, the three nodes keep their databases and resume once the manifests are back; in its control, one damaged node is rebuilt.
+**Test.** `TestRebuildLeavesTheMetadataGroupAnIntactMajority` fails without the fix. The approved case of `TestDamagedNodeIsRebuiltOnlyFromIntactVoters` now reports the metadata group too. A second reader found that its refusals then also matched the metadata group's error, so that it passed without the partition's check for a silent node. They now name the partition. In the script, the three nodes keep their databases and resume once the manifests are back; in its control, one damaged node is rebuilt.
 
 **Cost.** A damaged node that would lose its metadata replica also waits for that group's other voters.

@@ -86,8 +86,10 @@ func TestDamagedNodeIsRebuiltOnlyFromIntactVoters(t *testing.T) {
 	metadata.Group = replication.MetadataGroup
 	survey.AddReport(2, []replication.GroupStatus{describeLog(9, 1, 2), metadata})
 	require.NoError(t, survey.CheckRebuild(1, nil, []uint64{0}))
-	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
-	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, nil, []uint64{0}), "on node 3")
+	// The metadata group's refusal names node 3 too.
+	const refusal = "partition 0 has no leader, and its replica on node 3"
+	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, nil, []uint64{0}), refusal)
+	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: missing}).CheckRebuild(1, nil, []uint64{0}), refusal)
 }
 
 func TestRebuildLeavesEveryPartitionAnIntactMajority(t *testing.T) {
