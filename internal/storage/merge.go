@@ -16,7 +16,7 @@ import (
 // storeTables lists the tables whose keys start with a store ID, in key order.
 var storeTables = []byte{tableDirty, tableHead, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
 
-// StoreIDPage is a part of the stores of a replica, in ascending order.
+// StoreIDPage is a part of the stores of a replica.
 type StoreIDPage struct {
 	StoreIDs []string `json:"store_ids"`
 	// IsDamaged: the page ends at an unreadable head.
@@ -36,6 +36,7 @@ type StorePart struct {
 // StoreSource is one view of a replica that may be damaged. A Snapshot implements it.
 type StoreSource interface {
 	ListStoreIDs(afterStoreID string) (StoreIDPage, error)
+	ListStoreIDsBackward(beforeStoreID string) (StoreIDPage, error)
 	ReadStorePart(storeID string, startKey []byte) (StorePart, error)
 }
 
@@ -45,6 +46,31 @@ func (s *Snapshot) ListStoreIDs(afterStoreID string) (page StoreIDPage, err erro
 		page.StoreIDs = append(page.StoreIDs, storeID)
 		return len(page.StoreIDs) < verifyPageSize
 	})
+	return s.finishPage(page, err)
+}
+
+// ListStoreIDsBackward is ListStoreIDs in descending order. An empty beforeStoreID starts at the last store.
+func (s *Snapshot) ListStoreIDsBackward(beforeStoreID string) (page StoreIDPage, _ error) {
+	prefix := s.reader.space.buildKey(tableHead)
+	end := prefixEnd(prefix)
+	if beforeStoreID != "" {
+		end = s.reader.space.buildKey(tableHead, beforeStoreID)
+	}
+	for len(page.StoreIDs) < verifyPageSize {
+		key, _, err := s.view.GetLast(prefix, end)
+		if err != nil || key == nil {
+			return s.finishPage(page, err)
+		}
+		names, err := parseNames(key, 1)
+		if err != nil {
+			return s.finishPage(page, err)
+		}
+		page.StoreIDs, end = append(page.StoreIDs, names[0]), key
+	}
+	return page, nil
+}
+
+func (s *Snapshot) finishPage(page StoreIDPage, err error) (StoreIDPage, error) {
 	if page.IsDamaged = errors.Is(err, eventlog.ErrCorrupt); page.IsDamaged {
 		err = nil
 	}
@@ -96,14 +122,18 @@ func (i *Installer) StageStores(ctx context.Context, donor StoreSource) error {
 	storeIDs, err := listDonorStores(donor, local)
 	for index := 0; index < len(storeIDs) && err == nil; index++ {
 		if err = i.stageStore(ctx, donor, storeIDs[index]); errors.Is(err, eventlog.ErrCorrupt) {
-			var deletion batch
-			for _, table := range storeTables {
-				deletion.deletePrefix(i.space.buildKey(table, storeIDs[index]))
-			}
-			err = i.writeStaged(&deletion)
+			err = i.deleteStagedStore(storeIDs[index])
 		}
 	}
 	return err
+}
+
+func (i *Installer) deleteStagedStore(storeID string) error {
+	var deletion batch
+	for _, table := range storeTables {
+		deletion.deletePrefix(i.space.buildKey(table, storeID))
+	}
+	return i.writeStaged(&deletion)
 }
 
 // listDonorStores includes the local stores, and uses their IDs to continue after an unreadable head.
@@ -111,11 +141,12 @@ func listDonorStores(donor StoreSource, local []StoreInfo) (storeIDs []string, _
 	for _, store := range local {
 		storeIDs = append(storeIDs, store.ID)
 	}
-	for afterStoreID := ""; ; {
+	for afterStoreID, hasDamage := "", false; ; {
 		page, err := donor.ListStoreIDs(afterStoreID)
 		if err != nil {
 			return nil, err
 		}
+		hasDamage = hasDamage || page.IsDamaged
 		for len(local) > 0 && local[0].ID <= afterStoreID {
 			local = local[1:]
 		}
@@ -125,9 +156,23 @@ func listDonorStores(donor StoreSource, local []StoreInfo) (storeIDs []string, _
 		case page.IsDamaged && len(local) > 0:
 			afterStoreID = local[0].ID
 		default:
+			if hasDamage {
+				storeIDs, err = appendTrailingStores(storeIDs, donor)
+			}
 			slices.Sort(storeIDs)
-			return slices.Compact(storeIDs), nil
+			return slices.Compact(storeIDs), err
 		}
+	}
+}
+
+// appendTrailingStores appends the stores after the last unreadable head of donor, which the local replica may not know.
+func appendTrailingStores(storeIDs []string, donor StoreSource) ([]string, error) {
+	for beforeStoreID := ""; ; {
+		page, err := donor.ListStoreIDsBackward(beforeStoreID)
+		if err != nil || len(page.StoreIDs) == 0 {
+			return storeIDs, err
+		}
+		storeIDs, beforeStoreID = append(storeIDs, page.StoreIDs...), page.StoreIDs[len(page.StoreIDs)-1]
 	}
 }
 
@@ -199,9 +244,9 @@ func (i *Installer) writeStaged(staged *batch) error {
 	return i.db.engine.Write(&staged.Batch, false)
 }
 
-// stageRemainingStores completes a merge with the local stores that no donor has supplied. It
-// runs with the Bootstrap, because only then has the replica applied its whole log.
-func (i *Installer) stageRemainingStores() error {
+// StageRemainingStores follows StageStores, and stages the local stores that no donor has supplied. The Bootstrap
+// repeats it for those that have changed, because only then has the replica applied its whole log.
+func (i *Installer) StageRemainingStores() error {
 	local, err := i.db.OpenView(i.space.group)
 	if err != nil {
 		return err
@@ -209,13 +254,24 @@ func (i *Installer) stageRemainingStores() error {
 	defer local.Close()
 	stores, err := local.reader.listStores("", 0)
 	for index := 0; index < len(stores) && err == nil; index++ {
-		var isStaged bool
-		if isStaged, err = i.isStaged(stores[index].ID); err == nil && !isStaged {
-			err = i.copyStore(stores[index].ID, local.readStorePart)
-		}
+		err = i.stageLocalStore(local, stores[index])
 	}
 	i.db.stateMutex.Lock()
 	defer i.db.stateMutex.Unlock()
 	i.isComplete = err == nil
 	return local.wrapError(err)
+}
+
+func (i *Installer) stageLocalStore(local *Snapshot, store StoreInfo) error {
+	isStaged, err := i.isStaged(store.ID)
+	if stagedHead, isLocal := i.localHeads[store.ID]; err != nil || (isStaged && (!isLocal || stagedHead == store.Head)) {
+		return err
+	}
+	if isStaged {
+		if err := i.deleteStagedStore(store.ID); err != nil {
+			return err
+		}
+	}
+	i.localHeads[store.ID] = store.Head
+	return i.copyStore(store.ID, local.readStorePart)
 }

@@ -25,7 +25,8 @@ func TestMergeTakesEachStoreFromTheMostRecentReplicaThatCanReadIt(t *testing.T) 
 	first := space{group: testGroup}
 	source := buildReplica(map[string]int{"a": 10, "b": 10, "c": 10, "d": 10})
 	donors := []*DB{
-		buildReplica(map[string]int{"a": 300, "b": 300, "c": 300, "d": 300, "e": 300}, first.buildKey(tableHead, "b"), first.buildSegmentKey("c", 300)),
+		buildReplica(map[string]int{"a": 300, "b": 300, "c": 300, "d": 300, "e": 300, "f": 1, "g": 1, "h": 1},
+			first.buildKey(tableHead, "b"), first.buildKey(tableHead, "f"), first.buildSegmentKey("c", 300)),
 		buildReplica(map[string]int{"a": 200, "b": 200, "c": 200, "d": 200}, first.buildSegmentKey("c", 200)),
 	}
 	applyCommand(t, donors[0], Command{Term: testTerm, DeletedStores: []string{"d"}})
@@ -38,6 +39,7 @@ func TestMergeTakesEachStoreFromTheMostRecentReplicaThatCanReadIt(t *testing.T) 
 			require.NoError(t, staged.StageStores(t.Context(), view))
 			require.NoError(t, view.Close())
 		}
+		require.NoError(t, staged.StageRemainingStores())
 		return staged
 	}
 	requireHeads := func(expected map[string]uint64) {
@@ -63,7 +65,7 @@ func TestMergeTakesEachStoreFromTheMostRecentReplicaThatCanReadIt(t *testing.T) 
 	bootstrap := &Bootstrap{Applied: EntryID{1000, 1000}, KeepsStores: true, NewerStores: staged}
 	require.NoError(t, source.WriteRaft([]RaftUpdate{{Group: testGroup, Bootstrap: bootstrap}}, true))
 	for range 2 {
-		requireHeads(map[string]uint64{"a": 300, "b": 200, "c": 11, "d": 0, "e": 300})
+		requireHeads(map[string]uint64{"a": 300, "b": 200, "c": 11, "d": 0, "e": 300, "g": 1, "h": 1})
 		outcome, _, err := findOutcome(source, testGroup, "a", buildCounterKey(250))
 		require.NoError(t, err)
 		require.EqualValues(t, 250, outcome.Seq)

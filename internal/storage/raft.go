@@ -87,7 +87,7 @@ func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
 			}
 		}
 		if update.Bootstrap != nil && update.Bootstrap.NewerStores != nil {
-			if err := update.Bootstrap.NewerStores.stageRemainingStores(); err != nil {
+			if err := update.Bootstrap.NewerStores.StageRemainingStores(); err != nil {
 				return err
 			}
 		}

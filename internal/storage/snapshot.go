@@ -189,6 +189,8 @@ type Installer struct {
 
 	db    *DB
 	space space
+	// localHeads holds the heads of the stores that StageRemainingStores has staged.
+	localHeads map[string]Head
 	// DB.stateMutex guards the following fields.
 	expected   chunkHeader
 	chunkCount int
@@ -206,7 +208,7 @@ func (db *DB) BeginInstall(group uint64) (*Installer, error) {
 	if err := db.engine.Write(&batch.Batch, false); err != nil {
 		return nil, fmt.Errorf("begin to install group %d: %w", group, err)
 	}
-	db.installers[group] = &Installer{db: db, space: current.next()}
+	db.installers[group] = &Installer{db: db, space: current.next(), localHeads: map[string]Head{}}
 	return db.installers[group], nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,17 +49,28 @@ type storeMerge struct {
 
 type donorRequest struct {
 	Group uint64 `json:"group"`
-	// ViewID names the view that the request with IsFirst opens. Maintenance changes keys, so all parts need one view.
+	// ViewID names the view that the request with Ordinal 0 opens. Maintenance changes keys, so all parts need one view.
 	ViewID   uint64 `json:"view_id"`
-	IsFirst  bool   `json:"is_first"`
+	Ordinal  uint64 `json:"ordinal"`
 	StoreID  string `json:"store_id"`
 	StartKey []byte `json:"start_key"`
+	// IsBackward lists the stores before StoreID.
+	IsBackward bool `json:"is_backward"`
 }
 
 type donorView struct {
 	id         uint64
 	snapshot   *storage.Snapshot
 	closeTimer *time.Timer
+	lastRead   *donorRead
+}
+
+// donorRead has its result and err once done is closed.
+type donorRead struct {
+	ordinal uint64
+	done    chan struct{}
+	result  any
+	err     error
 }
 
 func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger {
@@ -67,21 +79,44 @@ func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger
 		ready, err := m.prepareResets(resets)
 		return len(resets) - len(ready), err
 	})
-	m.listIDs = registerProcedure(calls, "list_donor_stores", func(_ context.Context, request donorRequest) (storage.StoreIDPage, error) {
-		view, err := m.getView(request)
-		if err != nil {
-			return storage.StoreIDPage{}, err
+	m.listIDs = registerDonorRead(m, calls, "list_donor_stores", func(view *storage.Snapshot, request donorRequest) (storage.StoreIDPage, error) {
+		if request.IsBackward {
+			return view.ListStoreIDsBackward(request.StoreID)
 		}
 		return view.ListStoreIDs(request.StoreID)
 	})
-	m.readPart = registerProcedure(calls, "read_donor_store", func(_ context.Context, request donorRequest) (storage.StorePart, error) {
-		view, err := m.getView(request)
-		if err != nil {
-			return storage.StorePart{}, err
-		}
+	m.readPart = registerDonorRead(m, calls, "read_donor_store", func(view *storage.Snapshot, request donorRequest) (storage.StorePart, error) {
 		return view.ReadStorePart(request.StoreID, request.StartKey)
 	})
 	return m
+}
+
+// registerDonorRead returns a procedure that polls for the result of read, since a bad sector can take longer than procedureTimeout.
+func registerDonorRead[R any](m *storeMerger, calls *peerCalls, name string, read func(*storage.Snapshot, donorRequest) (R, error)) procedure[donorRequest, R] {
+	type reply struct {
+		Result R    `json:"result"`
+		IsDone bool `json:"is_done"`
+	}
+	poll := registerProcedure(calls, name, func(_ context.Context, request donorRequest) (reply, error) {
+		started, err := m.startRead(request, func(view *storage.Snapshot) (any, error) { return read(view, request) })
+		if err != nil {
+			return reply{}, err
+		}
+		select {
+		case <-started.done:
+			result, _ := started.result.(R)
+			return reply{result, true}, started.err
+		case <-time.After(procedureTimeout / 4):
+			return reply{}, nil
+		}
+	})
+	return func(ctx context.Context, nodeID uint64, request donorRequest) (R, error) {
+		for {
+			if answer, err := poll(ctx, nodeID, request); err != nil || answer.IsDone {
+				return answer.Result, err
+			}
+		}
+	}
 }
 
 // waitUntilStaged starts the merges of order on its node, and returns nil once all of them have finished.
@@ -145,31 +180,45 @@ func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, 
 	}
 	for _, donor := range reset.Donors {
 		m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", reset.Group, "donor_node_id", donor.NodeID)
-		source := &remoteDonor{merger: m, nodeID: donor.NodeID, next: donorRequest{Group: reset.Group, ViewID: m.lastID.Add(1), IsFirst: true}}
+		source := &remoteDonor{merger: m, nodeID: donor.NodeID, next: donorRequest{Group: reset.Group, ViewID: rand.Uint64()}}
 		if err := staged.StageStores(m.ctx, source); err != nil {
 			return nil, errors.Join(err, staged.Abort())
 		}
 	}
+	// Local damage must be found before the reset, whose new epoch would rank this replica above the donors.
+	if err := staged.StageRemainingStores(); err != nil {
+		return nil, errors.Join(err, staged.Abort())
+	}
 	return staged, nil
 }
 
-func (m *storeMerger) getView(request donorRequest) (*storage.Snapshot, error) {
+// startRead runs read in the background, once for each Ordinal of a view.
+func (m *storeMerger) startRead(request donorRequest, read func(*storage.Snapshot) (any, error)) (*donorRead, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if request.IsFirst {
+	view := m.views[request.Group]
+	if request.Ordinal == 0 && (view == nil || view.id != request.ViewID) {
 		snapshot, err := m.loop.disk.db.OpenView(request.Group)
 		if err != nil {
 			return nil, err
 		}
 		// Releasing a view changes no data.
-		m.views[request.Group] = &donorView{request.ViewID, snapshot, time.AfterFunc(donorViewTimeout, func() { _ = snapshot.Close() })}
+		view = &donorView{id: request.ViewID, snapshot: snapshot, closeTimer: time.AfterFunc(donorViewTimeout, func() { _ = snapshot.Close() })}
+		m.views[request.Group] = view
 	}
-	view := m.views[request.Group]
 	if view == nil || view.id != request.ViewID || !view.closeTimer.Stop() {
 		return nil, fmt.Errorf("view %d of group %d is closed", request.ViewID, request.Group)
 	}
 	view.closeTimer.Reset(donorViewTimeout)
-	return view.snapshot, nil
+	if view.lastRead == nil || view.lastRead.ordinal != request.Ordinal {
+		started := &donorRead{ordinal: request.Ordinal, done: make(chan struct{})}
+		view.lastRead = started
+		go func() {
+			defer close(started.done)
+			started.result, started.err = read(view.snapshot)
+		}()
+	}
+	return view.lastRead, nil
 }
 
 // remoteDonor is the storage.StoreSource of another node.
@@ -181,13 +230,21 @@ type remoteDonor struct {
 
 func (d *remoteDonor) buildRequest(storeID string, startKey []byte) donorRequest {
 	request := d.next
-	request.StoreID, request.StartKey, d.next.IsFirst = storeID, startKey, false
+	request.StoreID, request.StartKey = storeID, startKey
+	d.next.Ordinal++
 	return request
 }
 
 // ListStoreIDs implements storage.StoreSource.
 func (d *remoteDonor) ListStoreIDs(afterStoreID string) (storage.StoreIDPage, error) {
 	return d.merger.listIDs(d.merger.ctx, d.nodeID, d.buildRequest(afterStoreID, nil))
+}
+
+// ListStoreIDsBackward implements storage.StoreSource.
+func (d *remoteDonor) ListStoreIDsBackward(beforeStoreID string) (storage.StoreIDPage, error) {
+	request := d.buildRequest(beforeStoreID, nil)
+	request.IsBackward = true
+	return d.merger.listIDs(d.merger.ctx, d.nodeID, request)
 }
 
 // ReadStorePart implements storage.StoreSource.
