@@ -214,21 +214,42 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K209](k209-catch-up-skips-after-shared-block.md) | fixed | A catch-up left a gap after a shared block, and devices had to connect again |
 | [K210](k210-small-independent-pushes-fill-requests.md) | fixed | Small pushes with empty scopes behind a turn locked out its holder and other stores |
 | [K211](k211-slow-ids-hold-store-against-fast-turns.md) | **open** | Six client IDs with turns of 0.9 s hold a store all the time against fast turns |
-| [K212](k212-livestore-shutdown-discards-commits.md) | **open** | LiveStore's shutdown discards queued commits |
+| [K212](k212-livestore-shutdown-discards-commits.md) | **partly fixed** | LiveStore's shutdown discards queued commits |
 | [K213](k213-interrupted-repair.md) | fixed | A kill during the repair of a file discarded the intact replicas |
 | [K214](k214-rebuild-ignores-metadata.md) | fixed | Repairs discarded every replica of the metadata group |
 | [K215](k215-loss-ignores-damaged-replica.md) | **partly fixed** | `accept-data-loss` lost the readable events of a damaged replica |
 | [K216](k216-late-request-accepts-later-loss.md) | fixed | A late `accept-data-loss --yes` accepted a later loss |
 | [K217](k217-late-join-registers-removed-node.md) | fixed | A paused node executed an abandoned join, and registered a removed node again |
 | [K218](k218-livestore-killed-leader-loses-commits.md) | fixed | A killed LiveStore leader lost stored commits |
-| [K219](k219-lagging-replica-omits-marks.md) | **open** | `GET marks` omits an acknowledged mark |
-| [K220](k220-nginx-refuses-long-redirect.md) | **open** | Nginx answers 502 to `next-block` with a large `access_token` |
+| [K219](k219-lagging-replica-omits-marks.md) | fixed | `GET marks` omits an acknowledged mark |
+| [K220](k220-nginx-refuses-long-redirect.md) | fixed | Nginx answers 502 to `next-block` with a large `access_token` |
 | [K221](k221-turn-waiters-refuse-independent-pushes.md) | fixed | Waiters for a key caused the refusal of small pushes with empty scopes |
 | [K222](k222-unrelated-clients-shorten-pauses.md) | fixed | Clients that a pause did not delay shortened it |
 | [K223](k223-short-pauses-delay-fast-writers.md) | fixed | Shortened pauses made fast HTTP writers wait over 30 s |
-| [K224](k224-confirmed-event-reported-as-dropped.md) | **open** | A pending stream reports a confirmed event as dropped |
-| [K225](k225-snapshot-discards-offline-events.md) | **open** | After a snapshot, the latest events are not readable offline |
-| [K226](k226-slow-read-blocks-loads.md) | **open** | A slow read of maintenance blocks the loading of other stores |
-| [K227](k227-reopen-refuses-client-id.md) | **open** | A single tab cannot replace its random client ID during a close |
-| [K228](k228-restored-failure-stops-partition.md) | **open** | After a restore, a repeated failure annotation fails every backup and stops the partition |
-| [K229](k229-resumed-tab-beside-old-owner.md) | **open** | A former owner tab stays `connecting` beside a tab of 0.2.0 |
+| [K224](k224-confirmed-event-reported-as-dropped.md) | fixed | A pending stream reports a confirmed event as dropped |
+| [K225](k225-snapshot-discards-offline-events.md) | fixed | After a snapshot, the latest events are not readable offline |
+| [K226](k226-slow-read-blocks-loads.md) | fixed | A slow read of maintenance blocks the loading of other stores |
+| [K227](k227-reopen-refuses-client-id.md) | fixed | A single tab cannot replace its random client ID during a close |
+| [K228](k228-restored-failure-stops-partition.md) | fixed | After a restore, a repeated failure annotation fails every backup and stops the partition |
+| [K229](k229-resumed-tab-beside-old-owner.md) | fixed | A former owner tab stays `connecting` beside a tab of 0.2.0 |
+| [K230](k230-stalled-move-shares-domain.md) | **open** | During a node's outage, a move lets one failure domain commit alone |
+| [K231](k231-list-misses-unlisted-leader.md) | **open** | After a cancelled move, the store list and the feed miss partitions that have a leader |
+| [K232](k232-export-beyond-until-seq.md) | fixed | `export -o --until-seq` succeeded on a file with later events |
+| [K233](k233-restore-through-a-buffering-tunnel.md) | fixed | `restore` never progressed through a slow tunnel that buffers uploads |
+| [K234](k234-refused-removal-executes-later.md) | fixed | A refused `admin remove` took effect later |
+| [K235](k235-repeated-drain-never-ends.md) | fixed | Repeated requests kept `admin drain` waiting for an empty node |
+| [K236](k236-released-storage-drops-recovered-event.md) | fixed | A recovery in a released storage dropped an event without waiting |
+| [K237](k237-snapshot-skips-uploaded-events.md) | fixed | A snapshot skipped the events that a browser had uploaded at a full quota |
+| [K238](k238-timing-blocks-backlog-push.md) | fixed | Timing the reducer for a backlog blocked the device for most of a minute |
+| [K239](k239-domain-failure-during-move.md) | **open** | The failure of one domain during a drain stops partitions |
+| [K240](k240-stalled-moves-block-rebuild.md) | **open** | Moves that cannot finish stop the rebuild of other partitions |
+| [K241](k241-livestore-shutdown-kills-shared-worker.md) | fixed | A LiveStore tab that shuts its store down stops the other tabs |
+| [K242](k242-livestore-starting-tab-blocks-leader.md) | fixed | A LiveStore tab that starts while the leader's tab closes blocks the next leader |
+| [K243](k243-failed-jwks-fetch-refuses-valid-tokens.md) | fixed | A failed JWKS fetch after a key rotation gave 401 to valid tokens |
+| [K244](k244-token-without-kid-causes-no-fetch.md) | fixed | After a key rotation, tokens without `kid` got 401 for up to 10 minutes |
+| [K245](k245-slow-donor-blocks-loss.md) | fixed | A slow read of a damaged replica made `accept-data-loss` fail every time |
+| [K246](k246-merge-skips-new-stores.md) | fixed | The merge skipped the new stores after an unreadable head |
+| [K247](k247-damaged-source-outranks-donor.md) | fixed | Of two damaged replicas, `accept-data-loss` kept the older one |
+| [K248](k248-recovery-commands-fail-behind-nginx.md) | fixed | `accept-data-loss --yes` and `assert-disk-current` kept failing behind nginx |
+| [K249](k249-unanswered-poll-ends-upload.md) | fixed | One unanswered progress poll ends a slow upload |
+| [K250](k250-typescript-worker-on-a-slow-uplink.md) | fixed | The TypeScript snapshot worker never publishes over a slow uplink |
