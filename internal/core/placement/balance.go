@@ -40,7 +40,7 @@ func (p *planner) balanceReplicas() {
 	p.balance(balancer{
 		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, minLoadDuration: lastingLoadDuration, countTolerance: 0.05,
 		canMove: func(group *plannedGroup, _ *plannedNode) bool {
-			// The leader may still reach a lost node, but settleMoves would cancel the move.
+			// The leader may still reach a lost node, but its rebuild would cancel the move.
 			return group.canStartMove() && !group.health.isDegraded &&
 				!slices.ContainsFunc(group.replicas, func(replica *plannedNode) bool { return replica.isLost })
 		},

@@ -27,6 +27,8 @@ type testCluster struct {
 	groups        []uint64
 	requestID     uint64
 	results       map[uint64]placement.Result
+	// hasInitialDomains means that no group starts with two replicas in one failure domain.
+	hasInitialDomains bool
 	// editOutput, if not nil, sees each output of a Host before its Manager does.
 	editOutput func(nodeID uint64, output *replication.Output)
 }
@@ -35,11 +37,17 @@ type extension struct {
 	*placement.Manager
 	cluster *testCluster
 	node    *replicationtest.Node
+	// changeCount is the Host's count of membership changes at the last check of the domains.
+	changeCount *uint64
 }
 
 func (e extension) HandleOutput(now time.Time, output *replication.Output) {
 	if e.cluster.editOutput != nil {
 		e.cluster.editOutput(e.node.ID, output)
+	}
+	if changeCount := e.node.Host.Counters().MembershipChangeCount; e.cluster.hasInitialDomains && changeCount != *e.changeCount {
+		*e.changeCount = changeCount
+		e.cluster.requireSeparateDomains(e.node)
 	}
 	effects := e.Manager.HandleOutput(now, output)
 	// Large clusters skip this; it would dominate their running time.
@@ -70,6 +78,7 @@ func startCluster(t *testing.T, seed uint64, size clusterSize) *testCluster {
 
 func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, replicaCount int) *testCluster {
 	c := &testCluster{t: t, startMaps: map[uint64]*placement.Map{}, domainCount: size.domainCount, results: map[uint64]placement.Result{}}
+	c.hasInitialDomains = size.domainCount > 0
 	var nodes []placement.Node
 	for nodeID := range uint64(size.nodeCount) {
 		nodes = append(nodes, c.describeNode(nodeID+1))
@@ -92,7 +101,7 @@ func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, r
 				config.Map = &placement.Map{}
 				require.NoError(t, json.Unmarshal(data, config.Map))
 			}
-			return extension{placement.NewManager(n.Now(), n.Host, config), c, n}
+			return extension{placement.NewManager(n.Now(), n.Host, config), c, n, new(uint64)}
 		},
 	})
 	c.RunUntil(10*time.Second, func() error { return c.CheckConvergence(c.listAllGroups()...) })
@@ -194,7 +203,7 @@ func (c *testCluster) requirePlacementHolds() {
 				domains[c.describeNode(nodeID).FailureDomain] = true
 			}
 			if c.domainCount > 0 {
-				require.Len(c.t, domains, placement.DefaultReplicaCount, "group %d on %v", leader.Group, leader.Voters)
+				require.Len(c.t, domains, m.ReplicaCount, "group %d on %v", leader.Group, leader.Voters)
 			}
 		}
 	}

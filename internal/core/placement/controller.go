@@ -3,6 +3,7 @@ package placement
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -262,6 +263,7 @@ func (c *controller) planPlacement(now time.Duration, next *Map) {
 
 // settleMoves ends the moves that have finished, and cancels those that cannot finish.
 func (c *controller) settleMoves(now time.Duration, next *Map) {
+	getPlanner := sync.OnceValue(func() *planner { return c.newPlanner(now, next) })
 	for index, group := range next.groups {
 		if group.Target == nil {
 			continue
@@ -273,25 +275,11 @@ func (c *controller) settleMoves(now time.Duration, next *Map) {
 		})
 		if health := c.groups[index]; health.arrivedVersion >= group.Version {
 			next.updateGroup(index, group.Target, nil)
-		} else if isDestinationUnusable || c.delaysRebuild(now, next, group) || now-health.reportTime > timeout {
+		} else if isDestinationUnusable || getPlanner().delaysRebuild(group) || now-health.reportTime > timeout {
 			c.config.Logger.Warn("cancelling a move", "group", next.getGroupID(index), "replicas", group.Replicas, "target", group.Target)
 			next.updateGroup(index, group.Replicas, nil)
 		}
 	}
-}
-
-// delaysRebuild reports whether group has a lost replica and its move replaces none. After a
-// cancelled move, that node may no longer be a voter, and it can never become one again.
-func (c *controller) delaysRebuild(now time.Duration, next *Map, group assignment) (hasLostReplica bool) {
-	for _, nodeID := range group.Replicas {
-		if node, _ := next.FindNode(nodeID); c.isLost(now, node) {
-			if !slices.Contains(group.Target, nodeID) {
-				return false
-			}
-			hasLostReplica = true
-		}
-	}
-	return hasLostReplica
 }
 
 // updateNode and updateGroup change a map that is not published yet.

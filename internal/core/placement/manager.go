@@ -112,6 +112,9 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Manager{host: host, config: config, current: config.Map, clock: deadline.NewClock(now, time.Second)}
 	host.SetSuccessorLookup(m.findSuccessors)
+	host.SetPredecessorLookup(func(group, nodeID uint64, voters []uint64) uint64 {
+		return m.current.findPredecessor(group, nodeID, voters)
+	})
 	host.SetHolderLookup(m.findPossibleHolders)
 	host.SetDiskOld(config.Map.Version < config.MinMapVersion)
 	m.beginStartCheck()

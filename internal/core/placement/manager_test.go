@@ -15,7 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-var seedCount = flag.Uint64("seeds", 6, "number of seeds for TestMembershipChangesUnderFaults")
+var seedCount = flag.Uint64("seeds", 6, "scales the number of seeds of the tests with random faults")
 
 func (c *testCluster) requireBalance(status *placement.ClusterStatus) {
 	c.t.Helper()

@@ -26,7 +26,7 @@ type groupReport struct {
 	Group uint64 `json:"g"`
 	// Load is the group's write load since the last report; see measureLoad.
 	Load uint64 `json:"l,omitempty"`
-	// HasArrived means that the membership equals the group's target in the reporter's map.
+	// HasArrived means that the group's move in the reporter's map has finished.
 	HasArrived bool `json:"a,omitempty"`
 	// IsDegraded means that a replica lags, or that the membership differs from the map.
 	IsDegraded bool `json:"d,omitempty"`

@@ -123,10 +123,11 @@ func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
 }
 
 // findMisplacedReplica reports whether group needs a repair, and returns the replica to replace, or nil to add one.
-func (p *planner) findMisplacedReplica(group *plannedGroup) (*plannedNode, bool) {
+// It skips the leaving replicas for which canLeave is false.
+func (p *planner) findMisplacedReplica(group *plannedGroup, canLeave func(*plannedGroup, *plannedNode) bool) (*plannedNode, bool) {
 	var misplaced *plannedNode
 	for _, replica := range group.replicas {
-		if replica.isLeaving() && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) {
+		if replica.isLeaving() && (misplaced == nil || replica.isLost || (!replica.isLive && !misplaced.isLost)) && canLeave(group, replica) {
 			misplaced = replica
 		}
 	}
@@ -152,7 +153,7 @@ func (p *planner) repairGroups() {
 			if !group.canStartMove() {
 				continue
 			}
-			if source, isMisplaced := p.findMisplacedReplica(group); isMisplaced && isUrgent == (source == nil || !source.isLive) {
+			if source, isMisplaced := p.findMisplacedReplica(group, p.canLeave); isMisplaced && isUrgent == (source == nil || !source.isLive) {
 				p.replaceReplica(group, source)
 			}
 		}
@@ -172,19 +173,45 @@ func (p *planner) replaceLostReplicas(group *plannedGroup) {
 	}
 }
 
+// delaysRebuild reports whether the move of assigned replaces no lost replica, although another move could.
+func (p *planner) delaysRebuild(assigned assignment) (canRebuild bool) {
+	group := &plannedGroup{index: assigned.Index, health: p.groups[assigned.Index].health}
+	for _, nodeID := range assigned.Replicas {
+		group.replicas = append(group.replicas, p.getNode(nodeID))
+	}
+	for _, replica := range group.replicas {
+		if replica.isLost && !slices.Contains(assigned.Target, replica.ID) {
+			return false
+		}
+		canRebuild = canRebuild || (replica.isLost && p.canLeave(group, replica))
+	}
+	return canRebuild
+}
+
 // replaceReplica moves the replica on source, or adds one if source is nil, provided that a node can take it.
 func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
-	destination, isPossible := p.findDestination(group, source, func(node *plannedNode) bool { return node.isAvailable })
-	if !isPossible {
-		// A probation can last for minutes, which a rebuild or a drain should not wait for.
-		destination, isPossible = p.findDestination(group, source, func(node *plannedNode) bool { return node.isOnProbation })
-	}
+	destination, isPossible := p.findSuccessor(group, source)
 	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
 	canShrink := !group.isMoving || len(group.replicas) > 2
 	// A removed node never returns, so it leaves even without a successor.
 	if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved && canShrink) {
 		p.startMove(group, source, destination)
 	}
+}
+
+// canLeave reports whether a move can take source out of group, now or once a busy node has a free slot.
+func (p *planner) canLeave(group *plannedGroup, source *plannedNode) bool {
+	_, isPossible := p.findSuccessor(group, source)
+	return isPossible || source.State == NodeRemoved
+}
+
+// findSuccessor is findDestination for a replica that must move.
+func (p *planner) findSuccessor(group *plannedGroup, source *plannedNode) (*plannedNode, bool) {
+	if destination, isPossible := p.findDestination(group, source, func(node *plannedNode) bool { return node.isAvailable }); isPossible {
+		return destination, true
+	}
+	// A probation can last for minutes, which a rebuild or a drain should not wait for.
+	return p.findDestination(group, source, func(node *plannedNode) bool { return node.isOnProbation })
 }
 
 // findDestination returns the emptiest candidate that may take over from source, which may be nil.

@@ -22,7 +22,7 @@ func (m *Manager) sendReport(isDue bool) {
 		isPlaced := len(leader.Learners) == 0 && slices.Equal(leader.Voters, assigned.getDestination())
 		group := groupReport{
 			Group: leader.Group, Load: measureLoad(m.reportedLoads[leader.Group], leader.Load, m.now-m.lastReportTime),
-			HasArrived: isPlaced && assigned.Target != nil, IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
+			HasArrived: assigned.isMoveFinished(leader.GroupStatus), IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
 		}
 		if len(leader.Voters) == 2 {
 			group.NeededNodes = leader.Voters
@@ -65,8 +65,7 @@ func (m *Map) describeReset(assigned assignment, leader replication.GroupStatus)
 
 // listIncomingNodes returns the nodes in members and a.Target that are not in a.Replicas.
 func (a assignment) listIncomingNodes(members []uint64) []uint64 {
-	nodeIDs := slices.Compact(slices.Sorted(slices.Values(append(members, a.Target...))))
-	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(a.Replicas, nodeID) })
+	return subtractNodes(slices.Compact(slices.Sorted(slices.Values(append(members, a.Target...)))), a.Replicas)
 }
 
 // maxAttemptCount keeps the backoff's shift in range.

@@ -186,7 +186,7 @@ func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 		} else if group.health.isDegraded {
 			status.DegradedGroupCount++
 		}
-		if _, isMisplaced := p.findMisplacedReplica(group); isMisplaced {
+		if _, isMisplaced := p.findMisplacedReplica(group, func(*plannedGroup, *plannedNode) bool { return true }); isMisplaced {
 			status.MisplacedGroupCount++
 		}
 	}

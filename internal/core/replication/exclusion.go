@@ -73,7 +73,7 @@ func (c *reconfiguration) excludeSilentFollower() bool {
 		return false
 	case f.isVoter:
 		c.replica.host.counters.ExclusionCount++
-		c.proposeVoterChange(nil, f)
+		c.proposeVoterChange(0, f.id)
 	default:
 		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
 	}
@@ -82,22 +82,29 @@ func (c *reconfiguration) excludeSilentFollower() bool {
 
 // readmitLearner reports whether it has proposed a change. It needs no confirmed target, and so no
 // metadata group: until the change, the group cannot survive the failure of another voter.
+// A learner that replaces a voter is left to reconcileMembers.
 func (c *reconfiguration) readmitLearner() bool {
 	r := c.replica
 	if len(r.members.voters) >= len(c.target) {
 		return false
 	}
-	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) })
+	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) && c.findPredecessor(f) == 0 })
 	if index < 0 {
 		return false
 	}
-	// With an odd number of voters, a restarted replica would wait for an abandoned learner again.
+	c.promoteLearner(r.leader.followers[index].id, 0)
+	return true
+}
+
+// promoteLearner proposes the next step towards making promoted a voter instead of demoted, which may be 0.
+func (c *reconfiguration) promoteLearner(promoted, demoted replicaID) {
+	r := c.replica
+	// With an odd number of voters, also in a joint configuration, a restarted replica would wait for an abandoned learner again.
 	if abandonedIndex := slices.IndexFunc(r.leader.followers, c.isAbandonedLearner); abandonedIndex >= 0 && len(r.members.voters)%2 == 0 {
 		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, r.leader.followers[abandonedIndex].id)
 	} else {
-		c.proposeVoterChange(r.leader.followers[index], nil)
+		c.proposeVoterChange(promoted, demoted)
 	}
-	return true
 }
 
 // isAbandonedLearner reports whether f is a learner without contact that the group is going to remove.

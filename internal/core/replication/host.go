@@ -106,9 +106,11 @@ type Host struct {
 	// heartbeats runs the timers that every proposal starts, without a scan.
 	heartbeats heartbeatTimers
 
-	replicas            orderedMap[*replica]
-	dirtyReplicas       []*replica
-	findSuccessors      func(group uint64) []uint64
+	replicas       orderedMap[*replica]
+	dirtyReplicas  []*replica
+	findSuccessors func(group uint64) []uint64
+	// findPredecessor may be nil.
+	findPredecessor     PredecessorLookup
 	findPossibleHolders HolderLookup
 	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.

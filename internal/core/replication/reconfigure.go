@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,8 +25,16 @@ func (h *Host) SetTarget(group uint64, nodeIDs []uint64, shouldReconcile bool) {
 	}
 }
 
+// PredecessorLookup returns the node among voters that must lose its vote in the change that
+// promotes nodeID, or 0. Of several equally suitable nodes, it returns the first.
+type PredecessorLookup func(group, nodeID uint64, voters []uint64) uint64
+
+// SetPredecessorLookup lets the placement layer, which knows the failure domains, pair promotions with demotions.
+func (h *Host) SetPredecessorLookup(lookup PredecessorLookup) { h.findPredecessor = lookup }
+
 // reconcileMembers proposes the next step from the membership towards the target.
-// A voter leaves only once its replacement has caught up.
+// A voter leaves only once its replacement has caught up, and in the change that promotes
+// that: they may share a failure domain, so no set of voters may contain both.
 func (c *reconfiguration) reconcileMembers() {
 	r := c.replica
 	l := r.leader
@@ -33,8 +42,7 @@ func (c *reconfiguration) reconcileMembers() {
 	case !l.isReady || r.applied.Index < l.changeIndex:
 		return
 	case r.isJoint():
-		// The empty change ends the joint configuration.
-		c.proposeChange(&raftpb.ConfChangeV2{})
+		c.leaveJointConfiguration()
 		return
 	case c.excludeSilentFollower() || c.readmitLearner() || !c.shouldReconcile:
 		return
@@ -65,13 +73,64 @@ func (c *reconfiguration) reconcileMembers() {
 	}
 	switch {
 	case surplusVoter != nil && len(r.members.voters) > len(c.target) && r.canRemove(surplusVoter):
-		c.proposeVoterChange(nil, surplusVoter)
+		c.proposeVoterChange(0, surplusVoter.id)
 	case readyLearner != nil:
-		c.proposeVoterChange(readyLearner, surplusVoter)
+		c.promoteLearner(readyLearner.id, cmp.Or(c.findPredecessor(readyLearner), c.findSurplusVoter()))
 	case isComplete && !slices.Contains(c.target, r.host.nodeID):
-		// A leader never proposes its own demotion; its successor does.
+		// The group shrinks, and the next leader proposes the demotion.
 		_ = slices.ContainsFunc(c.target, func(nodeID uint64) bool { return r.leader.startTransfer(nodeID) })
 	}
+}
+
+// leaveJointConfiguration proposes the empty change, which makes a demoted leader step down.
+// Such a leader hands over instead if it can, and its successor proposes the change.
+func (c *reconfiguration) leaveJointConfiguration() {
+	r := c.replica
+	if slices.Contains(r.log.confState.GetVoters(), uint64(r.id)) || !r.leader.startTransfer(0) {
+		c.proposeChange(&raftpb.ConfChangeV2{})
+		return
+	}
+	// A promoted transferee campaigns only once it knows that its promotion is committed.
+	r.raft.sendHeartbeats()
+}
+
+// listVotersInDemotionOrder returns the unresponsive voters first, and the leader last.
+func (l *leaderState) listVotersInDemotionOrder() (voters []replicaID) {
+	for _, isResponsive := range []bool{false, true} {
+		for _, f := range l.followers {
+			if f.isVoter && f.isResponsive == isResponsive {
+				voters = append(voters, f.id)
+			}
+		}
+	}
+	return append(voters, l.replica.id)
+}
+
+// findSurplusVoter returns the next voter to demote that is not in the target, or 0.
+func (c *reconfiguration) findSurplusVoter() replicaID {
+	for _, id := range c.replica.leader.listVotersInDemotionOrder() {
+		if !slices.Contains(c.target, id.nodeID()) {
+			return id
+		}
+	}
+	return 0
+}
+
+// findPredecessor returns the voter that the promotion of learner must demote, or 0.
+func (c *reconfiguration) findPredecessor(learner *follower) replicaID {
+	r := c.replica
+	if r.host.findPredecessor == nil {
+		return 0
+	}
+	voters := r.leader.listVotersInDemotionOrder()
+	nodeIDs := make([]uint64, len(voters))
+	for index, id := range voters {
+		nodeIDs[index] = id.nodeID()
+	}
+	if index := slices.Index(nodeIDs, r.host.findPredecessor(r.group, learner.peer.nodeID, nodeIDs)); index >= 0 {
+		return voters[index]
+	}
+	return 0
 }
 
 // hasSurplusVoter reports whether a move awaits a handover or a demotion. A timer retries
@@ -101,20 +160,20 @@ func (c *reconfiguration) proposeLearnerChange(changeType raftpb.ConfChangeType,
 }
 
 // proposeVoterChange enters a joint configuration, in which commits and elections need a
-// majority of the old and of the new voters. One of promoted and demoted may be nil.
+// majority of the old and of the new voters. One of promoted and demoted may be 0.
 //
 // Recovery needs a committed entry on a majority of replicas that know themselves to be
 // voters. A change of one voter in one step, though safe in plain Raft, breaks that: the
 // entry may be on a demoted replica, or on a promoted one that has not seen the commit.
-func (c *reconfiguration) proposeVoterChange(promoted, demoted *follower) {
+func (c *reconfiguration) proposeVoterChange(promoted, demoted replicaID) {
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
-	if promoted != nil {
-		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddNode, promoted.id))
+	if promoted != 0 {
+		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddNode, promoted))
 	}
-	if demoted != nil {
+	if demoted != 0 {
 		// It becomes a learner first, which recovering replicas still ask: until one more
 		// entry commits, it can be elected by voters that have not applied its demotion.
-		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddLearnerNode, demoted.id))
+		change.Changes = append(change.Changes, buildChange(raftpb.ConfChangeAddLearnerNode, demoted))
 	}
 	c.proposeChange(change)
 }

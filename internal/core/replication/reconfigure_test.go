@@ -149,7 +149,7 @@ func runSwap(t *testing.T, random *rand.Rand) {
 	commitEvents(t, c)
 }
 
-// Four voters cannot exclude the failed one, so every restart would wait for it until the move ends.
+// A joint configuration cannot exclude the failed voter, so every restart would wait for it until the move ends.
 func TestIdleMoveResumesAfterAFailedHandover(t *testing.T) {
 	for name, isDelayed := range map[string]bool{"another voter can lead": false, "no voter can lead at first": true} {
 		t.Run(name, func(t *testing.T) {

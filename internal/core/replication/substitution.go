@@ -156,7 +156,7 @@ func (s *substitution) advance() {
 		if r.isJoint() && len(pending) == 0 {
 			r.reconfiguration.proposeChange(&raftpb.ConfChangeV2{})
 		}
-		r.reconfiguration.proposeVoterChange(&follower{id: promotedID}, nil)
+		r.reconfiguration.proposeVoterChange(promotedID, 0)
 	case isSettled && r.isJoint():
 		r.reconfiguration.proposeChange(&raftpb.ConfChangeV2{})
 	case isSettled:

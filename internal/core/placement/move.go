@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// findPredecessor implements replication.PredecessorLookup.
+func (m *Map) findPredecessor(group, nodeID uint64, voters []uint64) uint64 {
+	groupIndex := m.findGroupIndex(group)
+	if groupIndex < 0 {
+		return 0
+	}
+	assigned := m.groups[groupIndex]
+	promoted, _ := m.FindNode(nodeID)
+	surplus := subtractNodes(voters, assigned.getDestination())
+	for _, voterID := range surplus {
+		// A node that an old map lacks may be in any domain.
+		if voter, isFound := m.FindNode(voterID); !isFound || voter.SharesDomain(promoted) {
+			return voterID
+		}
+	}
+	// A destination replaces its source and not an excluded replica, or the move could not finish before that returns.
+	// If a source has no vote anymore, the first destination to catch up restores that vote.
+	pending := assigned.listPendingDestinations(voters)
+	sources := slices.DeleteFunc(surplus, func(voterID uint64) bool { return !slices.Contains(assigned.Replicas, voterID) })
+	if slices.Contains(pending, nodeID) && len(sources) >= len(pending) {
+		return sources[0]
+	}
+	return 0
+}
+
+// listPendingDestinations returns the nodes that the move adds and that are not in voters.
+func (a assignment) listPendingDestinations(voters []uint64) []uint64 {
+	return subtractNodes(a.Target, slices.Concat(a.Replicas, voters))
+}
+
+// isMoveFinished reports whether the destinations of the move vote and all members are in its target.
+// A replica that the move keeps may be excluded, as it may without a move.
+func (a assignment) isMoveFinished(leader replication.GroupStatus) bool {
+	return a.Target != nil && len(a.listPendingDestinations(leader.Voters)) == 0 &&
+		len(subtractNodes(slices.Concat(leader.Voters, leader.Learners), a.Target)) == 0
+}
+
+// subtractNodes returns the elements of nodeIDs that are not in excludedIDs, in their order.
+func subtractNodes(nodeIDs, excludedIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return slices.Contains(excludedIDs, nodeID) })
+}
