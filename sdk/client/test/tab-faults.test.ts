@@ -1,6 +1,7 @@
 // Receipts, views and the status of tabs across suspensions, reloads and a full quota.
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { openDevice, shareNode } from "./support/fixture.js";
@@ -272,6 +273,28 @@ describeBrowsers(({ browserName, loadPage }) => {
     await syncStore(page);
     expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
   });
+
+  if (browserName !== "chromium")
+    test("blockPage waits for the page's reads, and lasts beyond WebKit's timeout of a request", async () => {
+      const storeId = createStoreId();
+      const [owner, reader] = [await openTab(storeId), await openTab(storeId)];
+      await reader.evaluate(async (name) => {
+        const request = indexedDB.open(name);
+        await new Promise((resolve) => (request.onsuccess = resolve));
+        const [store, endTime] = [request.result.transaction("pending").objectStore("pending"), Date.now() + 500];
+        const readRows = () => {
+          if (Date.now() < endTime) store.count().onsuccess = readRows;
+        };
+        readRows();
+        request.result.close();
+      }, storeId);
+      const resumePage = await blockPage(reader, () => Date.now());
+      await owner.evaluate(() => tab.commitRandomNotes(1, 0));
+      await setTimeout(browserName === "webkit" ? 11_000 : 0);
+      const resumeTime = Date.now();
+      // Browsers round the time.
+      expect(await resumePage()).toBeGreaterThan(resumeTime - 200);
+    });
 
   // Firefox runs other tasks during a synchronous request.
   if (browserName === "chromium")

@@ -84,13 +84,18 @@ export async function blockPage<Result>(
   page: TestPage,
   onResume: () => Result,
 ): Promise<() => Promise<Awaited<Result>>> {
-  const server = createServer();
+  let resumePage = () => {};
+  const resumed = new Promise<void>((resolve) => (resumePage = resolve));
+  const server = createServer((_, response) =>
+    resumed.then(() => response.setHeader("Access-Control-Allow-Origin", "*").end()),
+  );
   onTestFinished(() => server.close().closeAllConnections());
   const parameters = { url: await listenOnLoopback(server), source: `return (${onResume})()` };
   const result = page.evaluate(async ({ url, source }) => {
+    let phase: Int32Array | undefined;
     if (navigator.userAgent.includes("Firefox")) {
       // Firefox runs other tasks during a synchronous request, so a worker waits for the response.
-      const phase = new Int32Array(new SharedArrayBuffer(4));
+      phase = new Int32Array(new SharedArrayBuffer(4));
       const script = `onmessage = ({ data }) => {
         postMessage(0);
         Atomics.wait(data, 0, 0);
@@ -99,7 +104,9 @@ export async function blockPage<Result>(
       const worker = new Worker(URL.createObjectURL(new Blob([script], { type: "text/javascript" })));
       worker.postMessage(phase);
       await new Promise((resolve) => (worker.onmessage = resolve));
-      // In Firefox, a checkpoint in progress would block the other tabs too.
+    }
+    // In Firefox and WebKit, a transaction in progress would block the other tabs too (K25).
+    if (!navigator.userAgent.includes("Chrome")) {
       const { transaction } = IDBDatabase.prototype;
       let hasNewTransaction = true;
       IDBDatabase.prototype.transaction = function (...parameters) {
@@ -112,27 +119,36 @@ export async function blockPage<Result>(
           if (!name.startsWith("lineal:")) continue;
           const request = indexedDB.open(name.replace("lineal:", ""));
           await new Promise((resolve) => (request.onsuccess = resolve));
-          const barrier = transaction.call(request.result, "pending");
+          // Only this mode also waits for reads.
+          const barrier = transaction.call(request.result, request.result.objectStoreNames, "readwrite");
           barrier.objectStore("pending").count();
           await new Promise((resolve) => (barrier.oncomplete = resolve));
           request.result.close();
         }
       }
+    }
+    if (phase) {
       Atomics.store(phase, 0, 1);
       Atomics.notify(phase, 0);
       while (Atomics.load(phase, 0) === 1);
-    } else {
-      const request = new XMLHttpRequest();
-      request.open("GET", url, false);
-      request.send();
+      return new Function(source)();
+    }
+    for (const request = new XMLHttpRequest(); request.status === 0;) {
+      try {
+        request.open("GET", url, false);
+        request.send();
+      } catch (error) {
+        // WebKit ends a synchronous request after 10 s.
+        if ((error as Error).name !== "TimeoutError") throw error;
+      }
     }
     return new Function(source)();
   }, parameters);
   // A test that fails while the page is blocked does not await the result.
   result.catch(() => {});
-  const [, response] = await once(server, "request");
+  await once(server, "request");
   return () => {
-    response.setHeader("Access-Control-Allow-Origin", "*").end();
+    resumePage();
     return result;
   };
 }
