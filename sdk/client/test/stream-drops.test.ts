@@ -5,6 +5,7 @@ import type { NewEvent } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, shareNode } from "./support/fixture.js";
 import { createNotes, type Events } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
 import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode();
@@ -53,5 +54,16 @@ test("forgotten drops of an earlier open are reported", async () => {
   // The first claim hides the second, whose drop is the one that the storage keeps.
   const { cursor } = await readOffline(createClaims(2));
   for (const claimCount of [0, MAX_DROP_COUNT, MAX_DROP_COUNT]) await syncEvents(createClaims(claimCount));
+  expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
+});
+
+expectFailure("K253", "a shown event that a restore has removed gets a final message", async () => {
+  const [{ path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+  await readOffline([]);
+  copyFileSync(path, backupPath);
+  const { cursor } = await readOffline(createClaims(1));
+  await syncEvents([]);
+  copyFileSync(backupPath, path);
+  await syncEvents([]);
   expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
 });
