@@ -10,41 +10,61 @@ import (
 )
 
 const (
-	// tailRequestSize is about what an interruption of readTail loses, in bytes.
-	tailRequestSize = 1 << 20
-	// maxTailGrowth bounds a request relative to the events so far, because earlier ones may be much larger.
+	// A request of readTail aims at tailRequestSize bytes, and is abandoned beyond maxTailRequestSize.
+	tailRequestSize    = eventlog.TargetBlockSize / 2
+	maxTailRequestSize = 2 * eventlog.TargetBlockSize
+	// maxTailGrowth bounds the event count of a request relative to the previous one.
 	maxTailGrowth = 16
 )
 
 // readTail extends tail, the events that end at the cursor of manifest, backward to minSize bytes.
-// After an error, another call continues.
+// After an error, another call continues. A request for one event gets its whole block; more
+// are requested only after small blocks, as at the unsealed end of the log.
 func (e *endpoint) readTail(ctx context.Context, manifest *viewsnapshot.Manifest, tail *retainedLog, minSize int) error {
+	eventCount, maxEventCount := uint64(1), manifest.Cursor.Seq
 	for tail.size < minSize && tail.getStartSeq() > 0 {
-		requestSize := min(minSize-tail.size, tailRequestSize)
-		end, eventCount := manifest.Cursor, requestSize/manifest.EventSize/maxTailGrowth
+		end := manifest.Cursor
 		if len(tail.batches) > 0 {
 			end = tail.batches[0].start
-			loadedCount := int(manifest.Cursor.Seq - end.Seq)
-			// The extra eighth usually saves another request.
-			eventCount = min((requestSize+requestSize/8)/(tail.size/loadedCount), maxTailGrowth*loadedCount)
 		}
-		var earlier retainedLog
-		var reached Cursor
-		query := apiwire.Query{AfterSeq: new(end.Seq - min(end.Seq, uint64(eventCount)+1)), UntilSeq: &end.Seq}
-		err := e.readRecords(ctx, query, func(block eventlog.Block, records []Record) error {
-			earlier.appendBatch(newConfirmedBatch(block.Start, block.End, records))
-			reached = block.End
-			return nil
-		})
+		earlier, err := e.readEventsBefore(ctx, end, eventCount)
 		if err != nil {
 			return err
 		}
-		if reached != end {
-			return fmt.Errorf("the events before the snapshot end at cursor %s, expected %s: %w", reached, end, ErrInvalid)
+		if earlier == nil {
+			maxEventCount = max(1, eventCount/maxTailGrowth)
+		} else {
+			*tail = retainedLog{append(earlier.batches, tail.batches...), earlier.size + tail.size}
+			eventCount = 1 + (end.Seq-tail.getStartSeq())*uint64(min(tailRequestSize/earlier.size, maxTailGrowth))
 		}
-		*tail = retainedLog{append(earlier.batches, tail.batches...), earlier.size + tail.size}
+		eventCount = min(eventCount, maxEventCount)
 	}
 	return nil
+}
+
+// readEventsBefore returns the blocks of the last eventCount events up to end, or nil if
+// those before the last block exceed maxTailRequestSize.
+func (e *endpoint) readEventsBefore(ctx context.Context, end Cursor, eventCount uint64) (*retainedLog, error) {
+	var events retainedLog
+	var reached Cursor
+	query := apiwire.Query{AfterSeq: new(end.Seq - min(end.Seq, eventCount)), UntilSeq: &end.Seq}
+	for block, err := range e.getAPI().ReadFromBlockStart(ctx, e.storeID, query) {
+		if err != nil {
+			return nil, err
+		}
+		records, err := block.AppendRecords(nil, block.Start.Seq)
+		if err != nil {
+			return nil, err
+		}
+		events.appendBatch(newConfirmedBatch(block.Start, block.End, records))
+		if reached = block.End; reached.Seq < end.Seq && events.size > maxTailRequestSize {
+			return nil, nil
+		}
+	}
+	if reached != end {
+		return nil, fmt.Errorf("the events before the snapshot end at cursor %s, expected %s: %w", reached, end, ErrInvalid)
+	}
+	return &events, nil
 }
 
 // retainsBacklog reports whether a raised RetainedSize needs about all the events that manifest would skip.

@@ -1,7 +1,14 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +46,73 @@ func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
 			}
 		})
 	}
+}
+
+// newRandomEvents returns events of size bytes that compress only to half.
+func newRandomEvents(eventCount, size int) (events []client.Event) {
+	data := make([]byte, size/2)
+	for range eventCount {
+		_, _ = rand.Read(data) // It never fails.
+		events = append(events, client.Event{Type: "note", Data: fmt.Appendf(nil, `"%x"`, data)})
+	}
+	return events
+}
+
+func TestSnapshotTailIsBoundedAfterLargerEvents(t *testing.T) {
+	f := newSnapshotFixture(t)
+	confirm(t, f.writer, newRandomEvents(10_000, 100)...)
+	confirm(t, f.writer, newRandomEvents(100, 100_000)...)
+	confirm(t, f.writer, newRandomEvents(200, 100)...)
+	f.publishSnapshot(1)
+	f.withholdsLog.Store(true)
+	device := f.openDevice(client.Options{})
+	require.NoError(t, device.WaitUntilSynced(newContext(t)))
+	// A block has at most 4 MiB of one push.
+	require.InDelta(t, 235, len(device.RetainedEvents()), 25)
+}
+
+// limitedWriter fails after remainingSize bytes, and then calls onLimit.
+type limitedWriter struct {
+	http.ResponseWriter
+	remainingSize *atomic.Int64
+	onLimit       func()
+}
+
+func (w limitedWriter) Write(data []byte) (int, error) {
+	if w.remainingSize.Add(-int64(len(data))) < 0 {
+		w.onLimit()
+		return 0, io.ErrClosedPipe
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+func TestSnapshotTailResumesAfterEachBlock(t *testing.T) {
+	const connectionSize = 400_000
+	f := newSnapshotFixture(t)
+	for range 30 {
+		confirm(t, f.writer, newRandomEvents(100, 1000)...)
+	}
+	f.publishSnapshot(1)
+	f.withholdsLog.Store(true)
+	device := f.openDevice(client.Options{StartOffline: true})
+	var remainingSize, interruptionCount atomic.Int64
+	remainingSize.Store(connectionSize)
+	target, err := url.Parse(f.server.URLs[0])
+	require.NoError(t, err)
+	f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, "/blocks") {
+			return false
+		}
+		f.withholdsLog.Store(true)
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(limitedWriter{writer, &remainingSize, func() {
+			device.GoOffline()
+			interruptionCount.Add(1)
+			remainingSize.Store(connectionSize)
+			device.GoOnline()
+		}}, request)
+		return true
+	})
+	device.GoOnline()
+	waitForSeq(t, device, 3000)
+	require.Positive(t, interruptionCount.Load())
 }

@@ -20,9 +20,18 @@ const blockLookahead = 4
 // the time of the call. The blocks are uncompressed, verified and consecutive, and
 // the caller may keep them. query cannot filter. An error is the last item.
 func (c *Client) ReadBlocks(ctx context.Context, storeID string, query apiwire.Query) iter.Seq2[eventlog.Block, error] {
+	return c.readBlocks(ctx, storeID, query, true)
+}
+
+// ReadFromBlockStart is like ReadBlocks, but the first block keeps its events before query's start.
+func (c *Client) ReadFromBlockStart(ctx context.Context, storeID string, query apiwire.Query) iter.Seq2[eventlog.Block, error] {
+	return c.readBlocks(ctx, storeID, query, false)
+}
+
+func (c *Client) readBlocks(ctx context.Context, storeID string, query apiwire.Query, isStartExact bool) iter.Seq2[eventlog.Block, error] {
 	query.IsUntilHead = query.UntilSeq == nil
 	return func(yield func(eventlog.Block, error) bool) {
-		read := &resumableRead{query: query}
+		read, trimsStart := &resumableRead{query: query}, isStartExact
 		err := c.retry(ctx, func(current *attempt) error {
 			response, err := read.open(ctx, current, FormatStorePath(storeID, "blocks"))
 			if err != nil {
@@ -31,12 +40,16 @@ func (c *Client) ReadBlocks(ctx context.Context, storeID string, query apiwire.Q
 			defer response.Body.Close()
 			for block, err := range parallel.Map(ctx, splitBlocks(response.Body), blockLookahead, eventlog.Block.Decompress) {
 				if err == nil {
-					block, err = trimBlock(block, *read.query.Cursor, *read.query.UntilSeq)
+					start := *read.query.Cursor
+					if !trimsStart && block.Start.Seq < start.Seq && start.Seq < block.End.Seq {
+						start = block.Start
+					}
+					block, err = trimBlock(block, start, *read.query.UntilSeq)
 				}
 				if err != nil {
 					return fmt.Errorf("read block after seq %d from %s: %w", read.query.Cursor.Seq, current.baseURL, err)
 				}
-				*read.query.Cursor, current.hasProgressed = block.End, true
+				*read.query.Cursor, current.hasProgressed, trimsStart = block.End, true, true
 				if !yield(block, nil) {
 					return nil
 				}

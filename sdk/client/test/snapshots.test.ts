@@ -1,4 +1,4 @@
-import { createHash } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import { gzipSync } from "node:zlib";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { getStartCursor } from "../src/eventlog/cursor.js";
@@ -97,6 +97,25 @@ async function createFixture(node = getNode()) {
     publish: (reducerVersion = 1) => publishSnapshot(node.url, storeId, { reducerVersion }),
     readManifest: async (): Promise<Manifest> => (await (await fetch(`${storeUrl}/snapshots/1`)).json()).snapshot,
     countParts: () => link.resources.filter((resource) => resource === "snapshot-parts").length,
+  };
+}
+
+/** Returns a server whose connections get only their first blocks. onChunk gets the sizes of the blocks over HTTP. */
+function createMeteredServer(onChunk: (size: number) => void) {
+  return {
+    urls: [getNode().url],
+    createSocket: createGatedSocket(waitForever()),
+    async fetch(url: string, init: FetchOptions) {
+      const response = await fetch(url, init);
+      if (!url.includes("/blocks?")) return response;
+      const meter = new TransformStream<Uint8Array, Uint8Array>({
+        transform(chunk, controller) {
+          onChunk(chunk.length);
+          controller.enqueue(chunk);
+        },
+      });
+      return new Response(response.body?.pipeThrough(meter), response);
+    },
   };
 }
 
@@ -291,6 +310,38 @@ describe("a device", () => {
     const { messages } = await offline.readPage({ before: offline.getStatus().cursor, limit });
     expect(listEvents(messages).reverse()).toEqual((await readServerLog(storeId, getNode().url)).slice(-limit));
     expect(offline.getRecoverySnapshot().pending?.length).toBe(usesSnapshot ? 0 : EVENT_COUNT);
+  });
+
+  test("downloads about retainedSize bytes of events although the last ones are the smallest", async () => {
+    const { storeId, open, publish, seed } = await createFixture();
+    const createData = () => JSON.stringify({ index: 0, text: randomBytes(50).toString("hex") });
+    // The first events make the snapshot cheaper than the log.
+    for (let index = 0; index < 40; index++) await getNode().seed(storeId, 1000, createData);
+    await seed(1000);
+    for (let index = 0; index < 3; index++) await getNode().seed(storeId, 1000, createData);
+    await publish();
+    let downloadedSize = 0;
+    const store = await open({ server: createMeteredServer((size) => (downloadedSize += size)) });
+    await store.waitUntilSynced();
+    expect(downloadedSize).toBeLessThan(2 << 20);
+  });
+
+  test("resumes the download of the retained events after each block", async () => {
+    const { open, publish, seed } = await createFixture();
+    // A block consists of whole pushes.
+    for (let index = 0; index < 20; index++) await seed(10);
+    await publish();
+    let [connectionSize, interruptionCount] = [0, 0];
+    const server = createMeteredServer((size) => {
+      connectionSize += size;
+      if (connectionSize < 400_000) return;
+      [connectionSize, interruptionCount] = [0, interruptionCount + 1];
+      store.goOffline();
+      store.goOnline();
+    });
+    const store = await open({ server });
+    await expect.poll(() => store.getStatus().state).toBe("live");
+    expect(interruptionCount).toBeGreaterThan(0);
   });
 
   test("rebuilds from a snapshot that precedes its cursor", async () => {

@@ -65,17 +65,6 @@ export class RemoteSnapshots extends RemoteLog {
     return this.requestBytes({ resource: `snapshot-parts/${id}`, signal });
   }
 
-  /** Returns the cursor after event seq. It reads no events. */
-  readCursor(seq: number, signal: AbortSignal): Promise<Cursor> {
-    const parameters: Parameters = [
-      ["after_seq", seq],
-      ["until_seq", seq],
-    ];
-    return this.requestValue({ resource: "events", parameters, signal }, (text) =>
-      parseCursor(JSON.parse(text).cursor),
-    );
-  }
-
   /** Returns the clients that have an outcome for an event ID of the form idPrefix.COUNTER. */
   listAuthors(idPrefix: string, signal: AbortSignal): Promise<string[]> {
     return this.requestValue({ resource: `authors/${idPrefix}`, signal }, (text) => [...JSON.parse(text).client_ids]);

@@ -3,44 +3,52 @@ import { type Cursor, checkCursor, parseCursor } from "../eventlog/cursor.js";
 import { measureRecords } from "../store/retained.js";
 import type { Manifest, RemoteSnapshots } from "./remote.js";
 
-/** About what an interruption loses, in bytes. */
-const REQUEST_SIZE = 1 << 20;
-/** Bounds a request relative to the events so far, because earlier ones may be much larger. */
+/** A request aims at half a sealed block, and is abandoned beyond two. */
+const REQUEST_SIZE = 128 << 10;
+const MAX_REQUEST_SIZE = 512 << 10;
+/** Bounds the event count of a request relative to the previous one. */
 const MAX_GROWTH = 16;
 
 /** The latest events that a snapshot includes, which a device retains for offline reads. */
 export class SnapshotTail {
   batches: readonly RecordBatch[] = [];
-  #start: Cursor;
   #size = 0;
 
-  constructor(readonly manifest: Manifest) {
-    this.#start = parseCursor(manifest.cursor);
+  constructor(readonly manifest: Manifest) {}
+
+  get #start(): Cursor {
+    return this.batches[0]?.start ?? parseCursor(this.manifest.cursor);
   }
 
-  /** Extends batches backward to minSize bytes. After an error, another call continues. */
+  /**
+   * Extends batches backward to minSize bytes. After an error, another call continues. A request for one
+   * event gets its whole block; more are requested only after small blocks, as at the unsealed end of the log.
+   */
   async readBatches(remote: RemoteSnapshots, minSize: number, signal: AbortSignal): Promise<void> {
+    let [eventCount, maxEventCount] = [1, Infinity];
     while (this.#size < minSize && this.#start.seq > 0) {
-      const eventCount = Math.floor(this.#estimateEventCount(Math.min(minSize - this.#size, REQUEST_SIZE))) + 1;
-      const start = await remote.readCursor(Math.max(0, this.#start.seq - eventCount), signal);
-      const earlier: RecordBatch[] = [];
-      for await (const batch of remote.readBatches(start, this.#start.seq, signal)) earlier.push(batch);
-      checkCursor(
-        "the end of the events before a snapshot",
-        earlier.at(-1)?.end ?? start,
-        this.#start,
-        "history_mismatch",
-      );
-      for (const { records } of earlier) this.#size += measureRecords(records);
-      this.batches = earlier.concat(this.batches);
-      this.#start = start;
+      const endSeq = this.#start.seq;
+      const size = await this.#prependEvents(remote, eventCount, signal);
+      if (size) eventCount = 1 + (endSeq - this.#start.seq) * Math.min(Math.floor(REQUEST_SIZE / size), MAX_GROWTH);
+      else maxEventCount = Math.ceil(eventCount / MAX_GROWTH);
+      eventCount = Math.min(eventCount, maxEventCount);
     }
   }
 
-  #estimateEventCount(size: number): number {
-    const loadedCount = parseCursor(this.manifest.cursor).seq - this.#start.seq;
-    if (loadedCount === 0) return size / this.manifest.event_size / MAX_GROWTH;
-    // The extra eighth usually saves another request.
-    return loadedCount * Math.min((1.125 * size) / this.#size, MAX_GROWTH);
+  /** Returns the added bytes. It adds none if the blocks before the last exceed MAX_REQUEST_SIZE. */
+  async #prependEvents(remote: RemoteSnapshots, eventCount: number, signal: AbortSignal): Promise<number> {
+    const end = this.#start;
+    const earlier: RecordBatch[] = [];
+    let size = 0;
+    for await (const batch of remote.readBatches(Math.max(0, end.seq - eventCount), end.seq, signal)) {
+      earlier.push(batch);
+      size += measureRecords(batch.records);
+      if (batch.end.seq >= end.seq)
+        checkCursor("the end of the events before a snapshot", batch.end, end, "history_mismatch");
+      else if (size > MAX_REQUEST_SIZE) return 0;
+    }
+    this.batches = earlier.concat(this.batches);
+    this.#size += size;
+    return size;
   }
 }

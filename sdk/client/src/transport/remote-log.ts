@@ -5,7 +5,7 @@ import { throwIfAborted, yieldToEventLoop } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { concatenateBytes } from "../eventlog/bytes.js";
-import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
+import { type Cursor, createCursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
@@ -67,37 +67,41 @@ export class RemoteLog extends HttpClient {
     });
   }
 
-  /** Yields the verified log from cursor to untilSeq, by default the head. It resumes as long as it progresses. */
+  /**
+   * Yields the verified log from start to untilSeq, by default the head. It resumes as long as it progresses.
+   * If start is a seq, the first block keeps its events up to that.
+   */
   async *readBatches(
-    cursor: Cursor,
+    start: Cursor | number,
     untilSeq: number | undefined,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RecordBatch, void> {
+    let [cursor, seq] = typeof start === "number" ? [undefined, start] : [start, start.seq];
     do {
-      const startSeq = cursor.seq;
+      const startSeq = seq;
+      const position: Parameters = cursor ? encodeStart(cursor) : [["after_seq", seq]];
       const bound = untilSeq === undefined ? (["until", "head"] as const) : (["until_seq", untilSeq] as const);
-      const { headers, body } = await this.request("blocks", [...encodeStart(cursor), bound], signal);
+      const { headers, body } = await this.request("blocks", [...position, bound], signal);
       untilSeq ??= Number(headers.get("Lineal-Head-Seq"));
       try {
         for await (const message of splitDelimited(body)) {
           // Buffered chunks would otherwise be decoded in one task.
           await yieldToEventLoop();
-          const batch = sliceBatch(
-            decodeResponse(() => decodeBlock(Block.decode(message), cursor)),
-            cursor,
-            untilSeq,
-          );
-          cursor = batch.end;
+          const decoded = decodeResponse(() => {
+            const block = Block.decode(message);
+            return decodeBlock(block, cursor ?? createCursor(block.startSeq, block.startHash));
+          });
+          const batch = sliceBatch(decoded, decoded.start, untilSeq);
+          [cursor, seq] = [batch.end, batch.end.seq];
           yield batch;
         }
-        if (cursor.seq < untilSeq)
-          throw new LinealError("network", `blocks ended at seq ${cursor.seq}, expected ${untilSeq}`);
+        if (seq < untilSeq) throw new LinealError("network", `blocks ended at seq ${seq}, expected ${untilSeq}`);
       } catch (error) {
         throwIfAborted(signal);
         this.switchUrl();
-        if (cursor.seq === startSeq || this.isPermanent(error)) throw error;
+        if (seq === startSeq || this.isPermanent(error)) throw error;
       }
-    } while (cursor.seq < untilSeq);
+    } while (seq < untilSeq);
   }
 
   /** Yields the messages of one event stream. It throws if that is stale, has a gap or ends before untilSeq, which may be Infinity. */
