@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** "a single tab replaces its random client ID during a close" in `sdk/client/test/tab-faults.test.ts`.
 
-**Cost.** An open waits for the page's earlier stores of the same store ID that are opening or closing.
+**Cost.** An open waits for the page's earlier stores of the same database that are opening or closing.

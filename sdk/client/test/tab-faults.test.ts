@@ -199,6 +199,17 @@ describeBrowsers(({ browserName, loadPage }) => {
     }, Array<string>(openCount).fill("tablet-7"));
   });
 
+  test("a blocked open does not delay another database of the same store", async () => {
+    const page = await loadPage();
+    await page.evaluate(async (storeId) => {
+      const request = indexedDB.open(storeId, 1);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      tab.reopenStores(storeId, ["tablet-7"]).catch(() => {});
+      await tab.reopenStores(storeId, ["tablet-7"], `${storeId}.other`);
+      request.result.close();
+    }, createStoreId());
+  });
+
   test("lastError ends when the quota has room again, in every tab", async () => {
     const storeId = createStoreId();
     const pages = [await openTab(storeId), await openTab(storeId)];

@@ -103,8 +103,8 @@ export interface TabGroup {
 export interface StorageBackend {
   /** Whether only one store at a time can have it open. */
   readonly isExclusive?: boolean;
-  /** Whether its databases have a TabGroup, in which a store that is closing counts as another tab. */
-  readonly hasTabs?: boolean;
+  /** Identifies the TabGroup of its databases, in which a store that is closing counts as another tab. */
+  readonly tabGroupName?: string;
   /** Opens the storage. If it is new, it is created atomically with initialRows; without them, the call fails. */
   open(initialRows?: Batch["append"]): Promise<Database>;
 }

@@ -29,7 +29,7 @@ const PROBE_SIZE = 60 << 10;
  */
 export function indexedDbStorage(name: string): StorageBackend {
   return {
-    hasTabs: true,
+    tabGroupName: name,
     async open(initialRows) {
       if (!globalThis.indexedDB || !globalThis.navigator?.locks) {
         throw new LinealError(

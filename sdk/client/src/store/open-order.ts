@@ -1,16 +1,16 @@
 import { yieldToEventLoop } from "../async.js";
 import type { DeviceRuntime } from "./runtime.js";
 
-/** The store ID of each runtime that is opening, open or closing. A failed open yields undefined. */
-const storeIdByRuntime = new Map<Promise<DeviceRuntime | undefined>, string>();
+/** The storage key of each runtime that is opening, open or closing. A failed open yields undefined. */
+const storageKeyByRuntime = new Map<Promise<DeviceRuntime | undefined>, string>();
 
 /**
- * Calls open once the earlier stores of storeId have opened, and those that the app then closes have closed.
+ * Calls open once the earlier stores of storageKey have opened, and those that the app then closes have closed.
  * React's StrictMode opens a store, closes it without waiting and opens it again. A driver does not say
- * which file it has, so the store ID identifies the stores that can compete for one.
+ * which file it has, so its storageKey has only the store ID.
  */
-export function openInOrder(storeId: string, open: () => Promise<DeviceRuntime>): Promise<DeviceRuntime> {
-  const earlier = [...storeIdByRuntime].filter(([, id]) => id === storeId).map(([runtime]) => runtime);
+export function openInOrder(storageKey: string, open: () => Promise<DeviceRuntime>): Promise<DeviceRuntime> {
+  const earlier = [...storageKeyByRuntime].filter(([, key]) => key === storageKey).map(([runtime]) => runtime);
   const opening = Promise.all(earlier).then(async (runtimes) => {
     // The app's continuation of an earlier open runs first.
     if (runtimes.length > 0) await yieldToEventLoop();
@@ -18,8 +18,8 @@ export function openInOrder(storeId: string, open: () => Promise<DeviceRuntime>)
     return open();
   });
   const entry = opening.catch(() => undefined);
-  const removeEntry = () => storeIdByRuntime.delete(entry);
-  storeIdByRuntime.set(entry, storeId);
+  const removeEntry = () => storageKeyByRuntime.delete(entry);
+  storageKeyByRuntime.set(entry, storageKey);
   opening.then(
     (runtime) => runtime.notifier.subscribe(() => runtime.isClosed && runtime.close().then(removeEntry, removeEntry)),
     removeEntry,

@@ -33,8 +33,9 @@ export async function openStore<Events = Untyped, Values = Untyped>(
   // Two tabs that read the storage concurrently would both add the late commits of a recovery.
   const locks = options.start?.recovery && globalThis.navigator?.locks;
   const open = async () => (locks ? locks.request(`lineal-recovery:${options.storeId}`, load) : load());
-  const hasLock = options.storage?.isExclusive || options.storage?.hasTabs;
-  const runtime = await (hasLock ? openInOrder(options.storeId, open) : open());
+  const { isExclusive, tabGroupName } = options.storage ?? {};
+  const storageKey = JSON.stringify([options.storeId, tabGroupName]);
+  const runtime = await (isExclusive || tabGroupName !== undefined ? openInOrder(storageKey, open) : open());
   return new LocalStore(runtime, `${createRandomId()}.`) as unknown as Store<Events, Values>;
 }
 

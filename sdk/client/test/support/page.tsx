@@ -34,8 +34,8 @@ class Tab {
   }
 
   /** Opens and closes an offline store for each of clientIds without waiting in between, as React's effects do. */
-  async reopenStores(storeId: string, clientIds: readonly string[]): Promise<void> {
-    const options = { storeId, storage: indexedDbStorage(storeId), server: { urls: [] } };
+  async reopenStores(storeId: string, clientIds: readonly string[], name = storeId): Promise<void> {
+    const options = { storeId, storage: indexedDbStorage(name), server: { urls: [] } };
     await Promise.all(clientIds.map((clientId) => openStore({ ...options, clientId }).then((store) => store.close())));
   }
 
