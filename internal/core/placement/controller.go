@@ -21,6 +21,8 @@ type controller struct {
 
 	startTime time.Duration
 	nodes     map[uint64]*nodeHealth
+	// silences is the value of instruction.Silences, as of the last plan.
+	silences map[uint64]time.Duration
 	// groups has the indexes of Map.groups.
 	groups []groupHealth
 	// planTime is the time of the next plan, and leaderPlanTime of the next one for leaders.
@@ -36,6 +38,8 @@ type nodeHealth struct {
 	// reportTime starts as the time at which the controller first knew the node.
 	reportTime  time.Duration
 	hasReported bool
+	// priorSilence is how long earlier controllers had missed the node before reportTime.
+	priorSilence time.Duration
 	// liveTime is the start of the node's current run of reports.
 	liveTime time.Duration
 	// availableTime is the start of the node's current run of reports that say it is available.
@@ -97,10 +101,21 @@ func (c *controller) isLive(now time.Duration, health *nodeHealth) bool {
 	return health.hasReported && now-health.reportTime < c.getSilenceLimit()
 }
 
+func (h *nodeHealth) measureSilence(now time.Duration) time.Duration {
+	return h.priorSilence + now - h.reportTime
+}
+
+// inheritSilences continues the rebuild delays of the previous controller.
+func (c *controller) inheritSilences(now time.Duration, silences map[uint64]time.Duration) {
+	for nodeID, silence := range silences {
+		c.getNodeHealth(now, nodeID).priorSilence = silence
+	}
+}
+
 // isLost reports whether the replicas of node must be rebuilt without it.
 func (c *controller) isLost(now time.Duration, node Node) bool {
 	health := c.getNodeHealth(now, node.ID)
-	return node.State == NodeRemoved || (!c.isLive(now, health) && now-health.reportTime >= c.config.RebuildDelay)
+	return node.State == NodeRemoved || (!c.isLive(now, health) && health.measureSilence(now) >= c.config.RebuildDelay)
 }
 
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
@@ -115,7 +130,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		health.availableTime = now
 	}
 	health.reportTime, health.hasReported, health.mapVersion, health.settings = now, true, incoming.MapVersion, incoming.Node
-	health.isOnProbation = incoming.IsOnProbation
+	health.isOnProbation, health.priorSilence = incoming.IsOnProbation, 0
 	for _, led := range incoming.LedGroups {
 		groupIndex := c.current.findGroupIndex(led.Group)
 		if groupIndex < 0 {
@@ -143,7 +158,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 
 // queueInstruction sends outgoing together with the changes that the node lacks.
 func (c *controller) queueInstruction(to uint64, outgoing message) *instruction {
-	outgoing.Instruction = &instruction{Controller: c.nodeID, MapVersion: c.current.Version}
+	outgoing.Instruction = &instruction{Controller: c.nodeID, MapVersion: c.current.Version, Silences: c.silences}
 	if health := c.nodes[to]; health != nil && health.hasReported {
 		outgoing.Instruction.Delta = c.current.buildDelta(health.mapVersion)
 	}
@@ -209,6 +224,7 @@ func (c *controller) planChanges(now time.Duration) {
 	c.requests = nil
 	if now >= c.planTime {
 		c.planTime, c.lastPlanTime = now+c.current.getReportInterval(), now
+		c.updateSilences(now)
 		// Until every live node has reported, silence means nothing.
 		if now-c.startTime >= c.getSilenceLimit() {
 			c.planPlacement(now, next)
@@ -233,6 +249,15 @@ func (c *controller) recordResets(next *Map) {
 		}
 		next.groups[index].EpochStart = reset.EpochStart
 		next.updateGroup(index, reset.Replicas, nil)
+	}
+}
+
+func (c *controller) updateSilences(now time.Duration) {
+	c.silences = map[uint64]time.Duration{}
+	for _, node := range c.current.Nodes() {
+		if silence := c.getNodeHealth(now, node.ID).measureSilence(now); silence >= c.getSilenceLimit() {
+			c.silences[node.ID] = silence
+		}
 	}
 }
 

@@ -86,6 +86,8 @@ type Manager struct {
 	// Until confirmationDeadline, the controller has confirmed that current is its map.
 	confirmationDeadline time.Duration
 	isConfirmed          bool
+	// silences is instruction.Silences of the last confirmation.
+	silences map[uint64]time.Duration
 
 	isOnProbation  bool
 	reportTime     time.Duration
@@ -225,6 +227,7 @@ func (m *Manager) followMetadataLeader(leadership replication.Leadership) {
 	m.controller = nil
 	if leadership.IsReady {
 		m.controller = newController(m.now, m.host.NodeID(), m.current, m.config)
+		m.controller.inheritSilences(m.now, m.silences)
 	}
 	if leadership.Leader != 0 {
 		m.controllerID, m.attemptCount, m.reportTime = leadership.Leader, 0, m.now
@@ -289,6 +292,7 @@ func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
 	}
 	if incoming.Controller == from && incoming.MapVersion == next.Version {
 		m.confirmationDeadline, m.attemptCount = m.now+silentReportCount*next.getReportInterval(), 0
+		m.silences = incoming.Silences
 	}
 	if incoming.Controller != 0 && (incoming.Controller != m.controllerID || next.Version < incoming.MapVersion) {
 		m.controllerID, m.attemptCount, m.reportTime = incoming.Controller, 0, m.now

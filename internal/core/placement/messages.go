@@ -1,5 +1,7 @@
 package placement
 
+import "time"
+
 // message travels in a Host's control messages, which may be lost. Every sender repeats what matters.
 type message struct {
 	FormatVersion int          `json:"format_version"`
@@ -51,6 +53,8 @@ type instruction struct {
 	MapVersion uint64     `json:"map_version"`
 	Delta      *delta     `json:"delta,omitempty"`
 	Transfers  []transfer `json:"transfers,omitempty"`
+	// Silences holds, by node ID, how long the controller has missed each node that is down. Its successor continues from these.
+	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 }
 
 // transfer asks a leader to hand a group over.

@@ -113,3 +113,36 @@ func TestResetOfTheMetadataGroupKeepsAJoinInItsLog(t *testing.T) {
 	joined, _ := manager.Map().FindNode(4)
 	require.Greater(t, joined.Version, uint64(replication.ResetGap), "every delta across the reset must include the node")
 }
+
+func TestRebuildDelayContinuesUnderANewController(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		t.Run(fmt.Sprint("returned=", hasReturned), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+			c.waitUntilSettled()
+			initial := c.getControllerMap()
+			silent := c.Nodes[slices.IndexFunc(initial.Nodes(), func(node placement.Node) bool {
+				return !slices.Contains(initial.Replicas(replication.MetadataGroup), node.ID)
+			})]
+			excludeNode := func() {
+				silent.Crash(true)
+				c.Run(5 * time.Second)
+			}
+			excludeNode()
+			for round := range 4 {
+				if hasReturned && round == 2 {
+					silent.Start()
+					c.Run(5 * time.Second)
+					excludeNode()
+				}
+				controller := c.FindLeader(replication.MetadataGroup)
+				controller.Crash(true)
+				c.Run(time.Second)
+				controller.Start()
+				c.Run(rebuildDelay / 3)
+			}
+			replicaCount := c.submit(placement.ActionDescribe, 0).Status.Nodes[silent.ID-1].ReplicaCount
+			require.Equal(t, hasReturned, replicaCount > 0, "the silent node has %d replicas", replicaCount)
+		})
+	}
+}

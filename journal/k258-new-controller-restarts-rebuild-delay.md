@@ -1,0 +1,15 @@
+# K258: each new controller starts the rebuild delay again
+
+Status: fixed
+
+**Found by** an independent tester of the core, by reading the code. It breaks R10 (replicas are rebuilt after `--rebuild-delay`).
+
+**Steps.** Four nodes run with `--rebuild-delay 15s`. Kill one, and restart the controller's node every 9 s.
+
+**Expected.** Each of the three others gets all 17 groups. **Actual, in one run.** Each still has 13 after 36 s. Without the restarts, each has 17.
+
+**Cause.** A controller measured a node's silence from its own election.
+
+**Fix.** Each instruction of the controller carries the silences of the nodes that are down, and the next controller continues from those that it received last. A report from the node resets its silence. The time without a controller does not count. A controller that has received none since its start, or only from 0.2.0, starts at 0. One that was cut off may have outdated values, which at worst start a rebuild early.
+
+**Test.** `TestRebuildDelayContinuesUnderANewController` fails without the fix. The steps above held on real processes.
