@@ -32,7 +32,7 @@ type feed struct {
 	interval atomic.Int64
 	isCostly atomic.Bool
 
-	marks markCache
+	freshMarks, polledMarks markCache
 	// refusedBlock is the latest block of the log that a Follower could not admit, without its Data.
 	refusedBlock atomic.Pointer[eventlog.Block]
 

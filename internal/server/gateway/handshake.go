@@ -132,7 +132,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		return err
 	}
 	if c.allowMoves(move); failedSeq != 0 {
-		c.sendMarks(failedSeq, 0)
+		go c.sendMarks(failedSeq, false) // The reader must answer pings while this waits for a leader.
 	}
 	return nil
 }

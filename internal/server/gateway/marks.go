@@ -21,37 +21,46 @@ type markCache struct {
 	mutex    sync.Mutex
 	seqs     []uint64
 	err      error
-	isFresh  bool
 	readTime time.Time
 }
 
-// readMarks returns the result of a read that began at most maxAge before the call.
-func (f *feed) readMarks(maxAge time.Duration) ([]uint64, error) {
-	cache, minTime, isFresh := &f.marks, time.Now().Add(-maxAge), maxAge == 0
+// readMarks returns the result of a recent read. If isFresh, that read began after the call.
+func (f *feed) readMarks(isFresh bool) ([]uint64, error) {
+	cache, minTime := &f.freshMarks, time.Now()
+	if !isFresh {
+		cache, minTime = &f.polledMarks, minTime.Add(-markPollInterval/2)
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if read := f.gateway.config.ReadMarks; read != nil && (cache.readTime.Before(minTime) || isFresh && !cache.isFresh) {
-		cache.readTime, cache.isFresh = time.Now(), isFresh
+	if read := f.gateway.config.ReadMarks; read != nil && !cache.readTime.After(minTime) {
+		cache.readTime = time.Now()
 		cache.seqs, cache.err = read(context.Background(), f.storeID, isFresh)
 	}
 	return cache.seqs, cache.err
 }
 
-// sendMarks answers a Hello with failedSeq at once if maxAge is 0, and again when that event is marked.
-func (c *connection) sendMarks(failedSeq uint64, maxAge time.Duration) {
+// sendMarks answers a Hello with failedSeq after a fresh read, and again when that event is marked.
+// A list without failedSeq stops the device, so it must be fresh. A list with it need not be, because a mark is permanent.
+func (c *connection) sendMarks(failedSeq uint64, isAnswered bool) {
 	if c.isFailed.Load() {
 		return
 	}
-	seqs, err := c.feed.readMarks(maxAge)
+	isFresh := !isAnswered
+	seqs, err := c.feed.readMarks(isFresh)
+	if err != nil && isFresh {
+		// A fresh read needs a majority. The connection stays open meanwhile, because it shows the failure to operators.
+		isFresh = false
+		seqs, err = c.feed.readMarks(isFresh)
+	}
 	if err != nil {
 		c.fail(err)
 		return
 	}
 	isMarked := slices.Contains(seqs, failedSeq)
-	if isMarked || maxAge == 0 {
+	if isMarked || isFresh {
 		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Marks{Marks: &wire.Marks{Seqs: seqs}}})
 	}
 	if !isMarked {
-		time.AfterFunc(markPollInterval, func() { c.sendMarks(failedSeq, markPollInterval/2) })
+		time.AfterFunc(markPollInterval, func() { c.sendMarks(failedSeq, isAnswered || isFresh) })
 	}
 }
