@@ -35,6 +35,8 @@ const (
 	unreservedArgumentSize, argumentCopyCount = 16 << 10, 2
 	// unknownProcedureMessage is the same in every release.
 	unknownProcedureMessage = "unknown procedure"
+
+	describeReplicaProcedure = "describe_replica"
 )
 
 // callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
@@ -208,22 +210,26 @@ func registerProcedure[A, R any](c *peerCalls, name string, run func(context.Con
 		}
 		return json.Marshal(result)
 	}
-	return func(ctx context.Context, nodeID uint64, argument A) (result R, err error) {
+	return func(ctx context.Context, nodeID uint64, argument A) (R, error) {
 		if nodeID == c.config.NodeID {
 			return run(ctx, argument)
 		}
-		data, err := json.Marshal(argument)
-		if err != nil {
-			return result, err
-		}
-		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: name, Argument: data}}}
-		reply, err := c.callPeer(ctx, nodeID, procedureTimeout, call)
-		if err != nil {
-			return result, err
-		}
-		err = json.Unmarshal(reply.GetResult(), &result)
+		return callRemoteProcedure[R](ctx, c, nodeID, name, argument)
+	}
+}
+
+func callRemoteProcedure[R any](ctx context.Context, c *peerCalls, nodeID uint64, name string, argument any) (result R, _ error) {
+	data, err := json.Marshal(argument)
+	if err != nil {
 		return result, err
 	}
+	call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: name, Argument: data}}}
+	reply, err := c.callPeer(ctx, nodeID, procedureTimeout, call)
+	if err != nil {
+		return result, err
+	}
+	err = json.Unmarshal(reply.GetResult(), &result)
+	return result, err
 }
 
 // sendBulk sends an envelope that bypasses the loop, around a cut link if there is one.

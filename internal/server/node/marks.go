@@ -86,7 +86,7 @@ func (m *eventMarks) readMarks(ctx context.Context, storeID string, isFresh bool
 	if slices.Contains(nodeIDs, m.config.NodeID) {
 		nodeIDs = []uint64{m.config.NodeID}
 	}
-	return m.mergeMarks(ctx, storeID, nodeIDs, 1)
+	return m.mergeMarks(ctx, storeID, nodeIDs)
 }
 
 func (m *eventMarks) getReplicas(storeID string) []uint64 {
@@ -95,21 +95,30 @@ func (m *eventMarks) getReplicas(storeID string) []uint64 {
 }
 
 func (m *eventMarks) readCurrentMarks(ctx context.Context, call markCall) (_ []uint64, failures error) {
-	oldNodeCount := 0
 	for _, nodeID := range m.backend.calls.listReplicas(call.StoreID) {
 		seqs, err := m.listCurrentMarks(ctx, nodeID, call)
+		if err != nil && strings.Contains(err.Error(), unknownProcedureMessage) {
+			seqs, err = m.readLeaderMarks(ctx, nodeID, call)
+		}
 		if err == nil {
 			return seqs, nil
 		}
-		if failures = errors.Join(failures, err); strings.Contains(err.Error(), unknownProcedureMessage) {
-			oldNodeCount++
-		}
-	}
-	if nodeIDs := m.getReplicas(call.StoreID); oldNodeCount == len(nodeIDs) {
-		// Version 0.2.0 checks no barrier, but the answers of all replicas include the leader's.
-		return m.mergeMarks(ctx, call.StoreID, nodeIDs, len(nodeIDs))
+		failures = errors.Join(failures, err)
 	}
 	return nil, describeReplicaFailures(call.StoreID, failures)
+}
+
+// readLeaderMarks reads from a node of 0.2.0, which checks no barrier. A node that serves as the
+// leader, in the term of call.Barrier or a later one, has applied it.
+func (m *eventMarks) readLeaderMarks(ctx context.Context, nodeID uint64, call markCall) ([]uint64, error) {
+	checkLeader := func() error {
+		replica, err := callRemoteProcedure[StoreReplica](ctx, m.backend.calls, nodeID, describeReplicaProcedure, call.StoreID)
+		if err == nil && (!replica.IsLeader || replica.Term < call.Barrier.Term) {
+			return callError(fmt.Sprintf("node %d checks no barrier, and is not the leader of term %d or later", nodeID, call.Barrier.Term))
+		}
+		return err
+	}
+	return readBetweenChecks(checkLeader, func() ([]uint64, error) { return m.listMarks(ctx, nodeID, call.StoreID) })
 }
 
 // inspectMarks returns the marks of the reachable replicas if it gets no fresh list within storeQueryTimeout.
@@ -118,7 +127,7 @@ func (m *eventMarks) inspectMarks(ctx context.Context, storeID string) (seqs []u
 	defer cancel()
 	reachableSeqs := make(chan []uint64, 1)
 	go func() {
-		seqs, _ := m.mergeMarks(ctx, storeID, m.getReplicas(storeID), 0) // It requires no answer.
+		seqs, _ := m.mergeMarks(ctx, storeID, m.getReplicas(storeID)) // Copies names the replicas that fail.
 		reachableSeqs <- seqs
 	}()
 	if seqs, err := m.readMarks(ctx, storeID, true); err == nil {
@@ -127,8 +136,8 @@ func (m *eventMarks) inspectMarks(ctx context.Context, storeID string) (seqs []u
 	return <-reachableSeqs, true
 }
 
-// mergeMarks returns the marks that any of nodeIDs has, if at least minAnswerCount of them answer.
-func (m *eventMarks) mergeMarks(ctx context.Context, storeID string, nodeIDs []uint64, minAnswerCount int) ([]uint64, error) {
+// mergeMarks returns the marks that any of nodeIDs has, and fails if none answers.
+func (m *eventMarks) mergeMarks(ctx context.Context, storeID string, nodeIDs []uint64) ([]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
 	defer cancel()
 	type answer struct {
@@ -145,7 +154,7 @@ func (m *eventMarks) mergeMarks(ctx context.Context, storeID string, nodeIDs []u
 			failures = append(failures, received.err)
 		}
 	}
-	if len(nodeIDs)-len(failures) < minAnswerCount {
+	if len(failures) == len(nodeIDs) {
 		return nil, fmt.Errorf("read the marks of store %q (%w): %w", storeID, errors.Join(failures...), backend.ErrUnavailable)
 	}
 	slices.Sort(seqs)
