@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -23,33 +25,50 @@ func (*acceptLossCommand) Help() string {
 
 func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error {
 	var result node.LossResult
+	// All answers count, because the answer to a retry omits the losses that an earlier attempt has accepted.
+	var descriptions []string
+	sendRequest := func(request node.LossRequest) error {
+		result = node.LossResult{}
+		err := admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result)
+		earlier := descriptions
+		for _, loss := range result.Losses {
+			if description := describeLoss(loss); !slices.Contains(earlier, description) {
+				descriptions = append(descriptions, description)
+			}
+		}
+		return err
+	}
 	err := repeatIfStateChanged(func() error {
-		request := node.LossRequest{GoneNodes: c.Gone}
-		if err := admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result); err != nil || !c.Yes {
+		if err := sendRequest(node.LossRequest{GoneNodes: c.Gone}); err != nil || !c.Yes {
 			return err
 		}
-		request.IsConfirmed, request.StartIDs, result = true, result.StartIDs, node.LossResult{}
-		return admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result)
+		return sendRequest(node.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs})
 	})
 	if err != nil {
 		return err
 	}
-	for _, loss := range result.Losses {
-		switch {
-		case loss.HasCopy:
-			fmt.Printf("%v. Another node has a copy, which may lack the newest events.\n", loss)
-		case loss.HasDamagedCopy:
-			fmt.Printf("%v. Only a damaged copy is left. Its readable stores are kept, on one node until the damaged ones are deleted.\n", loss)
-		default:
-			fmt.Printf("%v. No copy is left, so all their events are lost.\n", loss)
-		}
+	for _, description := range descriptions {
+		fmt.Println(description)
 	}
 	summary := "The loss is accepted. The partitions resume as their replicas are rebuilt; follow that with: lineal status"
-	if len(result.Losses) == 0 {
+	switch {
+	case len(descriptions) == 0:
 		summary = "No partition has stopped for lost data."
-	} else if !c.Yes {
+	case !c.Yes:
 		return errors.New("nothing has changed; pass --yes to give up those events for good")
+	case len(result.Losses) == 0:
+		summary = "An earlier request has accepted the loss, unless the lost data returned during this command. Follow the partitions with: lineal status"
 	}
 	_, err = fmt.Println(summary)
 	return err
+}
+
+func describeLoss(loss outage.Loss) string {
+	switch {
+	case loss.HasCopy:
+		return fmt.Sprintf("%v. Another node has a copy, which may lack the newest events.", loss)
+	case loss.HasDamagedCopy:
+		return fmt.Sprintf("%v. Only a damaged copy is left. Its readable stores are kept, on one node until the damaged ones are deleted.", loss)
+	}
+	return fmt.Sprintf("%v. No copy is left, so all their events are lost.", loss)
 }

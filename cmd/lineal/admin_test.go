@@ -110,21 +110,51 @@ func TestLateAdditionOrRemovalReversesNoLaterCommand(t *testing.T) {
 func TestLateLossAcceptanceAcceptsNoLaterLoss(t *testing.T) {
 	f := startAdminFixture(t, 3)
 	deliverRequest := f.recordAdminRequest(true, "accept-data-loss", "--yes")
+	f.wipeMajority()
+	require.Equal(t, http.StatusConflict, deliverRequest())
+	f.WaitUntil(f.checkLossIsReported)
+}
+
+func (f *clientFixture) wipeMajority() {
 	for _, index := range []int{1, 2} {
 		f.Stop(index)
-		require.NoError(t, os.RemoveAll(f.DataDirectory(index)))
+		require.NoError(f.t, os.RemoveAll(f.DataDirectory(index)))
 	}
 	f.Restart(1)
 	f.Restart(2)
-	checkLossIsReported := func(ctx context.Context) error {
-		if len(f.Node(0).Cluster.DescribeCluster(ctx).Losses) == 0 {
-			return errors.New("no loss is reported")
-		}
-		return nil
+	f.WaitUntil(f.checkLossIsReported)
+}
+
+func (f *clientFixture) checkLossIsReported(ctx context.Context) error {
+	if len(f.Node(0).Cluster.DescribeCluster(ctx).Losses) == 0 {
+		return errors.New("no loss is reported")
 	}
-	f.WaitUntil(checkLossIsReported)
-	require.Equal(t, http.StatusConflict, deliverRequest())
-	f.WaitUntil(checkLossIsReported)
+	return nil
+}
+
+func TestLossAcceptanceReportsTheLossAfterALostResponse(t *testing.T) {
+	f := startAdminFixture(t, 3)
+	f.wipeMajority()
+	target, err := url.Parse(f.URL(0))
+	require.NoError(t, err)
+	var isResponseLost atomic.Bool
+	balancer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // Only a cancelled request fails here.
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		upstream := httputil.NewSingleHostReverseProxy(target)
+		upstream.ModifyResponse = func(received *http.Response) error {
+			if bytes.Contains(body, []byte("is_confirmed")) && received.StatusCode == http.StatusOK && !isResponseLost.Swap(true) {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}
+		upstream.ServeHTTP(response, request)
+	}))
+	defer balancer.Close()
+	output := f.mustRun("", "admin", "--url", balancer.URL, "--retry-timeout=1m", "accept-data-loss", "--yes")
+	assert.True(t, isResponseLost.Load())
+	assert.Contains(t, output, "have lost their data")
+	assert.NotContains(t, output, "No partition has stopped")
 }
 
 func TestLateAssertionCoversNoLaterStart(t *testing.T) {
