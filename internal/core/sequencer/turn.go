@@ -37,8 +37,8 @@ type turn struct {
 	position    *item
 	token       string // empty until it is granted
 	// The client gets its token at startTime, once the log is confirmed up to grantSeq.
-	grantSeq            uint64
-	startTime, deadline time.Time
+	grantSeq                         uint64
+	enqueueTime, startTime, deadline time.Time
 
 	// See turnshare.go. delayed holds the scopes of the writers that have waited for the turn.
 	delayed               scopeSet
@@ -195,6 +195,7 @@ func (t *turnTable) advanceTurns(now time.Time) {
 	for _, queued := range t.queued {
 		if queued.token != "" && queued.startTime.IsZero() && t.log.head.Seq >= queued.grantSeq {
 			queued.startTime, queued.deadline = now, now.Add(queued.link.turnUsage.getTimeout())
+			t.history.recordGrantDelay(now.Sub(queued.enqueueTime))
 		}
 		t.output.setDeadline(queued.deadline)
 	}
@@ -224,7 +225,7 @@ func (t *turnTable) enqueueTurns(now time.Time) {
 		}
 		isBlocked := ahead.blocks(scope)
 		if ahead.add(scope); !isBlocked {
-			next.isQueued, next.wasExempt = true, paused.getScopes(rankSlow).blocks(scope)
+			next.isQueued, next.enqueueTime, next.wasExempt = true, now, paused.getScopes(rankSlow).blocks(scope)
 			t.queued = append(t.queued, next)
 			t.queue.appendItem(next.position)
 		}

@@ -26,6 +26,13 @@ type turnHistory struct {
 	// newClientDuration is the time that a new client last took to push with its token, at newClientTime.
 	newClientDuration time.Duration
 	newClientTime     time.Time
+	// grantDelay is the moving average of the time that a queued turn waits for the devices ahead of it.
+	grantDelay time.Duration
+}
+
+func (h *turnHistory) recordGrantDelay(delay time.Duration) {
+	const sampleWeight = 1.0 / 8
+	h.grantDelay += scaleDuration(delay-h.grantDelay, sampleWeight)
 }
 
 // addPauseDebt records a slow turn that ends now, and returns the shortest pause that may follow it.
@@ -69,9 +76,10 @@ func (t *turnTable) findPauseLimits(now time.Time, ended *turn) (limit, newLimit
 			commitTime, pauseCount, hasNewClient = commitTime.Add(duration), pauseCount+1, hasNewClient || usage.rank == rankNew
 			limit = min(limit, targetTime.Sub(commitTime)/time.Duration(pauseCount))
 		} else if usage.rank != rankSlow {
-			fastDuration += duration + minPause
+			fastDuration += t.history.grantDelay + duration + minPause
+			fastCommitTime := commitTime.Add(time.Duration(pauseCount)*t.history.grantDelay + fastDuration)
 			// A client with half of its time left can pass in a later pause.
-			if commitTime.Add(fastDuration).After(targetTime) && targetTime.Sub(now) < targetTurnWait/2 {
+			if fastCommitTime.After(targetTime) && targetTime.Sub(now) < targetTurnWait/2 {
 				requiredPause = fastDuration
 			}
 		}

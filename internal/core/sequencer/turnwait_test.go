@@ -157,12 +157,7 @@ func TestShortenedPausesLetFastWritersCommitWithin30Seconds(t *testing.T) {
 					advanceWriters(t, s, "fast", fast)
 					s.advanceVictim(t, "plain push", nil, step)
 				}
-				for _, waiting := range s.sequencer.turns.waiting {
-					if strings.HasPrefix(waiting.link.clientID, "fast") {
-						require.Less(t, s.now.Sub(waiting.requestTime), 30*time.Second)
-						break
-					}
-				}
+				requireFastWaitBelow30Seconds(t, s)
 				s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 			}
 		})
@@ -173,5 +168,39 @@ func advanceWriters(t *testing.T, s *testStore, namePrefix string, writers []tur
 	for index := range writers {
 		writers[index].name = fmt.Sprint(namePrefix, index)
 		writers[index].advance(t, s)
+	}
+}
+
+func TestFastWritersCommitWithin30SecondsBesideDevicesOnSlowLinks(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	fast := slices.Repeat([]turnWriter{{replayDuration: 80 * time.Millisecond}}, 20)
+	slow := slices.Repeat([]turnWriter{delayedWriter}, 5)
+	const arrivalStep, roundTripStepCount = 3000, 60
+	for step := range 4 * arrivalStep {
+		// Two devices half a round trip apart, so that one of them is always in the queue.
+		if step%(roundTripStepCount/2) == 0 {
+			clientID := fmt.Sprint("device", step%roundTripStepCount)
+			if c := s.sequencer.chains.byOrigin[s.getOrigin(clientID)]; c != nil && len(c.items) > 0 && len(c.offers) > 0 {
+				s.runLine(t, "replay client="+clientID)
+			}
+			if c := s.sequencer.chains.byOrigin[s.getOrigin(clientID)]; c == nil || len(c.items) == 0 {
+				s.runLine(t, fmt.Sprintf("push client=%s rtt=600 chain=%d base=0 events=(e.%[2]d)", clientID, step+1))
+			}
+		}
+		if advanceWriters(t, s, "fast", fast); step >= arrivalStep {
+			advanceWriters(t, s, "slow", slow)
+		}
+		requireFastWaitBelow30Seconds(t, s)
+		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+	}
+}
+
+func requireFastWaitBelow30Seconds(t *testing.T, s *testStore) {
+	for _, waiting := range s.sequencer.turns.waiting {
+		if strings.HasPrefix(waiting.link.clientID, "fast") {
+			require.Less(t, s.now.Sub(waiting.requestTime), 30*time.Second)
+			return
+		}
 	}
 }
