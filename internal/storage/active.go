@@ -56,6 +56,8 @@ type activeStore struct {
 	isBuffered   bool
 	writeTime    time.Time
 	renewalCount int
+	// isPinned keeps the store in memory for a deferred ApplyRequest, whose repetition must not read.
+	isPinned bool
 
 	// activeStores.mutex guards the following fields.
 	activationTime time.Time
@@ -64,6 +66,8 @@ type activeStore struct {
 	isOverdue      bool
 	// lastUse is the activeStores.useCount of the store's latest activate.
 	lastUse uint64
+	// isDetached says that the store is neither in activeStores.byAge nor in its size.
+	isDetached bool
 
 	isRemoved atomic.Bool
 }
@@ -91,8 +95,11 @@ func (a *activeStores) activate(space space, storeID string) *activeStore {
 	defer a.mutex.Unlock()
 	store := a.stores[storeKey{space.group, storeID}]
 	if store == nil {
-		store = &activeStore{id: strings.Clone(storeID), space: space, activationTime: a.now, accountedSize: activeStoreSize}
+		store = &activeStore{id: strings.Clone(storeID), space: space, accountedSize: activeStoreSize, isDetached: true}
 		a.stores[storeKey{space.group, store.id}] = store
+	}
+	if store.isDetached {
+		store.isDetached, store.activationTime = false, a.now
 		a.byAge = append(a.byAge, store)
 		a.size += store.accountedSize
 	}
@@ -117,7 +124,7 @@ func (a *activeStores) getTime() time.Time {
 func (a *activeStores) update(store *activeStore, options *Options) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if store.isRemoved.Load() {
+	if store.isRemoved.Load() || store.isDetached {
 		return
 	}
 	size := activeStoreSize + store.index.estimateSize() + store.ids.estimateSize() + store.openSpanSize + store.writeCache.size
@@ -142,7 +149,9 @@ func (a *activeStores) remove(store *activeStore) {
 func (a *activeStores) removeLocked(store *activeStore) {
 	if !store.isRemoved.Swap(true) {
 		delete(a.stores, storeKey{store.space.group, store.id})
-		a.size -= store.accountedSize
+		if !store.isDetached {
+			a.size -= store.accountedSize
+		}
 	}
 }
 
@@ -246,6 +255,18 @@ func (a *activeStores) renewOldest(store *activeStore) {
 	popFront(&a.byAge)
 	store.activationTime = a.now
 	a.byAge = append(a.byAge, store)
+}
+
+// detachOldest takes the place of remove for a pinned result of findExpired, until its next activate.
+// If it still counted, maintenance would release every other store instead. It requires DB.stateMutex.
+func (a *activeStores) detachOldest(store *activeStore) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !store.isRemoved.Load() {
+		popFront(&a.byAge)
+		store.isDetached = true
+		a.size -= store.accountedSize
+	}
 }
 
 func popFront(queue *[]*activeStore) (store *activeStore) {

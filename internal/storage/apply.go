@@ -150,7 +150,13 @@ func (a *application) prepareRequest(request *ApplyRequest) error {
 			}
 		}
 	}
-	if len(request.Missing) > 0 {
+	isDeferred := len(request.Missing) > 0
+	for _, current := range a.operations[operationCount:] {
+		if current.store != nil {
+			current.store.isPinned = isDeferred
+		}
+	}
+	if isDeferred {
 		a.operations = slices.Delete(a.operations, operationCount, len(a.operations))
 		return nil
 	}

@@ -112,7 +112,7 @@ func (db *DB) evictStore(store *activeStore) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	// A slow load would have to start again after each eviction.
-	if store.unlockedReadCount == 0 {
+	if store.unlockedReadCount == 0 && !store.isPinned {
 		db.active.remove(store)
 		db.evictions.groups[store.space.group] = struct{}{}
 	}

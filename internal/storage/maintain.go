@@ -169,12 +169,15 @@ func (db *DB) expireStore(store *activeStore) error {
 		store.tail = tailProgress{compactedSeq, compactedSeq, store.head.LogSize}
 		return store.flushIndex(batch, pages, !isClean)
 	}))
-	if (isClean && !db.active.shouldRetain(store.writeTime, &db.options) || err != nil) && !store.isBuffered {
+	switch isReleasable := (isClean && !db.active.shouldRetain(store.writeTime, &db.options) || err != nil) && !store.isBuffered; {
+	case isReleasable && store.isPinned && err == nil:
+		db.active.detachOldest(store)
+	case isReleasable:
 		// The mutex waits for lookups, which could otherwise read a half-applied deletion.
 		store.mutex.Lock()
 		db.active.remove(store)
 		store.mutex.Unlock()
-	} else {
+	default:
 		if store.renewalCount == maxRenewalCount {
 			store.mutex.Lock()
 			store.discardIdleSources()
