@@ -24,4 +24,4 @@ Without `guardAdapter`, the provider sees only the session's pulls and pushes, s
 The four cases of `sdk/livestore/test/shutdown.test.ts` fail without the fix. `repro/sdk/livestore-shutdown-discards-commits` is the expected failure for the open case, and has 300 of 300 notes with `--guard-adapter`.
 
 ## Cost
-A shutdown takes as long as the leader needs for the queue. The leader admits a push only at its head, so other writers can delay it without bound. With 120 queued commits, while two tabs and a device wrote about 30 events/s on a loaded machine, it had not ended after 12 s in 6 of 6 runs. At about 3 events/s, all 15 shutdowns ended and stored every commit.
+A shutdown takes as long as the leader needs for the queue. Other writers could delay it without bound ([K259](k259-livestore-session-starves.md)), and a store that reopened meanwhile had two leaders ([K262](k262-livestore-reopen-during-shutdown.md)).

@@ -5,7 +5,7 @@ import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Updat
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
-import { guardSharedWorker } from "./shared-worker.js";
+import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
 import { checkLiveStoreVersion } from "./version.js";
 
@@ -21,7 +21,8 @@ export function guardAdapter(adapter: Adapter): Adapter {
       yield* Effect.try({ try: checkLiveStoreVersion, catch: (cause) => new UnknownError({ cause }) });
       if (hasSharedWorkers()) guardSharedWorker(options.storeId);
       const guard = new SessionGuard();
-      const shutdown = new ShutdownGuard(guard, options.shutdown, yield* Effect.scope);
+      const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown, yield* Effect.scope);
+      yield* shutdown.waitForClosingSessions();
       const session = yield* adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) });
       const { leaderThread } = session;
       const networkStatus = hasSharedWorkers()
@@ -35,10 +36,6 @@ export function guardAdapter(adapter: Adapter): Adapter {
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };
     });
-}
-
-function hasSharedWorkers(): boolean {
-  return "SharedWorker" in globalThis;
 }
 
 /** Answers `get` from a subscription. A request could block the shared worker, as push-channel.ts describes. */

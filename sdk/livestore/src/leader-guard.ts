@@ -6,6 +6,7 @@ import { decodeRequest, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import { recoverDatabases } from "./recovery.js";
 import { emitBetween, SessionGuard } from "./session-guard.js";
+import { SessionTurns } from "./session-turns.js";
 import { Transactions } from "./transactions.js";
 import { streamUpdates, type UpdateSource } from "./updates.js";
 
@@ -28,13 +29,18 @@ export class LeaderGuard {
     const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
     const processor = leader.syncProcessor;
     const { push } = processor;
-    const pushAtHead: Processor["push"] = (batch, options) =>
-      Effect.flatMap(processor.syncState.get, ({ localHead }) => {
-        const [first] = batch;
-        if (!first || isSuccessor(first.seqNum, localHead)) return push(batch, options);
-        const { seqNum: providedNum, sessionId } = first;
-        return Effect.fail(new LeaderAheadError({ minimumExpectedNum: localHead, providedNum, sessionId }));
-      }).pipe(this.#mutex.withPermits(1));
+    const turns = new SessionTurns(this.#mutex);
+    const pushAtHead: Processor["push"] = (batch, options) => {
+      const [first] = batch;
+      if (!first) return Effect.void;
+      const { seqNum: providedNum, sessionId } = first;
+      const attempt = Effect.flatMap(processor.syncState.get, ({ localHead }) =>
+        isSuccessor(providedNum, localHead)
+          ? push(batch, options)
+          : Effect.fail(new LeaderAheadError({ minimumExpectedNum: localHead, providedNum, sessionId })),
+      );
+      return turns.runPush(sessionId, attempt, isBehindHead);
+    };
 
     const source: UpdateSource = {
       leader,
@@ -100,6 +106,13 @@ export class LeaderGuard {
       Stream.ensuring(release),
     );
   }
+}
+
+/** A push that leaves a gap gets no turn, because its session needs a new update to close the gap. */
+function isBehindHead(error: unknown): boolean {
+  if (!(error instanceof LeaderAheadError)) return false;
+  const { providedNum, minimumExpectedNum: head } = error;
+  return EventSequenceNumber.Client.isGreaterThanOrEqual(head, providedNum);
 }
 
 function isSuccessor(seqNum: SeqNum, head: SeqNum): boolean {

@@ -24,6 +24,10 @@ const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
 
 const guardedNames = new Set<string | undefined>();
 
+export function hasSharedWorkers(): boolean {
+  return "SharedWorker" in globalThis;
+}
+
 /** Guards the ports that the web adapter opens for storeId from now on. Only the constructor gives access to them. */
 export function guardSharedWorker(storeId: string): void {
   if (guardedNames.size === 0) {

@@ -2,7 +2,8 @@
 import { LinealError } from "@lineal/client";
 import { type ClientSession, UnknownError } from "@livestore/common";
 import { Effect, Exit, Fiber, Scope } from "@livestore/utils/effect";
-import type { SessionGuard } from "./session-guard.js";
+import { type SessionGuard, startTask } from "./session-guard.js";
+import { hasSharedWorkers } from "./shared-worker.js";
 
 type Shutdown = ClientSession["shutdown"];
 type ShutdownExit = Parameters<Shutdown>[0];
@@ -10,17 +11,34 @@ type ShutdownExit = Parameters<Shutdown>[0];
 /** How long a drain waits without an update. A catch-up whose node is silent blocks pushes for 12 s. */
 const DRAIN_TIMEOUT_MS = 30_000;
 
+/** The sessions of this thread that have begun to shut down and whose adapters are still open. */
+const closingGuards = new Set<ShutdownGuard>();
+
 /** Delays the end of a session until the leader has stored its commits. */
 export class ShutdownGuard {
   readonly #closed = Effect.unsafeMakeLatch();
+  readonly #adapterClosed = Effect.unsafeMakeLatch();
   #isClosed = false;
   #hasFinalizer = false;
 
   constructor(
+    private readonly storeId: string,
     private readonly session: SessionGuard,
     private readonly shutdown: Shutdown,
     private readonly storeScope: Scope.Scope,
   ) {}
+
+  /** Call it before the adapter starts. The Node adapter has no lock, and would run two leaders on one database. */
+  waitForClosingSessions(): Effect.Effect<void> {
+    return Effect.gen(this, function* () {
+      yield* Scope.addFinalizer(this.storeScope, this.#recordAdapterClose());
+      // The web adapter has a lock, and its close can wait for other tabs.
+      if (hasSharedWorkers()) return;
+      // A scope that began to close in this task has not reached its drain yet.
+      yield* startTask;
+      for (const guard of closingGuards) if (guard.storeId === this.storeId) yield* guard.#adapterClosed.await;
+    });
+  }
 
   /**
    * Covers a store that ends with its scope or its signal. Finalizers run in reverse order, so call this once the
@@ -48,14 +66,25 @@ export class ShutdownGuard {
       Effect.tapError((cause) => this.closeImmediately(Exit.fail(new UnknownError({ cause })))),
       Effect.orDie,
       Effect.flatMap(() => this.closeImmediately(exit)),
+      // The timeout of LiveStore's shutdown can skip the remaining finalizers.
+      Effect.ensuring(this.#recordAdapterClose()),
       Effect.runFork,
     );
     return joinThroughPipe(fiber);
   }
 
+  #recordAdapterClose(): Effect.Effect<void> {
+    return Effect.sync(() => {
+      this.#isClosed = true;
+      closingGuards.delete(this);
+      this.#adapterClosed.unsafeOpen();
+    });
+  }
+
   #drainCommits(): Effect.Effect<void, LinealError> {
     return Effect.gen(this, function* () {
       if (this.#isClosed) return;
+      closingGuards.add(this);
       const failAfterClose = Effect.zipRight(this.#closed.await, Effect.fail(new Error("the session has ended")));
       yield* Effect.raceFirst(this.session.waitUntilStored(DRAIN_TIMEOUT_MS), failAfterClose);
     }).pipe(Effect.mapError((cause) => new LinealError("storage", `commits may be lost: ${cause.message}`, { cause })));

@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { makeAdapter } from "@livestore/adapter-node";
 import type { Adapter } from "@livestore/common";
 import { createStorePromise } from "@livestore/livestore";
@@ -5,7 +6,7 @@ import { Cause, Effect, FiberId, LogLevel, Stream } from "@livestore/utils/effec
 import { expect, onTestFinished, test } from "vitest";
 import { TestNode } from "../../client/test/support/server.js";
 import { guardAdapter } from "../src/index.js";
-import { createStoreId, openDevice, readServerNotes } from "./support/device.js";
+import { createStoreId, createTexts, openDevice, readServerNotes } from "./support/device.js";
 import { events, schema } from "./support/schema.js";
 
 test("a guarded session repeats the requests that a shared worker interrupts", async () => {
@@ -35,6 +36,47 @@ test("a guarded session repeats the requests that a shared worker interrupts", a
   }
   const { pending } = (await store._dev.syncStates()).leader;
   expect(pending.map(({ args }) => args.text)).toEqual(["first", "second"]);
+});
+
+test("a session whose rebase is slower than another writer stores its commits", async () => {
+  const node = await TestNode.start();
+  onTestFinished(() => node.destroy());
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  let isWriting = true;
+  const appendEvent = async () => {
+    if (!isWriting) return;
+    const event = { id: crypto.randomUUID(), type: "noteAdded", data: { text: "remote" }, conflict_keys: [] };
+    const response = await fetch(`${node.url}/v1/stores/${storeId}/events`, {
+      method: "POST",
+      headers: { "content-type": "application/json" },
+      body: JSON.stringify({ client_id: "remote", base_seq: 0, events: [event] }),
+    });
+    expect(response.status).toBe(200);
+    await sleep(100);
+  };
+  // The server gets another event before the session applies each update with a remote event.
+  const wrapAdapter =
+    (adapter: Adapter): Adapter =>
+    (options) =>
+      Effect.map(adapter(options), (session) => {
+        const { leaderThread } = session;
+        const pull: typeof leaderThread.events.pull = (options) =>
+          Stream.tap(leaderThread.events.pull(options), ({ payload }) =>
+            payload.newEvents.some(({ clientId }) => clientId === "remote") ? Effect.promise(appendEvent) : Effect.void,
+          );
+        return { ...session, leaderThread: { ...leaderThread, events: { ...leaderThread.events, pull } } };
+      });
+  const device = await openDevice(storeId, "a", { urls, usesWorker: true, wrapAdapter });
+  await appendEvent();
+  await device.waitForHead(2);
+  const expected = createTexts("own", 120);
+  for (const text of expected) device.store.commit(events.noteAdded({ text }));
+  const readOwnNotes = async () => (await readServerNotes(storeId, urls)).filter((text) => text !== "remote");
+  try {
+    await expect.poll(readOwnNotes, { interval: 250 }).toEqual(expected);
+  } finally {
+    isWriting = false;
+  }
 });
 
 test("a guarded session that missed the confirmation and the rebase of its commit applies it once", async () => {

@@ -12,6 +12,7 @@ import { events, notes, schema } from "./support/schema.js";
 
 /** fetch refuses this port, so the store is offline. */
 const urls = ["http://127.0.0.1:1"];
+const workerUrl = new URL("support/leader-worker.mjs", import.meta.url);
 const storage = { type: "fs", baseDirectory: createTemporaryDirectory() } as const;
 afterAll(() => rmSync(storage.baseDirectory, { recursive: true, force: true }));
 
@@ -22,7 +23,6 @@ test.each([
 ])(
   "300 queued commits are stored, usesWorker=$usesWorker, usesSignal=$usesSignal",
   async ({ usesWorker, usesSignal }) => {
-    const workerUrl = new URL("support/leader-worker.mjs", import.meta.url);
     const inner = usesWorker
       ? makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls })
       : makeAdapter({ storage, sync: { backend: makeLinealSync({ urls }) } });
@@ -47,6 +47,24 @@ test.each([
     const reopened = await createStorePromise(options);
     onTestFinished(() => reopened.shutdownPromise());
     expect(reopened.query(notes).map(({ text }) => text)).toEqual(expected);
+  },
+);
+
+test.each([false, true])(
+  "a store that reopens during its shutdown has every commit, usesSignal=%s",
+  async (usesSignal) => {
+    const adapter = guardAdapter(makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls }));
+    const options = { schema, adapter, storeId: createStoreId(), logLevel: LogLevel.None };
+    const controller = new AbortController();
+    const store = await createStorePromise({ ...options, signal: controller.signal });
+    const expected = createTexts("a", 3000);
+    for (const text of expected) store.commit(events.noteAdded({ text }));
+    const closing = usesSignal ? controller.abort() : store.shutdownPromise();
+
+    const reopened = await createStorePromise(options);
+    onTestFinished(() => reopened.shutdownPromise());
+    expect(reopened.query(notes).map(({ text }) => text)).toEqual(expected);
+    await closing;
   },
 );
 
