@@ -13,7 +13,7 @@ An independent tester of the fixes found it. The timing of [K139](k139-seq-probe
 | Widening the events beyond a time limit | They would lose their conflict keys (G9) and delay other writers. |
 | Reusing the result for an event type | A loop that depends on the payload would hang the device. |
 
-**Limits.** The number of runs is unchanged, so those backlogs still take 22 to 27 s. The answer to an offer cannot be split, and times every event that it replays.
+**Limits.** The number of runs is unchanged, so those backlogs still take 22 to 27 s. The answer to an offer cannot be split; see [K256](k256-timing-starves-contended-backlog.md).
 
 **Tests.** `TestTimingSplitsThePushOfABacklog` in `internal/device/syncstate` and its twin in `loop-guard.test.ts` failed without the fix.
 

@@ -204,7 +204,12 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		return false
 	}
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
+	m.loopGuard.totalDuration = 0
 	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
+	if m.loopGuard.totalDuration >= maxTimingDuration {
+		// Further timing of this backlog would make each later answer late too.
+		m.loopGuard.lastUntimed = m.pending.events[len(m.pending.events)-1]
+	}
 	if isLogOffer && m.scratch.hasFailure {
 		// The replay lacks a kept version, so it proves nothing.
 		m.endChain()
@@ -293,9 +298,10 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	if c.eventCount == 0 {
 		push.WaitMs = c.window.getWaitMs(now)
 	}
-	pushed, maxTotalDuration := selected, m.loopGuard.totalDuration+maxPushTimingDuration
+	pushed := selected
+	m.loopGuard.totalDuration = 0
 	// Replacements may be larger than their originals.
-	for len(selected) > 0 && m.loopGuard.totalDuration < maxTotalDuration && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
+	for len(selected) > 0 && m.loopGuard.totalDuration < maxPushTimingDuration && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
 		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) {

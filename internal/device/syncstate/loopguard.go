@@ -26,14 +26,23 @@ const (
 	durationPerSkip = 100 * time.Microsecond
 	// A push takes no further event after this much timing, which blocks the device. Its response starts the next push.
 	maxPushTimingDuration = 250 * time.Millisecond
+	// Neither an atomic group nor the answer to an offer can be split. After this much timing, their other versions are widened.
+	maxTimingDuration = time.Second
 )
 
 // loopGuard detects a reducer whose duration grows with Seq. A false alarm only widens versions.
 type loopGuard struct {
 	// skipCount is the number of further checks that repeat the last result.
 	skipCount int
-	// totalDuration is the sum of all measurements.
+	// totalDuration is the sum of the measurements for the current push or answer to an offer.
 	totalDuration time.Duration
+	// Nothing is timed until lastUntimed is resolved.
+	lastUntimed *pendingEvent
+}
+
+// isExhausted reports whether versions must be widened without a probe.
+func (g *loopGuard) isExhausted() bool {
+	return g.totalDuration >= maxTimingDuration || (g.lastUntimed != nil && g.lastUntimed.outcome == nil)
 }
 
 // detectLoop reports whether reduce must not be called with distantSeq. seq is the predicted Seq.

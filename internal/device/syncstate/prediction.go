@@ -47,6 +47,9 @@ func withSeq(event *eventlog.Event, seq uint64) *eventlog.Event {
 // probeSeq is target.reduce that also compares the result with those for other values of Seq, because
 // Go cannot observe the read of a field. The lowest is that of an event that passes all unconfirmed ones.
 func (m *Machine) probeSeq(target *layer, event *eventlog.Event) (seqUse, error) {
+	if m.loopGuard.isExhausted() {
+		return seqAffectsFailure, target.reduce(m.config.Reduce, event)
+	}
 	start, maxAccessCount := target.getNextWrite(), 0
 	reduce := func(seq uint64) error {
 		target.rollBack(start)

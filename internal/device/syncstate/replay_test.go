@@ -242,3 +242,50 @@ func TestTimingSplitsThePushOfABacklog(t *testing.T) {
 	require.Positive(t, versionCount)
 	require.Less(t, elapsed, 2*time.Second)
 }
+
+func TestTimingIsLimitedInTheAnswerToAnOffer(t *testing.T) {
+	const eventCount = 100
+	var elapsed time.Duration
+	runDuration := time.Microsecond
+	m := New(Config{StoreID: "store", ClientID: "device", GetTime: func() time.Time { return now.Add(elapsed) }, Reduce: func(Transaction, *eventlog.Event) error {
+		elapsed += runDuration
+		return nil
+	}}, State{})
+	commitNote := func(id string) {
+		m.Commit(eventlog.Event{ID: id, Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{id}})
+	}
+	var changes testQueue
+	changes.publish(t, m)
+	for index := range eventCount {
+		commitNote(strconv.Itoa(index))
+	}
+	push := m.Flush(now).Messages[0].GetPush()
+	require.Len(t, push.GetVersions(), eventCount)
+	changes.AddEnqueue(1, encode("conflicting", "note", "0"))
+	for index, version := range push.GetVersions() {
+		changes.AddEnqueue(uint64(index+2), version.GetRecord())
+	}
+	changes.publish(t, m)
+	offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 1, MinRevision: changes.revision}
+	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
+	commitNote("later")
+
+	elapsed, runDuration = 0, 5*time.Millisecond
+	messages := m.Flush(now).Messages
+	require.Less(t, elapsed, 3*time.Second)
+	require.Len(t, messages, 2)
+	widened := messages[0].GetReplay().GetVersions()
+	require.Greater(t, len(widened), eventCount/2)
+	for _, version := range append(widened, messages[1].GetPush().GetVersions()[0]) {
+		require.NotNil(t, version.GetOriginalScope())
+		require.False(t, version.GetOriginalScope().GetIsKeyed())
+	}
+
+	dropped := &wire.Dropped{}
+	for _, pending := range m.pending.events {
+		dropped.EventIds = append(dropped.EventIds, pending.original.ID)
+	}
+	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: dropped}}))
+	commitNote("after the backlog")
+	require.Nil(t, m.Flush(now).Messages[0].GetPush().GetVersions()[0].GetOriginalScope())
+}

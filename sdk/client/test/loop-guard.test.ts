@@ -1,5 +1,12 @@
 import { expect, onTestFinished, test, vi } from "vitest";
+import { createRecord } from "../src/eventlog/record.js";
+import { Chain } from "../src/syncstate/chain.js";
+import { Layer } from "../src/syncstate/layer.js";
 import { LoopGuard } from "../src/syncstate/loop-guard.js";
+import { PendingList } from "../src/syncstate/pending.js";
+import { TentativeQueue } from "../src/syncstate/queue.js";
+import { ScratchView } from "../src/syncstate/scratch.js";
+import { StoredView } from "../src/syncstate/stored-view.js";
 import { openDevice, readServerLog, startOwnNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
@@ -55,4 +62,69 @@ test("the timing of a slow reducer splits the push of a backlog", async () => {
   await store.waitUntilSynced();
   expect(maxTimedCount).toBeLessThan(eventCount);
   expect(await readServerLog(storeId, node.url)).toHaveLength(eventCount);
+});
+
+test("the timing of a slow reducer is limited in a replay that cannot be split", async () => {
+  const [storeId, node, eventCount] = [createStoreId(), await startOwnNode(), 30];
+  const timedIds = new Set<string>();
+  const store = await openDevice(storeId, node.url, {
+    reduce(_, { id, seq }) {
+      if (seq > 1e6) timedIds.add(id);
+      for (const endTime = performance.now() + 3; performance.now() < endTime;);
+    },
+  });
+  const notes = createNotes(eventCount).map((note, index) => ({ ...note, conflictKeys: [`note/${index}`] }));
+  await store.commitAtomic(notes);
+  await store.waitUntilSynced();
+  expect(timedIds.size).toBeLessThan(eventCount);
+
+  await store.commitAll(notes.slice(0, 1));
+  await store.waitUntilSynced();
+  expect(await readServerLog(storeId, node.url)).toHaveLength(eventCount + 1);
+});
+
+test("the timing of a backlog ends once the answer to an offer has reached its limit", () => {
+  let [elapsedMs, runDurationMs] = [0, 0.001];
+  const clock = vi.spyOn(performance, "now").mockImplementation(() => elapsedMs);
+  onTestFinished(() => clock.mockRestore());
+  const [pending, queue] = [new PendingList("device", undefined), new TentativeQueue()];
+  const scratch = new ScratchView(new Layer(new StoredView()));
+  queue.term = 1n;
+  const chain = new Chain({
+    app: {
+      reduce(_, { seq }) {
+        if (seq > 0) elapsedMs += runDurationMs;
+      },
+    },
+    pending,
+    scratch,
+    queue,
+    send() {},
+    reportError() {},
+    failConnection() {},
+    hasReachedBase: () => true,
+    areCopiesExcluded: () => true,
+    holdVersion: () => false,
+  });
+  const commitNote = (id: string) =>
+    pending.add(createRecord({ clientId: "device", id, type: "note", dataJson: "1", conflictKeys: [id] }), {});
+  for (let index = 0; index < 100; index++) commitNote(String(index));
+  chain.advance(0, 0);
+
+  // Another writer's event resets scratch too.
+  scratch.reset();
+  chain.receiveOffer({ chain: 1n, term: 1n, number: 1n, minSeq: 0n, minRevision: 0n, firstIndex: 0n });
+  commitNote("later");
+  runDurationMs = 5;
+  chain.advance(0, 0);
+  expect(elapsedMs).toBeLessThan(3000);
+  expect(pending.events.at(-1)?.sent?.isWidened).toBe(true);
+
+  for (const event of pending.events) {
+    pending.resolve(event, { kind: "dropped", record: event.original, isReplaced: false, reason: "" }, 0);
+    chain.recordResolution(event);
+  }
+  commitNote("after the backlog");
+  chain.advance(0, 0);
+  expect(pending.events.at(-1)?.sent?.isWidened).toBe(false);
 });

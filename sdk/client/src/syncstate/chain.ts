@@ -207,12 +207,15 @@ export class Chain {
     const { term, revision, entries } = isLogOffer ? { term: 0n, revision: 0n, entries: [] } : queue;
     if (offer.term !== term || revision < offer.minRevision || cursorSeq < offer.minSeq) return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
+    scratch.loopGuard.totalDurationMs = 0;
     const versions = this.#replayChain(
       cursorSeq,
       entries,
       Math.max(Number(offer.firstIndex), this.#acknowledgedIndex),
       hasUnsent,
     );
+    // Further timing of this backlog would make each later answer late too.
+    if (scratch.loopGuard.isOverLimit) scratch.loopGuard.lastUntimed = pending.events.at(-1);
     if (isLogOffer && scratch.hasFailure) {
       // The replay lacks a kept version, so it proves nothing.
       this.end();
@@ -282,15 +285,15 @@ export class Chain {
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch)
       this.#replayChain(cursorSeq, isSpeculative ? this.#context.queue.entries : [], Infinity, true);
-    const { hasFailure, stepCount, repeatCount } = this.#context.scratch;
+    const { hasFailure, stepCount, repeatCount, loopGuard } = this.#context.scratch;
     isSpeculative ||= hasFailure;
     const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
     this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
     const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
-    const maxTimingDurationMs = this.#context.scratch.timingDurationMs + MAX_PUSH_TIMING_DURATION_MS;
+    loopGuard.totalDurationMs = 0;
     for (const group of selected) {
-      if (this.#context.scratch.timingDurationMs >= maxTimingDurationMs) break;
+      if (loopGuard.totalDurationMs >= MAX_PUSH_TIMING_DURATION_MS) break;
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);

@@ -1,5 +1,6 @@
 // A reducer's loop up to DISTANT_SEQ cannot be interrupted unless it accesses the view. So the reducer is
 // first timed with values that approach DISTANT_SEQ.
+import type { PendingEvent } from "./pending.js";
 import { DISTANT_SEQ } from "./prediction.js";
 
 // Each value exceeds the last by the factor at which MAX_LOOP_DEPTH nested loops would take TARGET_RUN_DURATION_MS.
@@ -18,13 +19,26 @@ const SLOW_FACTOR = 4;
 const MEASUREMENT_COUNT = 3;
 /** This many checks are skipped for each millisecond of a slow run, which bounds the average cost. */
 const SKIPS_PER_MS = 10;
+/** Neither an atomic group nor the answer to an offer can be split. After this much timing, their other versions are widened. */
+const MAX_TIMING_DURATION_MS = 1000;
 
 /** Detects a reducer whose duration grows with seq. A false alarm only widens versions. */
 export class LoopGuard {
-  /** The sum of all measurements. */
+  /** The sum of the measurements for the current push or answer to an offer. */
   totalDurationMs = 0;
   /** The number of further checks that repeat the last result. */
   #skipCount = 0;
+  /** Nothing is timed until this event is resolved. */
+  lastUntimed: PendingEvent | undefined;
+
+  get isOverLimit(): boolean {
+    return this.totalDurationMs >= MAX_TIMING_DURATION_MS;
+  }
+
+  /** Whether versions must be widened without a probe. */
+  get isExhausted(): boolean {
+    return this.isOverLimit || (this.lastUntimed !== undefined && !this.lastUntimed.resolution);
+  }
 
   /** Reports whether reduce must not be called with the distant seq. seq is the predicted one. */
   detectLoop(seq: number, reduce: (seq: number) => void): boolean {

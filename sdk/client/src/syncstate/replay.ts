@@ -34,6 +34,7 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
     version = createTombstone(original, "refused", getMessage(error));
   }
   if (!prediction?.wasRead || original.conflictKeys === null) return version;
+  if (target.loopGuard.isExhausted) return { ...version, isWidened: true };
   target.rollBack(startWrite);
   const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction, version.drop !== undefined);
   if (!version.drop) target.reduce(app.reduce, record, prediction);

@@ -2,6 +2,7 @@ import { areBytesEqual } from "../eventlog/bytes.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, type Scope } from "../eventlog/scope.js";
 import { Layer } from "./layer.js";
+import type { LoopGuard } from "./loop-guard.js";
 import type { PendingEvent } from "./pending.js";
 import { Prediction } from "./prediction.js";
 
@@ -37,9 +38,8 @@ export class ScratchView {
     this.#layer = new Layer(confirmed);
   }
 
-  /** How long all replays have timed the reducer; see LoopGuard. */
-  get timingDurationMs(): number {
-    return this.#layer.loopGuard.totalDurationMs;
+  get loopGuard(): LoopGuard {
+    return this.#layer.loopGuard;
   }
 
   get stepCount(): number {
