@@ -11,7 +11,7 @@ Nodes of 0.2.0 check no read barrier. Unless an upgraded replica answered, the r
 After the barrier, the read accepts the list of a node of 0.2.0 that serves as the leader in the barrier's term or a later one, before and after it lists the marks. That node has applied the barrier.
 
 ## Test
-[`marks-during-upgrade`](../repro/serving/marks-during-upgrade/README.md) breaks without the fix. In a whole upgrade of four nodes, with each replica stopped and then paused in turn, 21 of 21 lists were complete.
+`TestMarksAreReadFromAnOldLeaderWhileAReplicaIsStopped` gets 503 without the fix. Its replicas lack the procedure `list_current_marks`, as nodes of 0.2.0 do. In a whole upgrade of four nodes, with each replica stopped and then paused in turn, 21 of 21 lists were complete.
 
 ## Cost
 Up to four calls to such a node for one read.
