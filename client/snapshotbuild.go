@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,13 +25,16 @@ const (
 	// maxUploadRoundCount allows for replicas that return or move during an upload.
 	maxUploadRoundCount = 3
 	partConcurrency     = 4
+	// A node deletes an unpublished part 10 minutes after its upload or the last post of its manifest.
+	partRenewalInterval = 2 * time.Minute
 )
 
 // snapshotBuild is a worker's view of one store.
 type snapshotBuild struct {
-	endpoint *endpoint
-	view     *keyvalue.Table
-	cursor   Cursor
+	endpoint    *endpoint
+	uploadSlots chan struct{}
+	view        *keyvalue.Table
+	cursor      Cursor
 	// sample holds the first sampleCount records that were read.
 	sample      viewsnapshot.Part
 	sampleCount int
@@ -87,7 +92,7 @@ func (w *snapshotWorker) buildView(ctx context.Context, endpoint *endpoint, prev
 	if err != nil {
 		return nil, err
 	}
-	build := &snapshotBuild{endpoint: endpoint, view: initial.View, cursor: initial.Cursor}
+	build := &snapshotBuild{endpoint: endpoint, uploadSlots: w.uploadSlots, view: initial.View, cursor: initial.Cursor}
 	if previous != nil {
 		if err := build.loadView(ctx, previous); err != nil && !endpoint.isSnapshotUnusable(err) {
 			return nil, err
@@ -166,14 +171,44 @@ func (b *snapshotBuild) publishView(ctx context.Context, manifest *viewsnapshot.
 		if roundCount == maxUploadRoundCount {
 			return published, fmt.Errorf("the replicas lack %d parts after %d uploads", len(missing), roundCount)
 		}
-		uploads, uploadCtx := errgroup.WithContext(ctx)
-		uploads.SetLimit(partConcurrency)
 		for _, id := range missing {
 			published.UploadedSize += int64(len(compressed[id]))
-			uploads.Go(func() error { return api.UploadSnapshotPart(uploadCtx, b.endpoint.storeID, id, compressed[id]) })
 		}
-		if err := uploads.Wait(); err != nil {
+		if err := b.uploadParts(ctx, manifest, missing, compressed); err != nil {
 			return published, err
+		}
+	}
+}
+
+func (b *snapshotBuild) uploadParts(ctx context.Context, manifest *viewsnapshot.Manifest, ids []viewsnapshot.PartID, compressed map[viewsnapshot.PartID][]byte) error {
+	uploads, ctx := errgroup.WithContext(ctx) // uploads.Wait cancels ctx, which ends renewParts.
+	uploads.SetLimit(partConcurrency)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	renewals.Go(func() { b.renewParts(ctx, manifest) })
+	for _, id := range ids {
+		uploads.Go(func() error {
+			select {
+			case b.uploadSlots <- struct{}{}:
+				defer func() { <-b.uploadSlots }()
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			return b.endpoint.getAPI().UploadSnapshotPart(ctx, b.endpoint.storeID, id, compressed[id])
+		})
+	}
+	return uploads.Wait()
+}
+
+// renewParts posts manifest every partRenewalInterval until ctx ends.
+func (b *snapshotBuild) renewParts(ctx context.Context, manifest *viewsnapshot.Manifest) {
+	for {
+		select {
+		case <-time.After(partRenewalInterval):
+			// If renewals fail, the next round uploads the expired parts.
+			_, _ = b.endpoint.getAPI().PublishSnapshot(ctx, b.endpoint.storeID, manifest)
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -3,13 +3,14 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { createCluster, type LinealError } from "../src/index.js";
 import { runSnapshotWorker, type SnapshotWorkerOptions } from "../src/node.js";
 import { shareNode, startOwnNode } from "./support/fixture.js";
 import { collect } from "./support/jobs.js";
 import { createStoreId, mintToken } from "./support/server.js";
-import { publishSnapshot } from "./support/snapshots.js";
+import { publishSnapshot, seedNotes } from "./support/snapshots.js";
+import { createApp } from "./support/versioned-app.js";
 
 const getNode = shareNode();
 
@@ -190,4 +191,56 @@ test.each([
     reduce: (view) => view.set("job/", "open"),
   });
   expect(counts.upload).toBe(expectedUploadCount);
+});
+
+test("the worker posts its manifest during an upload, before the node's grace period ends", async () => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  await getNode().seed(storeId, 1);
+  vi.useFakeTimers({ toFake: ["setInterval", "clearInterval"] });
+  onTestFinished(() => void vi.useRealTimers());
+  let postCount = 0;
+  const renewalCounts: number[] = [];
+  async function countRenewals(): Promise<number> {
+    postCount = 0;
+    await vi.advanceTimersByTimeAsync(5 * 60_000);
+    return postCount;
+  }
+  async function fetchSlowly(target: string, init: RequestInit): Promise<Response> {
+    if (init.method === "POST") postCount++;
+    while (init.method === "PUT" && renewalCounts.length < 5) renewalCounts.push(await countRenewals());
+    return fetch(target, init);
+  }
+  await publishSnapshot(url, storeId, {
+    server: { urls: [url], fetch: fetchSlowly },
+    reduce: (view) => view.set("job/", "open"),
+  });
+  expect(renewalCounts.filter((count) => count > 0)).toHaveLength(5);
+  expect(await countRenewals()).toBe(0);
+});
+
+test("the worker's stores share four uploads, and a failed store releases its slots", async () => {
+  const [node, prefix] = [getNode(), createStoreId()];
+  for (const name of ["a", "b", "c", "d"]) await seedNotes(node, prefix + name, 150);
+  const counts = { post: 0, upload: 0, running: 0, maxRunning: 0 };
+  async function fetchAndCount(url: string, init: RequestInit): Promise<Response> {
+    if (init.method === "POST") return fetch(url, init).finally(() => counts.post++);
+    if (init.method !== "PUT") return fetch(url, init);
+    counts.maxRunning = Math.max(counts.maxRunning, ++counts.running);
+    try {
+      while (counts.post < 4) await sleep(10, undefined, { signal: init.signal as AbortSignal });
+      if (++counts.upload > 1) return await fetch(url, init);
+      const error = { code: "forbidden", message: "injected" };
+      return Response.json({ error }, { status: 403, headers: { "Lineal-Node": "1" } });
+    } finally {
+      counts.running--;
+    }
+  }
+  const { seqs, errors } = startWorker(node.url, {
+    prefix,
+    server: { urls: [node.url], fetch: fetchAndCount },
+    reduce: createApp(1).reduce as SnapshotWorkerOptions["reduce"],
+  });
+  await expect.poll(() => Object.keys(seqs), { timeout: 30_000 }).toHaveLength(4);
+  expect(errors).toMatchObject([{ code: "forbidden" }]);
+  expect(counts.maxRunning).toBe(4);
 });

@@ -1,6 +1,6 @@
 import { promisify } from "node:util";
 import { gzip } from "node:zlib";
-import { runConcurrently, throwIfAborted } from "../async.js";
+import { deriveController, runConcurrently, throwIfAborted } from "../async.js";
 import { LinealError, ReducerError } from "../errors.js";
 import { concatenateBytes } from "../eventlog/bytes.js";
 import { formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
@@ -21,18 +21,26 @@ import {
   type RemoteSnapshots,
   SNAPSHOT_FORMAT_VERSION,
 } from "./remote.js";
+import type { Semaphore } from "./semaphore.js";
 
 /** The bytes of the latest events from which event_size is estimated. */
 const SAMPLE_SIZE = 256 << 10;
 /** A replica that returns during an upload lacks the earlier parts. */
 const MAX_UPLOAD_ROUND_COUNT = 4;
-const UPLOAD_CONCURRENCY = 4;
+export const UPLOAD_CONCURRENCY = 4;
+/** A node deletes an unpublished part 10 minutes after its upload or the last post of its manifest. */
+const PART_RENEWAL_INTERVAL_MS = 120_000;
 
 const compress = promisify(gzip);
 
 export interface PublisherConfig extends AppFunctions {
   readonly reducerVersion: number;
   readonly initialView: ((storeId: string) => Snapshot["view"]) | undefined;
+}
+
+interface PartContent {
+  readonly bytes: Uint8Array;
+  readonly isCompressed: boolean;
 }
 
 /** Builds and publishes one snapshot of one store. */
@@ -43,6 +51,7 @@ export class Publisher {
   constructor(
     readonly remote: RemoteSnapshots,
     readonly config: PublisherConfig,
+    readonly uploadSlots: Semaphore,
     readonly signal: AbortSignal,
   ) {
     this.#app = {
@@ -57,7 +66,7 @@ export class Publisher {
     const eventSize = (await this.#readLog(rebuild)) ?? previous?.event_size ?? 1;
     const sizeById = new Map(previous?.parts.map(({ id, size }) => [id, size]));
     // An unchanged part is compressed only if a replica has lost it.
-    const contentById = new Map<string, { bytes: Uint8Array; isCompressed: boolean }>();
+    const contentById = new Map<string, PartContent>();
     const parts: PartInfo[] = [];
     await runConcurrently(
       splitView(rebuild.view.values),
@@ -82,26 +91,36 @@ export class Publisher {
       if (missingIds.length === 0) return manifest;
       if (roundCount === MAX_UPLOAD_ROUND_COUNT)
         throw new LinealError("network", `${missingIds.length} parts are missing after ${roundCount} uploads`);
-      await runConcurrently(missingIds, UPLOAD_CONCURRENCY, this.signal, async (id, signal) => {
+      await this.#uploadParts(manifest, missingIds, contentById);
+    }
+  }
+
+  async #uploadParts(manifest: Manifest, ids: string[], contentById: Map<string, PartContent>): Promise<void> {
+    const renewals = deriveController(this.signal);
+    // If renewals fail, the next round uploads the expired parts.
+    const renewParts = () => void this.postManifest(manifest, renewals.signal).catch(() => {});
+    const timer = setInterval(renewParts, PART_RENEWAL_INTERVAL_MS);
+    try {
+      await runConcurrently(ids, UPLOAD_CONCURRENCY, this.signal, async (id, signal) => {
         const content = contentById.get(id);
         if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
         const body = content.isCompressed ? content.bytes : await compressPart(content.bytes);
-        await this.remote.requestBytes({
-          resource: `snapshot-parts/${id}`,
-          method: "PUT",
-          body,
-          signal,
-          sendAttempt: sendUpload,
-        });
+        const resource = `snapshot-parts/${id}`;
+        await this.uploadSlots.runTask(signal, () =>
+          this.remote.requestBytes({ resource, method: "PUT", body, signal, sendAttempt: sendUpload }),
+        );
       });
+    } finally {
+      clearInterval(timer);
+      renewals.abort();
     }
   }
 
   /** Returns the IDs of the parts that a replica lacks. */
-  postManifest(manifest: Manifest): Promise<string[]> {
+  postManifest(manifest: Manifest, signal: AbortSignal = this.signal): Promise<string[]> {
     const [resource, body] = [`snapshots/${manifest.reducer_version}`, JSON.stringify(manifest)];
     const parseMissing = (text: string): string[] => [...JSON.parse(text).missing];
-    return this.remote.requestValue({ resource, method: "POST", body, signal: this.signal }, parseMissing);
+    return this.remote.requestValue({ resource, method: "POST", body, signal }, parseMissing);
   }
 
   /** Starts from the initial view if previous is unusable. */
