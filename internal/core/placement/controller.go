@@ -276,6 +276,7 @@ func (c *controller) planPlacement(now time.Duration, next *Map) {
 	p := c.newPlanner(now, next)
 	p.repairGroups()
 	p.balanceReplicas()
+	p.recordUnassignedLeaders()
 	if now < c.leaderPlanTime {
 		return
 	}

@@ -56,12 +56,12 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 		if group.Index < 0 || group.Index >= len(m.groups) || len(group.Replicas) == 0 {
 			return m, fmt.Errorf("map version %d has group index %d of %d with replicas %v: %w", d.Version, group.Index, len(m.groups), group.Replicas, ErrInvalid)
 		}
-		for _, nodeID := range slices.Concat(group.Replicas, group.Target) {
+		next.groups[group.Index] = group
+		for _, nodeID := range next.Replicas(next.getGroupID(group.Index)) {
 			if _, isFound := next.findNodeIndex(nodeID); !isFound {
 				return m, fmt.Errorf("map version %d assigns group index %d to unknown node %d: %w", d.Version, group.Index, nodeID, ErrInvalid)
 			}
 		}
-		next.groups[group.Index] = group
 	}
 	return next, nil
 }

@@ -89,6 +89,8 @@ type assignment struct {
 	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
 	Replicas []uint64 `json:"r"`
 	Target   []uint64 `json:"t,omitempty"`
+	// UnassignedLeader is the group's leader if a cancelled move has left it outside Replicas and Target, or 0.
+	UnassignedLeader uint64 `json:"u,omitempty"`
 	// EpochStart is the first term after the group's latest reset, or 0.
 	EpochStart uint64 `json:"e,omitempty"`
 	// Version is the version of the Map that last changed the assignment.
@@ -202,8 +204,8 @@ func (m *Map) getGroupID(groupIndex int) uint64 {
 	return uint64(groupIndex)
 }
 
-// Replicas returns the nodes that may lead group: those that hold it, followed by
-// those that it is moving to. The caller must not change the result.
+// Replicas returns the nodes that may lead group: those that hold it, followed by those that it is
+// moving to, and by a leader that is neither. The caller must not change the result.
 func (m *Map) Replicas(group uint64) []uint64 {
 	groupIndex := m.findGroupIndex(group)
 	if groupIndex < 0 {
@@ -214,6 +216,9 @@ func (m *Map) Replicas(group uint64) []uint64 {
 		if !slices.Contains(nodeIDs, nodeID) {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
+	}
+	if leaderID := m.groups[groupIndex].UnassignedLeader; leaderID != 0 {
+		nodeIDs = append(nodeIDs, leaderID)
 	}
 	return nodeIDs
 }

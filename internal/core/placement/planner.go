@@ -260,3 +260,18 @@ func (p *planner) startMove(group *plannedGroup, source, destination *plannedNod
 	slices.Sort(target)
 	p.next.updateGroup(group.index, p.next.groups[group.index].Replicas, target)
 }
+
+// recordUnassignedLeaders must follow the calls of updateGroup, which clear assignment.UnassignedLeader.
+// The destination of a cancelled move keeps its vote, and can lead, until another node has caught up.
+func (p *planner) recordUnassignedLeaders() {
+	for _, group := range p.groups {
+		assigned := &p.next.groups[group.index]
+		var leaderID uint64
+		if leader := group.leader; leader != nil && !slices.Contains(assigned.Replicas, leader.ID) && !slices.Contains(assigned.Target, leader.ID) {
+			leaderID = leader.ID
+		}
+		if assigned.UnassignedLeader != leaderID {
+			assigned.UnassignedLeader, assigned.Version = leaderID, p.next.Version
+		}
+	}
+}
