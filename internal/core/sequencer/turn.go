@@ -80,6 +80,8 @@ type turnUsage struct {
 	// eventID and requestTime are those of its latest turn.
 	eventID     string
 	requestTime time.Time
+	// grantDelay is the moving average of the time that the queued turns in its scope wait for the devices ahead.
+	grantDelay time.Duration
 	// See turnshare.go.
 	rank         turnRank
 	pauseEndTime time.Time
@@ -195,7 +197,7 @@ func (t *turnTable) advanceTurns(now time.Time) {
 	for _, queued := range t.queued {
 		if queued.token != "" && queued.startTime.IsZero() && t.log.head.Seq >= queued.grantSeq {
 			queued.startTime, queued.deadline = now, now.Add(queued.link.turnUsage.getTimeout())
-			t.history.recordGrantDelay(now.Sub(queued.enqueueTime))
+			t.recordGrantDelay(queued)
 		}
 		t.output.setDeadline(queued.deadline)
 	}

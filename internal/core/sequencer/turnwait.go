@@ -26,13 +26,19 @@ type turnHistory struct {
 	// newClientDuration is the time that a new client last took to push with its token, at newClientTime.
 	newClientDuration time.Duration
 	newClientTime     time.Time
-	// grantDelay is the moving average of the time that a queued turn waits for the devices ahead of it.
-	grantDelay time.Duration
 }
 
-func (h *turnHistory) recordGrantDelay(delay time.Duration) {
+// recordGrantDelay passes the new average to the clients that wait for started. An average
+// over the store would also count the turns of other keys, which wait for other devices.
+func (t *turnTable) recordGrantDelay(started *turn) {
 	const sampleWeight = 1.0 / 8
-	h.grantDelay += scaleDuration(delay-h.grantDelay, sampleWeight)
+	usage := &started.link.turnUsage
+	usage.grantDelay += scaleDuration(started.startTime.Sub(started.enqueueTime)-usage.grantDelay, sampleWeight)
+	for _, next := range t.waiting {
+		if started.scopes.blocks(next.position.scope) {
+			next.link.turnUsage.grantDelay = usage.grantDelay
+		}
+	}
 }
 
 // addPauseDebt records a slow turn that ends now, and returns the shortest pause that may follow it.
@@ -70,14 +76,15 @@ func (h *turnHistory) estimateHoldDuration(now time.Time, usage *turnUsage) time
 func (t *turnTable) findPauseLimits(now time.Time, ended *turn) (limit, newLimit time.Duration) {
 	limit, commitTime, pauseCount, hasNewClient := unlimitedPause, now, 0, false
 	var fastDuration, requiredPause time.Duration
+	grantDelay := ended.link.turnUsage.grantDelay
 	for _, usage := range t.collectWaitingClients(ended) {
 		targetTime := usage.requestTime.Add(targetTurnWait)
 		if duration := t.history.estimateHoldDuration(now, usage); duration > 0 && usage.rank != rankFast {
 			commitTime, pauseCount, hasNewClient = commitTime.Add(duration), pauseCount+1, hasNewClient || usage.rank == rankNew
 			limit = min(limit, targetTime.Sub(commitTime)/time.Duration(pauseCount))
 		} else if usage.rank != rankSlow {
-			fastDuration += t.history.grantDelay + duration + minPause
-			fastCommitTime := commitTime.Add(time.Duration(pauseCount)*t.history.grantDelay + fastDuration)
+			fastDuration += grantDelay + duration + minPause
+			fastCommitTime := commitTime.Add(time.Duration(pauseCount)*grantDelay + fastDuration)
 			// A client with half of its time left can pass in a later pause.
 			if fastCommitTime.After(targetTime) && targetTime.Sub(now) < targetTurnWait/2 {
 				requiredPause = fastDuration

@@ -172,10 +172,17 @@ func advanceWriters(t *testing.T, s *testStore, namePrefix string, writers []tur
 }
 
 func TestFastWritersCommitWithin30SecondsBesideDevicesOnSlowLinks(t *testing.T) {
+	t.Run("store scope", func(t *testing.T) { checkFastWritersBesideDevices(t, "", nil) })
+	t.Run("turns on another key", func(t *testing.T) {
+		checkFastWritersBesideDevices(t, ":k", slices.Repeat([]turnWriter{{replayDuration: 80 * time.Millisecond, scope: ":other"}}, 3))
+	})
+}
+
+func checkFastWritersBesideDevices(t *testing.T, scope string, others []turnWriter) {
 	s := newTestStore()
 	s.runLine(t, "append client=first events=(e)")
-	fast := slices.Repeat([]turnWriter{{replayDuration: 80 * time.Millisecond}}, 20)
-	slow := slices.Repeat([]turnWriter{delayedWriter}, 5)
+	fast := slices.Repeat([]turnWriter{{replayDuration: 80 * time.Millisecond, scope: scope}}, 20)
+	slow := slices.Repeat([]turnWriter{{replayDuration: delayedWriter.replayDuration, scope: scope}}, 5)
 	const arrivalStep, roundTripStepCount = 3000, 60
 	for step := range 4 * arrivalStep {
 		// Two devices half a round trip apart, so that one of them is always in the queue.
@@ -185,12 +192,13 @@ func TestFastWritersCommitWithin30SecondsBesideDevicesOnSlowLinks(t *testing.T) 
 				s.runLine(t, "replay client="+clientID)
 			}
 			if c := s.sequencer.chains.byOrigin[s.getOrigin(clientID)]; c == nil || len(c.items) == 0 {
-				s.runLine(t, fmt.Sprintf("push client=%s rtt=600 chain=%d base=0 events=(e.%[2]d)", clientID, step+1))
+				s.runLine(t, fmt.Sprintf("push client=%s rtt=600 chain=%d base=0 events=(e.%[2]d%s)", clientID, step+1, scope))
 			}
 		}
 		if advanceWriters(t, s, "fast", fast); step >= arrivalStep {
 			advanceWriters(t, s, "slow", slow)
 		}
+		advanceWriters(t, s, "other", others)
 		requireFastWaitBelow30Seconds(t, s)
 		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 	}
