@@ -232,8 +232,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K227](k227-reopen-refuses-client-id.md) | fixed | A single tab cannot replace its random client ID during a close |
 | [K228](k228-restored-failure-stops-partition.md) | fixed | After a restore, a repeated failure annotation fails every backup and stops the partition |
 | [K229](k229-resumed-tab-beside-old-owner.md) | fixed | A former owner tab stays `connecting` beside a tab of 0.2.0 |
-| [K230](k230-stalled-move-shares-domain.md) | **open** | During a node's outage, a move lets one failure domain commit alone |
-| [K231](k231-list-misses-unlisted-leader.md) | **open** | After a cancelled move, the store list and the feed miss partitions that have a leader |
+| [K230](k230-stalled-move-shares-domain.md) | fixed | During a node's outage, a move lets one failure domain commit alone |
+| [K231](k231-list-misses-unlisted-leader.md) | fixed | After a cancelled move, the store list and the feed miss partitions that have a leader |
 | [K232](k232-export-beyond-until-seq.md) | fixed | `export -o --until-seq` succeeded on a file with later events |
 | [K233](k233-restore-through-a-buffering-tunnel.md) | fixed | `restore` never progressed through a slow tunnel that buffers uploads |
 | [K234](k234-refused-removal-executes-later.md) | fixed | A refused `admin remove` took effect later |
@@ -241,8 +241,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K236](k236-released-storage-drops-recovered-event.md) | fixed | A recovery in a released storage dropped an event without waiting |
 | [K237](k237-snapshot-skips-uploaded-events.md) | fixed | A snapshot skipped the events that a browser had uploaded at a full quota |
 | [K238](k238-timing-blocks-backlog-push.md) | fixed | Timing the reducer for a backlog blocked the device for most of a minute |
-| [K239](k239-domain-failure-during-move.md) | **open** | The failure of one domain during a drain stops partitions |
-| [K240](k240-stalled-moves-block-rebuild.md) | **open** | Moves that cannot finish stop the rebuild of other partitions |
+| [K239](k239-domain-failure-during-move.md) | fixed | The failure of one domain during a drain stops partitions |
+| [K240](k240-stalled-moves-block-rebuild.md) | fixed | Moves that cannot finish stop the rebuild of other partitions |
 | [K241](k241-livestore-shutdown-kills-shared-worker.md) | fixed | A LiveStore tab that shuts its store down stops the other tabs |
 | [K242](k242-livestore-starting-tab-blocks-leader.md) | fixed | A LiveStore tab that starts while the leader's tab closes blocks the next leader |
 | [K243](k243-failed-jwks-fetch-refuses-valid-tokens.md) | fixed | A failed JWKS fetch after a key rotation gave 401 to valid tokens |
@@ -253,3 +253,22 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K248](k248-recovery-commands-fail-behind-nginx.md) | fixed | `accept-data-loss --yes` and `assert-disk-current` kept failing behind nginx |
 | [K249](k249-unanswered-poll-ends-upload.md) | fixed | One unanswered progress poll ends a slow upload |
 | [K250](k250-typescript-worker-on-a-slow-uplink.md) | fixed | The TypeScript snapshot worker never publishes over a slow uplink |
+| [K251](k251-snapshot-events-never-finish.md) | fixed | A snapshot never finishes on a link that breaks every 500 KB |
+| [K252](k252-snapshot-downloads-excess-events.md) | fixed | A snapshot downloads 60 MB of events to retain 1 MiB |
+| [K253](k253-restored-device-omits-final-message.md) | **open** | After a restore of the device, a shown event gets no final message |
+| [K254](k254-retry-denies-accepted-loss.md) | fixed | `accept-data-loss --yes` denied a loss that it had accepted |
+| [K255](k255-pauses-omit-the-wait-for-devices.md) | fixed | Beside devices on slow links, shortened pauses made fast HTTP writers wait over 30 s |
+| [K256](k256-timing-starves-contended-backlog.md) | fixed | Timing the reducer starved a backlog beside another writer |
+| [K257](k257-stopped-devices-leave-status.md) | fixed | Without a majority, stopped devices leave `status STORE` |
+| [K258](k258-new-controller-restarts-rebuild-delay.md) | fixed | Each new controller starts the rebuild delay again |
+| [K259](k259-livestore-session-starves.md) | fixed | A LiveStore session with queued commits starves beside other writers |
+| [K260](k260-repeated-apply-reads-disk.md) | fixed | A follower's slow loads stalled every partition under memory pressure |
+| [K261](k261-blocked-open-delays-other-database.md) | fixed | A blocked open delays another database of the same store |
+| [K262](k262-livestore-reopen-during-shutdown.md) | fixed | A LiveStore store that reopens during its shutdown has two leaders |
+| [K263](k263-marks-fail-during-upgrade.md) | fixed | Marks fail during an upgrade while one replica is down |
+| [K264](k264-livestore-starting-tab-misses-rebase.md) | **open** | A starting LiveStore tab misses a rebase if the leader's tab closes |
+| [K265](k265-parallel-uploads-below-minimum-rate.md) | fixed | A worker's parallel uploads fall below the node's minimum rate |
+| [K266](k266-parts-expire-during-upload.md) | fixed | A snapshot's first parts expire during a long upload |
+| [K267](k267-moved-group-refuses-assertion.md) | **open** | After a drain during an outage, the returned node cannot substitute for a voter |
+| [K269](k269-slow-reads-keep-leaderships.md) | **open** | A node whose disk is slow only for reads keeps its leaderships |
+| [K270](k270-other-keys-hide-the-wait-for-devices.md) | fixed | Turns on another key cancelled the fix of K255 |
