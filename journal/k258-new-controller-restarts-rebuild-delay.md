@@ -10,6 +10,6 @@ Status: fixed
 
 **Cause.** A controller measured a node's silence from its own election.
 
-**Fix.** Each instruction of the controller carries the silences of the nodes that are down, and the next controller continues from those that it received last. A report from the node resets its silence. The time without a controller does not count. A controller that has received none since its start, or only from 0.2.0, starts at 0. One that was cut off may have outdated values, which at worst start a rebuild early.
+**Fix.** Each instruction of the controller carries the silences of the nodes that are down, and the next controller continues from those that it received last. A report from the node resets its silence. The time without a controller does not count. A restarted controller gets them from the other nodes ([K268](k268-restarted-controller-forgets-silences.md)), and the successor of one that runs 0.2.0 starts at 0. A node that was cut off may have outdated values, which at worst start a rebuild early.
 
 **Test.** `TestRebuildDelayContinuesUnderANewController` fails without the fix. The steps above held on real processes.

@@ -260,6 +260,7 @@ func (m *Manager) receiveMessage(from uint64, data []byte) error {
 	}
 	switch {
 	case incoming.Report != nil && m.controller != nil:
+		m.controller.mergeSilences(m.now, incoming.Report.Silences)
 		m.controller.receiveReport(m.now, from, incoming.Report)
 	case incoming.Request != nil && m.controller != nil:
 		m.controller.receiveRequest(from, incoming.RequestID, *incoming.Request)

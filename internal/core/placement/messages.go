@@ -22,6 +22,8 @@ type report struct {
 	// IsOnProbation means that it is unavailable only because it was recently slow.
 	IsOnProbation bool          `json:"is_on_probation,omitempty"`
 	LedGroups     []groupReport `json:"led_groups,omitempty"`
+	// Silences repeats the last instruction.Silences, which a controller forgets when its node restarts.
+	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 }
 
 type groupReport struct {

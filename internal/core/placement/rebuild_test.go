@@ -146,3 +146,22 @@ func TestRebuildDelayContinuesUnderANewController(t *testing.T) {
 		})
 	}
 }
+
+// The metadata group has two voters here, so it elects no controller until the restarted one is back.
+func TestRebuildDelayContinuesUnderARestartedController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+	c.waitUntilSettled()
+	nodeIDs := c.getControllerMap().Replicas(replication.MetadataGroup)
+	c.Nodes[nodeIDs[0]-1].Crash(true)
+	c.Run(5 * time.Second)
+	// About 3 s of each round have no controller, and do not count.
+	for range 6 {
+		for _, nodeID := range nodeIDs[1:] {
+			c.Nodes[nodeID-1].Crash(true)
+			c.Nodes[nodeID-1].Start()
+		}
+		c.Run(rebuildDelay / 3)
+	}
+	require.Zero(t, c.submit(placement.ActionDescribe, 0).Status.Nodes[nodeIDs[0]-1].ReplicaCount)
+}

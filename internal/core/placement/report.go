@@ -11,7 +11,10 @@ import (
 // sendReport sends a report if it is due or a move has finished.
 func (m *Manager) sendReport(isDue bool) {
 	leaders := m.host.ListLeaderReports()
-	outgoing := &report{MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), IsOnProbation: m.isOnProbation, Node: m.findOwnChange()}
+	outgoing := &report{
+		MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), IsOnProbation: m.isOnProbation, Node: m.findOwnChange(),
+		Silences: m.silences,
+	}
 	loads := make(map[uint64]replication.Load, len(leaders))
 	for _, leader := range leaders {
 		groupIndex := m.current.findGroupIndex(leader.Group)
@@ -47,6 +50,21 @@ func (m *Manager) sendReport(isDue bool) {
 	}
 	m.attemptCount = m.attemptCount%maxAttemptCount + 1
 	m.sendMessage(m.controllerID, message{Report: outgoing})
+}
+
+// mergeSilences inherits those of a report's silences that began before the controller's own.
+func (c *controller) mergeSilences(now time.Duration, reported map[uint64]time.Duration) {
+	longer := map[uint64]time.Duration{}
+	for nodeID, silence := range reported {
+		if health := c.getNodeHealth(now, nodeID); !health.hasReported && silence > health.measureSilence(now) {
+			longer[nodeID] = silence - (now - health.reportTime)
+		}
+	}
+	if len(longer) > 0 {
+		c.inheritSilences(now, longer)
+		// The answer replaces the reporter's copy.
+		c.updateSilences(now)
+	}
 }
 
 // describeReset returns nil if assigned is from the epoch of leader, or while the group is changing its voters.
