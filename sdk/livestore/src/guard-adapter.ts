@@ -1,6 +1,7 @@
 // Connects a SessionGuard to a leader in another thread, and to the leaders that replace it.
 import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
 import { Cause, Effect, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
+import { readAnnotatedSuffix } from "./changesets.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
@@ -28,11 +29,13 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const networkStatus = hasSharedWorkers()
         ? yield* cacheLatest(leaderThread.networkStatus)
         : leaderThread.networkStatus;
-      const events = guardEvents(leaderThread, guard);
+      const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
+      const initialState = { ...leaderThread.initialState, leaderHead: log.head };
+      const events = guardEvents(leaderThread.events, log, guard);
       const pull: Events["pull"] = (options) => Stream.unwrap(Effect.as(shutdown.addFinalizer(), events.pull(options)));
       return {
         ...session,
-        leaderThread: { ...leaderThread, events: { ...events, pull }, networkStatus },
+        leaderThread: { ...leaderThread, events: { ...events, pull }, initialState, networkStatus },
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };
     });
@@ -57,8 +60,7 @@ function cacheLatest<Value>({
   );
 }
 
-function guardEvents({ events, initialState }: ClientSession["leaderThread"], guard: SessionGuard): Events {
-  const log = new SessionLog(initialState.leaderHead);
+function guardEvents(events: Events, log: SessionLog, guard: SessionGuard): Events {
   const direct = repeatInterrupted(events);
   const canPush = Effect.unsafeMakeLatch(true);
   let sendPush = direct.push;

@@ -87,8 +87,8 @@ export class LeaderGuard {
       isInTransaction = true;
     });
     const commit = Effect.sync(() => {
-      isInTransaction = false;
       transactions.commit();
+      isInTransaction = false;
     });
     const rollback = (exit: Exit.Exit<unknown, Failure>) =>
       Effect.sync(() => {

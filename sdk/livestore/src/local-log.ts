@@ -10,7 +10,7 @@ import type { LocalEvent } from "./handshake.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
 
-type EventContent = Pick<StoreEvent, "name" | "args" | "clientId" | "sessionId">;
+export type EventContent = Pick<StoreEvent, "name" | "args" | "clientId" | "sessionId">;
 
 interface EventRow {
   readonly seqNumGlobal: number;

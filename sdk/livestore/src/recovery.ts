@@ -1,8 +1,14 @@
 // Repairs the databases of a leader that has started and serves no session yet.
 import { LinealError } from "@lineal/client";
 import { Eventlog } from "@livestore/common/leader-thread";
-import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
+import {
+  EventSequenceNumber,
+  type LiveStoreEvent,
+  SystemTables,
+  UNKNOWN_EVENT_SCHEMA_HASH,
+} from "@livestore/common/schema";
 import { Cause, Effect } from "@livestore/utils/effect";
+import { readChangesets } from "./changesets.js";
 import type { LocalEvent, SeqNum, Update } from "./handshake.js";
 import { type Leader, readEventsAfter } from "./local-log.js";
 import type { Transactions } from "./transactions.js";
@@ -102,7 +108,7 @@ function repairState(leader: Leader): Effect.Effect<Update, unknown> {
   return Effect.gen(function* () {
     const { dbState, schema } = leader;
     const isKnown = ({ name }: LocalEvent) => schema.eventsDefsMap.has(name);
-    const rollbackEvents = readChangesets(leader);
+    const rollbackEvents = readChangesets(dbState);
     for (const { meta } of [...rollbackEvents].reverse()) {
       const changeset = meta.sessionChangeset;
       if (changeset._tag === "sessionChangeset") dbState.makeChangeset(changeset.data).invert().apply();
@@ -114,19 +120,5 @@ function repairState(leader: Leader): Effect.Effect<Update, unknown> {
     );
     for (const event of newEvents.filter(isKnown)) yield* leader.materializeEvent(event, { skipEventlog: true });
     return { payload: { _tag: "upstream-rebase", rollbackEvents, newEvents } };
-  });
-}
-
-/** Returns events that have only a number and a changeset, which is all that a rollback reads. */
-function readChangesets({ dbState }: Leader): LiveStoreEvent.Client.EncodedWithMeta[] {
-  const rows = dbState.select<SystemTables.SessionChangesetMetaRow>(
-    `SELECT * FROM ${SESSION_CHANGESET_META_TABLE} ORDER BY seqNumGlobal, seqNumClient`,
-  );
-  return rows.map(({ seqNumGlobal, seqNumClient, seqNumRebaseGeneration, changeset }) => {
-    const seqNum = { global: seqNumGlobal, client: seqNumClient, rebaseGeneration: seqNumRebaseGeneration };
-    const fields = { name: "", args: {}, seqNum, parentSeqNum: ROOT, clientId: "", sessionId: "" };
-    const event = new LiveStoreEvent.Client.EncodedWithMeta(fields);
-    if (changeset) event.meta.sessionChangeset = { _tag: "sessionChangeset", data: changeset, debug: null };
-    return event;
   });
 }

@@ -3,20 +3,32 @@ import { EventSequenceNumber } from "@livestore/common/schema";
 import { createAdvance, type LeaderStatus, type LocalEvent, type SeqNum, type Update } from "./handshake.js";
 import { hasSameContent } from "./local-log.js";
 
-const { isGreaterThan } = EventSequenceNumber.Client;
+const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
 
 /** The part of one session's history that a leader can still change. */
 export class SessionLog {
-  /** It is undefined until a leader has sent a status. */
+  /** It is undefined while neither the snapshot nor a status has provided it. */
   confirmedSeq: number | undefined;
   #head: SeqNum;
   /** The leader's events after confirmedSeq, as the session has applied them. */
   #applied: readonly LocalEvent[] = [];
   /** The events that the session has pushed. Those up to #head are outdated. */
   #pushed: readonly LocalEvent[] = [];
+  #hasStatus = false;
 
-  constructor(head: SeqNum) {
+  /** snapshotEvents is the result of readAnnotatedSuffix for the session's initial state. */
+  constructor(head: SeqNum, snapshotEvents: readonly LocalEvent[]) {
     this.#head = head;
+    const [first, last] = [snapshotEvents[0]?.seqNum, snapshotEvents.at(-1)?.seqNum];
+    if (!first || !last || isGreaterThan(head, last)) return;
+    // The Node adapter reads head before the snapshot, which can therefore have later events.
+    this.#head = last;
+    this.confirmedSeq = first.client > 0 ? first.global : Math.max(first.global - 1, 0);
+    this.#applied = snapshotEvents.filter(({ seqNum }) => isGreaterThan(seqNum, ROOT));
+  }
+
+  get head(): SeqNum {
+    return this.#head;
   }
 
   recordPush(batch: readonly LocalEvent[]): void {
@@ -25,13 +37,19 @@ export class SessionLog {
 
   recordUpdate({ payload }: Update): void {
     this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
-    if (this.confirmedSeq === undefined) return;
+    // A leader that sends no status would let #applied grow without bound.
+    if (!this.#hasStatus) {
+      this.confirmedSeq = undefined;
+      this.#applied = [];
+      return;
+    }
     const start = payload._tag === "upstream-rebase" ? payload.rollbackEvents[0] : undefined;
     this.#applied = replaceSuffix(this.#applied, payload.newEvents, start);
   }
 
   /** Returns the updates that take the session to the log in the first status of a pull. */
   deriveUpdates({ events }: LeaderStatus): Update[] {
+    this.#hasStatus = true;
     if (this.confirmedSeq === undefined) {
       // The web adapter also gives head 0 to a complete state that has no changeset.
       return this.#head.global === 0 ? [] : [createAdvance(this.#filterAfterHead(events))];

@@ -5,6 +5,7 @@ import type { SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect } from "@livestore/utils/effect";
+import { annotateChangesets } from "./changesets.js";
 import type { Leader } from "./local-log.js";
 
 type Execute = (statement: string) => void;
@@ -74,6 +75,7 @@ export class Transactions {
 
   #endTransaction(statement: "COMMIT" | "ROLLBACK"): void {
     if (this.#depth === 0) return;
+    if (statement === "COMMIT") annotateChangesets(this.#leader);
     this.#depth = 0;
     for (const execute of this.#executors) execute(statement);
     this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);

@@ -1,10 +1,12 @@
+import { rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { makeAdapter } from "@livestore/adapter-node";
 import type { Adapter } from "@livestore/common";
+import { EventSequenceNumber } from "@livestore/common/schema";
 import { createStorePromise } from "@livestore/livestore";
 import { Cause, Effect, FiberId, LogLevel, Stream } from "@livestore/utils/effect";
 import { expect, onTestFinished, test } from "vitest";
-import { TestNode } from "../../client/test/support/server.js";
+import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { guardAdapter } from "../src/index.js";
 import { createStoreId, createTexts, openDevice, readServerNotes } from "./support/device.js";
 import { events, schema } from "./support/schema.js";
@@ -117,4 +119,27 @@ test("a guarded session that missed the confirmation and the rebase of its commi
   const expected = ["remote", "own", "own", "own", "last"];
   await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
   await expect.poll(device.listOrderedNotes).toEqual(expected);
+});
+
+test("a guarded session whose snapshot is newer than its initial head applies each event once", async () => {
+  const node = await TestNode.start();
+  onTestFinished(() => node.destroy());
+  const directory = createTemporaryDirectory();
+  onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  const first = await openDevice(storeId, "a", { urls, directory, usesWorker: true });
+  await first.addNotes("first", "second");
+  await first.close();
+  // The Node adapter requests the head and then the snapshot, and the leader can apply a page between the two.
+  const leaderHead = EventSequenceNumber.Client.fromString("e1");
+  const wrapAdapter =
+    (adapter: Adapter): Adapter =>
+    (options) =>
+      Effect.map(adapter(options), (session) => {
+        const initialState = { ...session.leaderThread.initialState, leaderHead };
+        return { ...session, leaderThread: { ...session.leaderThread, initialState } };
+      });
+  const device = await openDevice(storeId, "a", { urls, directory, usesWorker: true, wrapAdapter });
+  await device.addNotes("third");
+  expect(device.listNotes()).toEqual(["first", "second", "third"]);
 });

@@ -9,8 +9,18 @@ import { launchChromium, shouldSkipBrowserTests } from "../../client/test/suppor
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
 
+interface TabOptions {
+  readonly disableFastPath?: boolean;
+  /** Keeps the leader's events pending. */
+  readonly rejectsPushes?: boolean;
+  /** Makes the tab wait for startPull after it has its snapshot. */
+  readonly delaysPull?: boolean;
+}
+
 declare const tab: {
-  openStore(storeId: string, url: string, disableFastPath: boolean): Promise<void>;
+  startPull?(): void;
+  getPendingCount(): number;
+  openStore(storeId: string, url: string, options: TabOptions): Promise<void>;
   shutDownAfter(texts: string[]): Promise<void>;
   commitNotes(texts: string[]): Promise<void>;
   listNotes(): string[];
@@ -44,7 +54,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
   });
 
   /** Returns a function that opens the store in a new tab. */
-  async function launchBrowser(storeId: string, { disableFastPath = false } = {}) {
+  async function launchBrowser(storeId: string, options: TabOptions = {}) {
     const browser = await launchChromium(join(directory, storeId));
     onTestFinished(() => browser.close());
     return async () => {
@@ -53,7 +63,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
       for (;;) {
         await page.goto(origin);
         try {
-          await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, disableFastPath] as const);
+          await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
           return page;
         } catch (error) {
           // LiveStore's fast path fails if the leader writes the state file while the tab reads it.
@@ -102,6 +112,33 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["second"]);
     const thirdPage = await opening;
     await expect.poll(() => thirdPage.evaluate(() => tab.listNotes())).toEqual(["second"]);
+  });
+
+  test.each([
+    { name: "a rebase", pendingTexts: ["a", "b"], disableFastPath: true },
+    { name: "a rebase after the fast path", pendingTexts: ["a", "b"], disableFastPath: false },
+    { name: "the first event", pendingTexts: [], disableFastPath: true },
+  ])("a starting tab applies $name from a leader that has closed", async ({ pendingTexts, disableFastPath }) => {
+    const storeId = createStoreId();
+    const options = { disableFastPath, rejectsPushes: true };
+    const leaderPage = await (await launchBrowser(storeId, options))();
+    await leaderPage.evaluate((texts) => tab.commitNotes(texts), pendingTexts);
+    await expect.poll(() => leaderPage.evaluate(() => tab.getPendingCount())).toBe(0);
+    const page = await leaderPage.context().newPage();
+    await page.goto(origin);
+    const parameters = [storeId, node.url, { ...options, delaysPull: true }] as const;
+    const opening = page.evaluate((values) => tab.openStore(...values), parameters);
+    await expect.poll(() => page.evaluate(() => !!tab.startPull)).toBe(true);
+
+    await node.seed(storeId, 1, () => '{"text":"remote"}', "noteAdded");
+    const expected = ["remote", ...pendingTexts];
+    await expect.poll(() => leaderPage.evaluate(() => tab.listNotes())).toEqual(expected);
+    await Promise.all([page.waitForEvent("worker"), leaderPage.close()]);
+    await page.evaluate(() => tab.startPull?.());
+    await opening;
+    await page.evaluate(() => tab.commitNotes(["last"]));
+    await expect.poll(() => page.evaluate(() => tab.listNotes())).toEqual([...expected, "last"]);
+    await expect.poll(() => page.evaluate(() => tab.getPendingCount())).toBe(0);
   });
 
   test.each([

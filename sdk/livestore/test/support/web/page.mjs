@@ -10,12 +10,14 @@ import worker from "./worker.mjs?worker";
 let store;
 
 globalThis.tab = {
-  async openStore(storeId, url, disableFastPath) {
+  async openStore(storeId, url, { disableFastPath, rejectsPushes = false, delaysPull }) {
     const experimental = { disableFastPath };
-    const adapter = guardAdapter(
+    const guarded = guardAdapter(
       makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental }),
     );
-    store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url } });
+    const delayPull = () => delaysPull && new Promise((resolve) => Object.assign(tab, { startPull: resolve }));
+    const adapter = (options) => Effect.tap(guarded(options), delayPull);
+    store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url, rejectsPushes } });
     // Like a push, this request would block the shared worker if it waited for a closed leader.
     setInterval(() => Effect.runFork(store.networkStatus.get), 5);
   },
@@ -30,5 +32,6 @@ globalThis.tab = {
     for (const text of texts) store.commit(events.noteAdded({ text }));
     return store.shutdownPromise();
   },
+  getPendingCount: () => store.syncStatus().pendingCount,
   listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
 };

@@ -3,4 +3,11 @@ import { makeWorker } from "@livestore/adapter-web/worker";
 import { makeLinealSync } from "../../../src/index.ts";
 import { schema } from "../schema.ts";
 
-makeWorker({ schema, sync: { backend: (store) => makeLinealSync({ urls: [store.payload.url] })(store) } });
+function createBackend(store) {
+  const { url, rejectsPushes } = store.payload;
+  const rejectPush = (input, options) =>
+    options?.method === "POST" ? Promise.reject(new TypeError("offline")) : fetch(input, options);
+  return makeLinealSync({ urls: [url], ...(rejectsPushes && { fetch: rejectPush }) })(store);
+}
+
+makeWorker({ schema, sync: { backend: createBackend } });
