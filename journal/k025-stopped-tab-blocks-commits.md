@@ -6,7 +6,7 @@ Status: open
 
 **Cause.** IndexedDB runs the write transactions of an object store one at a time, and has no call that ends another tab's.
 
-In WebKit, even a read whose `commit` was called blocks the other tabs' writes until its tab resumes. That failed 7 of 147 runs of a test that suspends a tab just after its commit. The tests' `blockPage` therefore waits for the page's transactions, except in Chromium.
+In WebKit, even a read whose `commit` was called blocks the other tabs' writes until its tab resumes. That failed 7 of 147 runs of a test that suspends a tab just after its commit. The tests' `blockPage` therefore waits for the page's transactions, except in Chromium. An independent tester found every test as strict as before: no assertion or timeout changed, and no caller of `blockPage` depends on a transaction in progress. Without the ownership checks of a checkpoint, "a blocked owner that resumes with a checkpoint" still fails in all three browsers.
 
 **Attempts.** One tab kept a transaction open, and another tried for 5 s to get past it. Chromium and Firefox gave the same results.
 
