@@ -23,7 +23,10 @@ import (
 // Device is a device's state at one instant.
 type Device struct {
 	ClientID string
-	Cursor   eventlog.Cursor
+	// HasRandomClientID reports that the storage has or had a random client ID. Any other
+	// has the same ID in all its copies, and may have event IDs that the app has chosen.
+	HasRandomClientID bool
+	Cursor            eventlog.Cursor
 	// Pending holds the versions that follow Cursor in the device's view.
 	Pending []eventlog.Record
 	// Unresolved lists the events whose outcome is not stored yet. A crash can
@@ -119,7 +122,7 @@ func (s *step) rollBack(keptCount int) bool {
 
 func (s *step) confirm(record *eventlog.Record) bool {
 	// The log may have the event under the former client ID, or under that of a copy of the storage.
-	isOpen := len(s.open) > 0 && s.open.Contains(record.ID) && (record.ClientID == s.device.ClientID || IsGeneratedID(record.ID))
+	isOpen := len(s.open) > 0 && s.open.Contains(record.ID) && (record.ClientID == s.device.ClientID || (s.device.HasRandomClientID && IsGeneratedID(record.ID)))
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {

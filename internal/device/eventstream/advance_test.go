@@ -315,8 +315,18 @@ func TestEventConfirmedUnderAnotherClientIDIsNotDropped(t *testing.T) {
 	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
 	device.Unresolved.Append(id)
 	position, confirmed := showBacklog(t, device), device.Pending
-	device = &Device{ClientID: "chosen", Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
+	device = &Device{ClientID: "chosen", HasRandomClientID: true, Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
 	require.Equal(t, []Kind{Confirmed}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
+}
+
+func TestAnotherClientsEventWithAChosenIDDoesNotHideADrop(t *testing.T) {
+	const id = "legacy-event.1"
+	device := newBacklog(0)
+	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
+	device.Unresolved.Append(id)
+	position, confirmed := showBacklog(t, device), []eventlog.Record{newRecord("other", id, "a", 0)}
+	device = &Device{ClientID: "own", Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: []Drop{{EventID: id}}}
+	require.Equal(t, []Kind{Rollback, Confirmed, Dropped}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
 }
 
 func TestIDListMatchesSlice(t *testing.T) {

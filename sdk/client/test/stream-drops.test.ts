@@ -57,6 +57,20 @@ test("forgotten drops of an earlier open are reported", async () => {
   expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
 });
 
+test("another client's event with the same app-chosen ID does not hide a drop", async () => {
+  const storeId = createStoreId();
+  const claim = { id: "legacy-event.1", type: "claim", data: { job: "1", by: "other" } } as const;
+  const body = JSON.stringify({ client_id: "other", base_seq: 0, events: [claim] });
+  await fetch(`${getNode().url}/v1/stores/${encodeURIComponent(storeId)}/events`, { method: "POST", body });
+  const pending = [{ ...claim, seq: 0, clientId: "me", conflictKeys: null, dataJson: '{"job":"1","by":"me"}' }];
+  const store = await openDevice(storeId, getNode().url, { clientId: "me", start: { pending }, startOffline: true });
+  const { cursor } = await store.readPage({ includePending: true });
+  store.goOnline();
+  const readKinds = async () =>
+    (await store.readPage({ after: cursor, includePending: true })).messages.map(({ kind }) => kind);
+  await expect.poll(readKinds).toEqual(["rollback", "confirmed", "dropped"]);
+});
+
 expectFailure("K253", "a shown event that a restore has removed gets a final message", async () => {
   const [{ path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
   await readOffline([]);

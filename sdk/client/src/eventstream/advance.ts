@@ -12,6 +12,11 @@ import { formatPosition, type Position } from "./token.js";
 /** A device's state at one instant. */
 export interface Device {
   readonly clientId: string;
+  /**
+   * Whether the storage has or had a random client ID. Any other has the same ID
+   * in all its copies, and may have event IDs that the app has chosen.
+   */
+  readonly hasRandomClientId?: boolean;
   readonly cursor: Cursor;
   /** The versions that follow cursor in the device's view. */
   readonly pending: readonly LogRecord[];
@@ -57,7 +62,8 @@ export function* advancePosition(
     const isOpen =
       hasOpenEvents &&
       position.open.has(record.id) &&
-      (record.clientId === device?.clientId || GENERATED_EVENT_ID_PATTERN.test(record.id));
+      (record.clientId === device?.clientId ||
+        (device?.hasRandomClientId === true && GENERATED_EVENT_ID_PATTERN.test(record.id)));
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);

@@ -134,6 +134,7 @@ export class Replica {
     const unresolved = new IdList(this.#unresolved.ranges);
     return {
       clientId: this.config.clientId,
+      hasRandomClientId: !this.config.isChosen || Boolean(this.config.formerClientId),
       cursor: machine.cursor,
       pending: machine.getPendingRecords(),
       unresolved,
