@@ -67,6 +67,14 @@ func (l *retainedLog) getStartSeq() uint64 {
 	return l.batches[0].start.Seq
 }
 
+// computeMeanEventSize returns 0 for an empty log.
+func (l *retainedLog) computeMeanEventSize() int {
+	if len(l.batches) == 0 {
+		return 0
+	}
+	return l.size / int(max(1, l.batches[len(l.batches)-1].end.Seq-l.getStartSeq()))
+}
+
 // containsEvent reports whether l holds event seq.
 func (l *retainedLog) containsEvent(seq uint64) bool {
 	return l.getStartSeq() < seq && len(l.batches) > 0 && seq <= l.batches[len(l.batches)-1].end.Seq

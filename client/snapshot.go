@@ -74,7 +74,7 @@ func (s *Store) considerSnapshot(now time.Time) {
 	case s.isLoadingSnapshot:
 	case s.selection != nil:
 		s.startDownload(s.connection)
-	case s.hasLongBacklog() && !now.Before(s.nextSearchTime):
+	case s.hasLongBacklog() && !s.needsEventSample() && !now.Before(s.nextSearchTime):
 		s.isSearching = true
 		ctx := s.connection.ctx
 		s.endpoint.getAPI().PreferURL(s.connection.attempt.URL)

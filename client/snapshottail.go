@@ -67,8 +67,15 @@ func (e *endpoint) readEventsBefore(ctx context.Context, end Cursor, eventCount 
 	return &events, nil
 }
 
+// needsEventSample reports whether retainsBacklog lacks the retained events that it measures.
+func (s *Store) needsEventSample() bool {
+	return s.options.RetainedSize > defaultRetainedSize && s.retained.size == 0
+}
+
 // retainsBacklog reports whether a raised RetainedSize needs about all the events that manifest would skip.
 func (s *Store) retainsBacklog(manifest *viewsnapshot.Manifest) bool {
-	backlogSize := (float64(manifest.Cursor.Seq) - float64(s.getViewSeq())) * float64(manifest.EventSize)
+	// EventSize is compressed, and RetainedSize is not.
+	eventSize := max(manifest.EventSize, s.retained.computeMeanEventSize())
+	backlogSize := (float64(manifest.Cursor.Seq) - float64(s.getViewSeq())) * float64(eventSize)
 	return manifest.Cursor.Seq > s.machineStatus.Cursor.Seq && backlogSize+defaultRetainedSize <= float64(s.options.RetainedSize)
 }

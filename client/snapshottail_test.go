@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
@@ -86,11 +87,18 @@ func (w limitedWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-func TestSnapshotTailResumesAfterEachBlock(t *testing.T) {
+func TestSnapshotTailResumesAfterEachBlock(t *testing.T) { checkTailResumes(t, 30, 1000) }
+
+func TestSnapshotTailResumesInsideALargeBlock(t *testing.T) { checkTailResumes(t, 3, 10_000) }
+
+func checkTailResumes(t *testing.T, commitCount, eventSize int) {
 	const connectionSize = 400_000
 	f := newSnapshotFixture(t)
-	for range 30 {
-		confirm(t, f.writer, newRandomEvents(100, 1000)...)
+	for range commitCount {
+		// A block consists of whole atomic commits.
+		_, err := f.writer.CommitAtomic(newRandomEvents(100, eventSize))
+		require.NoError(t, err)
+		require.NoError(t, f.writer.WaitUntilSynced(newContext(t)))
 	}
 	f.publishSnapshot(1)
 	f.withholdsLog.Store(true)
@@ -113,6 +121,28 @@ func TestSnapshotTailResumesAfterEachBlock(t *testing.T) {
 		return true
 	})
 	device.GoOnline()
-	waitForSeq(t, device, 3000)
+	waitForSeq(t, device, uint64(100*commitCount))
 	require.Positive(t, interruptionCount.Load())
+}
+
+func TestSnapshotIsUsedIfOnlyTheCompressedBacklogFitsRetainedSize(t *testing.T) {
+	f := newSnapshotFixture(t)
+	for range 30 {
+		confirm(t, f.writer, newRandomEvents(200, 1000)...)
+	}
+	f.publishSnapshot(1)
+	// The connections get only one block, so the log cannot overtake the snapshot.
+	var blockCount atomic.Int64
+	urls := startProxy(t, f.server.URLs[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
+		return (message.GetBlock() == nil && message.GetFrame() == nil) || blockCount.Add(1) == 1
+	}})
+	target, err := url.Parse(urls[0])
+	require.NoError(t, err)
+	f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == wire.Path {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+		}
+		return request.URL.Path == wire.Path
+	})
+	waitForSeq(t, f.openDevice(client.Options{RetainedSize: 5 << 20}), 6000)
 }

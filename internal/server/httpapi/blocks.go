@@ -32,7 +32,7 @@ func (l logSource) findHeadAtLeast(ctx context.Context, storeID string, seq uint
 	return l.Resolve(ctx, storeID, seq, head)
 }
 
-// serveBlocks sends the blocks of a range as they are stored.
+// serveBlocks sends the blocks of a range as they are stored, except for a range inside one large block.
 func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	read, err := s.startBlockRead(ctx, current)
 	if err != nil {
@@ -40,7 +40,7 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	}
 	read.setStreamHeaders(current.response, apiwire.BlocksContentType)
 	for seq := read.start.Seq; seq < read.getEndSeq() && ctx.Err() == nil; {
-		block, buffer, err := current.retainBlock(ctx, read.log.ReadAfter, seq)
+		block, buffer, err := current.retainBlock(ctx, current.newRangeReader(read), seq)
 		if err != nil {
 			return err
 		}
@@ -50,6 +50,45 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// newRangeReader trims a large block that holds all of read's range, which must have an UntilSeq.
+// A client keeps nothing of an incomplete block, so an unstable link might never deliver it.
+func (e *exchange) newRangeReader(read *logRead) blockReader {
+	return func(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
+		block, err := read.log.ReadAfter(ctx, storeID, seq)
+		if err != nil || len(block.Data) <= eventlog.TargetBlockSize || seq != read.start.Seq || read.UntilSeq == nil || *read.UntilSeq > block.End.Seq {
+			return block, err
+		}
+		err = read.log.RunInLane(ctx, storeID, func() (size int, err error) {
+			size = 2*len(block.Data) + block.PlainSize
+			if err := reserveBuffer(&e.responseMemory, size); err != nil {
+				return 0, err
+			}
+			block, err = trimToRange(block, seq, *read.UntilSeq)
+			return size, err
+		})
+		return block, err
+	}
+}
+
+// trimToRange returns the events afterSeq+1 to untilSeq of block, and earlier ones up to a total of TargetBlockSize bytes.
+func trimToRange(block eventlog.Block, afterSeq, untilSeq uint64) (eventlog.Block, error) {
+	part, err := block.Decompress()
+	if err == nil {
+		part, err = part.SliceUntil(untilSeq)
+	}
+	if err != nil {
+		return eventlog.Block{}, err
+	}
+	startSeq, reader := part.Start.Seq, eventlog.NewReader(part.Data)
+	for startSeq < afterSeq && len(reader.Rest()) > eventlog.TargetBlockSize && reader.Next() {
+		startSeq++
+	}
+	if part, err = part.SliceAfter(startSeq); err != nil || part.EventCount() == block.EventCount() {
+		return block, err
+	}
+	return part.Compress(), nil
 }
 
 // blockKey identifies interchangeable blocks.

@@ -326,6 +326,18 @@ describe("a device", () => {
     expect(downloadedSize).toBeLessThan(2 << 20);
   });
 
+  test("uses a snapshot if only the compressed backlog fits into retainedSize", async () => {
+    const { storeId, open, publish, countParts } = await createFixture();
+    const store = await open({ server: { urls: [getNode().url] } });
+    await store.waitUntilSynced();
+    await store.close();
+    const createData = () => JSON.stringify({ index: 0, text: randomBytes(500).toString("hex") });
+    for (let index = 0; index < 30; index++) await getNode().seed(storeId, 200, createData);
+    await publish();
+    await open({ retainedSize: 6 << 20 });
+    await expect.poll(countParts).toBeGreaterThan(0);
+  });
+
   test("resumes the download of the retained events after each block", async () => {
     const { open, publish, seed } = await createFixture();
     // A block consists of whole pushes.

@@ -48,6 +48,11 @@ export class RetainedLog {
     return this.#batches.at(-1)?.end;
   }
 
+  /** Is 0 for an empty log. */
+  get meanEventSize(): number {
+    return this.size / Math.max(1, (this.end?.seq ?? 0) - (this.#batches[0]?.start.seq ?? 0));
+  }
+
   containsEvent(seq: number): boolean {
     return (this.#batches[0]?.start.seq ?? Infinity) < seq && seq <= (this.end?.seq ?? 0);
   }

@@ -66,7 +66,10 @@ export class SnapshotLoader {
 
   /** Reports whether the backlog is worth a request now, and if so starts the next interval. */
   #claimCheck(): boolean {
-    const backlog = this.replica.machine.headSeq - this.#reducedSeq;
+    const { machine, retained, retainedSize, isViewOutdated } = this.replica;
+    // With a raised retainedSize, the choice measures the retained events.
+    if (retainedSize > DEFAULT_RETAINED_SIZE && retained.size === 0 && !isViewOutdated) return false;
+    const backlog = machine.headSeq - this.#reducedSeq;
     if (backlog < this.minBacklog || !this.#isEnabled || performance.now() < this.#nextCheckTime) return false;
     this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
     return true;
@@ -110,11 +113,12 @@ export class SnapshotLoader {
 
   async #isCheaperThanLog({ cursor, event_size, parts }: Manifest, signal: AbortSignal): Promise<boolean> {
     const { seq } = parseCursor(cursor);
-    const getBacklogSize = () => (seq - this.#reducedSeq) * event_size;
+    const { machine, retained, retainedSize } = this.replica;
+    // event_size is compressed, and retainedSize is not.
+    const plainSize = (seq - this.#reducedSeq) * Math.max(event_size, retained.meanEventSize);
     // A raised retainedSize may need about all the events that the snapshot would skip.
-    if (seq > this.replica.machine.cursor.seq && getBacklogSize() + DEFAULT_RETAINED_SIZE <= this.replica.retainedSize)
-      return false;
-    const getMaxSize = () => getBacklogSize() - SWITCH_COST;
+    if (seq > machine.cursor.seq && plainSize + DEFAULT_RETAINED_SIZE <= retainedSize) return false;
+    const getMaxSize = () => (seq - this.#reducedSeq) * event_size - SWITCH_COST;
     const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
     const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getMaxSize();
     if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getMaxSize()) await this.#hashView(signal);
