@@ -16,7 +16,7 @@ export interface Device {
    * Whether the storage has or had a random client ID. Any other has the same ID
    * in all its copies, and may have event IDs that the app has chosen.
    */
-  readonly hasRandomClientId?: boolean;
+  readonly hasRandomId?: boolean;
   readonly cursor: Cursor;
   /** The versions that follow cursor in the device's view. */
   readonly pending: readonly LogRecord[];
@@ -63,7 +63,7 @@ export function* advancePosition(
       hasOpenEvents &&
       position.open.has(record.id) &&
       (record.clientId === device?.clientId ||
-        (device?.hasRandomClientId === true && GENERATED_EVENT_ID_PATTERN.test(record.id)));
+        (device?.hasRandomId === true && GENERATED_EVENT_ID_PATTERN.test(record.id)));
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);

@@ -130,14 +130,13 @@ export class Replica {
   }
 
   getDevice(): Device {
-    const { machine } = this;
-    const unresolved = new IdList(this.#unresolved.ranges);
+    const { config, machine } = this;
     return {
-      clientId: this.config.clientId,
-      hasRandomClientId: !this.config.isChosen || Boolean(this.config.formerClientId),
+      clientId: config.clientId,
+      hasRandomId: !config.isChosen || !!config.formerClientId,
       cursor: machine.cursor,
       pending: machine.getPendingRecords(),
-      unresolved,
+      unresolved: new IdList(this.#unresolved.ranges),
       drops: this.#drops,
     };
   }

@@ -15,8 +15,7 @@ export class RetainedLog {
 
   /** Discards the oldest batches that are not needed to keep minSize bytes, or those that batch does not continue. */
   add(batch: RecordBatch, minSize = Infinity): void {
-    const last = this.#batches.at(-1);
-    if (last && !areCursorsEqual(last.end, batch.start)) this.clear();
+    if (!areCursorsEqual(this.end ?? batch.start, batch.start)) this.clear();
     this.#batches.push(batch);
     this.size += measureRecords(batch.records);
     while (this.#batches.length > 1) {
@@ -48,8 +47,8 @@ export class RetainedLog {
     return this.#batches.at(-1)?.end;
   }
 
-  /** Is 0 for an empty log. */
-  get meanEventSize(): number {
+  /** The mean size of an event, or 0 for an empty log. */
+  get meanSize(): number {
     return this.size / Math.max(1, (this.end?.seq ?? 0) - (this.#batches[0]?.start.seq ?? 0));
   }
 

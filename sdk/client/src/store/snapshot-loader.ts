@@ -115,7 +115,7 @@ export class SnapshotLoader {
     const { seq } = parseCursor(cursor);
     const { machine, retained, retainedSize } = this.replica;
     // event_size is compressed, and retainedSize is not.
-    const plainSize = (seq - this.#reducedSeq) * Math.max(event_size, retained.meanEventSize);
+    const plainSize = (seq - this.#reducedSeq) * Math.max(event_size, retained.meanSize);
     // A raised retainedSize may need about all the events that the snapshot would skip.
     if (seq > machine.cursor.seq && plainSize + DEFAULT_RETAINED_SIZE <= retainedSize) return false;
     const getMaxSize = () => (seq - this.#reducedSeq) * event_size - SWITCH_COST;
@@ -292,7 +292,7 @@ export class SnapshotLoader {
       (await this.#readUploadedEvents(cursor, signal)).filter(({ seq }) => !pendingSeqs.has(seq)),
     );
     const last = records.sort((first, second) => first.seq - second.seq).at(-1);
-    if (last?.seq === cursor.seq && this.replica.machine.hasSuccessor(last))
+    if (last?.seq === cursor.seq && machine.hasSuccessor(last))
       throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);
     return records;
   }
