@@ -92,15 +92,14 @@ function guardEvents(events: Events, log: SessionLog, guard: SessionGuard): Even
     Effect.gen(function* () {
       const scope = yield* Effect.scope;
       yield* canPush.open.pipe(Effect.delay(CHANNEL_TIMEOUT_MS), Effect.interruptible, Effect.forkScoped);
-      return direct.pull({ cursor: encodeRequest(cursor, { resumeSeq: log.confirmedSeq }) }).pipe(
-        Stream.flatMap((update) => expandStatus(update, scope)),
-        Stream.tap((update) => Effect.sync(() => log.recordUpdate(update))),
-      );
+      return direct
+        .pull({ cursor: encodeRequest(cursor, { resumeSeq: log.confirmedSeq }) })
+        .pipe(Stream.flatMap((update) => expandStatus(update, scope)));
     }).pipe(Stream.unwrapScoped);
 
   return {
     ...events,
-    pull: (options) => guard.pull(pull(options)),
+    pull: (options) => Stream.tap(guard.pull(pull(options)), (update) => Effect.sync(() => log.recordUpdate(update))),
     push: (batch) =>
       guard.push(batch, (unconfirmed) => {
         log.recordPush(unconfirmed as readonly LocalEvent[]);

@@ -12,7 +12,7 @@ export class SessionLog {
   #head: SeqNum;
   /** The leader's events after confirmedSeq, as the session has applied them. */
   #applied: readonly LocalEvent[] = [];
-  /** The events that the session has pushed. Those up to #head are outdated. */
+  /** The events that the session has pushed since its last rebase. Those up to #head are confirmed. */
   #pushed: readonly LocalEvent[] = [];
   #hasStatus = false;
 
@@ -35,7 +35,13 @@ export class SessionLog {
     this.#pushed = replaceSuffix(this.#filterAfterHead(this.#pushed), batch);
   }
 
+  /** Call it in the task in which the session applies the update, so that no push comes between the two. */
   recordUpdate({ payload }: Update): void {
+    const isDivergent = this.#filterAfterHead(this.#pushed)
+      .slice(0, payload.newEvents.length)
+      .some((event, index) => !isSameEvent(event, payload.newEvents[index]));
+    // After a rebase, the session pushes its pending events again with new numbers.
+    if (isDivergent || payload._tag === "upstream-rebase") this.#pushed = [];
     this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
     // A leader that sends no status would let #applied grow without bound.
     if (!this.#hasStatus) {

@@ -1,5 +1,6 @@
 import { rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import { yieldToEventLoop } from "@lineal/client/protocol";
 import { makeAdapter } from "@livestore/adapter-node";
 import type { Adapter } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
@@ -7,9 +8,14 @@ import { createStorePromise } from "@livestore/livestore";
 import { Cause, Effect, FiberId, LogLevel, Stream } from "@livestore/utils/effect";
 import { expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
+import type { Update } from "../src/handshake.js";
 import { guardAdapter } from "../src/index.js";
 import { createStoreId, createTexts, openDevice, readServerNotes } from "./support/device.js";
 import { events, schema } from "./support/schema.js";
+
+function hasNote({ payload }: Update, text: string): boolean {
+  return payload.newEvents.some(({ args }) => args.text === text);
+}
 
 test("a guarded session repeats the requests that a shared worker interrupts", async () => {
   const interruption = Cause.interrupt(FiberId.none);
@@ -120,6 +126,56 @@ test("a guarded session that missed the confirmation and the rebase of its commi
   await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
   await expect.poll(device.listOrderedNotes).toEqual(expected);
 });
+
+test.each(["before", "after"])(
+  "a guarded session that pushes %s the arrival of a rebase and misses the confirmation stores its batch once",
+  async (order) => {
+    const node = await TestNode.start();
+    onTestFinished(() => node.destroy());
+    const [storeId, urls] = [createStoreId(), [node.url]];
+    const hasPushed = Effect.unsafeMakeLatch();
+    // The session pushes e2 and e2.1, and after its rebase e3 and e3.1. The outdated e2.1 follows its head, e2.
+    const commitBatch = (): void => device.store.commit(events.noteAdded({ text: "own" }), events.draftChanged({}));
+    const commitAtUpdate =
+      order === "before"
+        ? Effect.zipRight(Effect.sync(commitBatch), hasPushed.await)
+        : Effect.sync(() => void yieldToEventLoop().then(commitBatch));
+    let pullCount = 0;
+    // The first pull ends before the confirmation, as it does when its leader shuts down.
+    const wrapAdapter =
+      (adapter: Adapter): Adapter =>
+      (options) =>
+        Effect.map(adapter(options), (session) => {
+          const { leaderThread } = session;
+          const pull: typeof leaderThread.events.pull = (options) => {
+            const updates = leaderThread.events.pull(options);
+            if (++pullCount > 1) return updates;
+            return updates.pipe(
+              Stream.tap((update) => (hasNote(update, "remote") ? commitAtUpdate : Effect.void)),
+              Stream.takeWhile((update) => !hasNote(update, "own")),
+            );
+          };
+          const push: typeof leaderThread.events.push = (batch) => {
+            if (batch.some(({ args }) => args.text === "own")) hasPushed.unsafeOpen();
+            return leaderThread.events.push(batch);
+          };
+          return { ...session, leaderThread: { ...leaderThread, events: { ...leaderThread.events, pull, push } } };
+        });
+    const device = await openDevice(storeId, "a", { urls, usesWorker: true, wrapAdapter });
+    await device.addNotes("first");
+    await device.waitForHead(1);
+    const other = await openDevice(storeId, "b", { urls });
+    await other.addNotes("remote");
+    await expect.poll(() => pullCount).toBe(2);
+    await expect.poll(() => device.store.syncStatus().pendingCount).toBe(0);
+    await device.addNotes("last");
+
+    const expected = ["first", "remote", "own", "last"];
+    await expect.poll(() => readServerNotes(storeId, urls)).toContain("last");
+    expect(await readServerNotes(storeId, urls)).toEqual(expected);
+    expect(device.listOrderedNotes()).toEqual(expected);
+  },
+);
 
 test("a guarded session whose snapshot is newer than its initial head applies each event once", async () => {
   const node = await TestNode.start();
