@@ -266,9 +266,12 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K261](k261-blocked-open-delays-other-database.md) | fixed | A blocked open delays another database of the same store |
 | [K262](k262-livestore-reopen-during-shutdown.md) | fixed | A LiveStore store that reopens during its shutdown has two leaders |
 | [K263](k263-marks-fail-during-upgrade.md) | fixed | Marks fail during an upgrade while one replica is down |
-| [K264](k264-livestore-starting-tab-misses-rebase.md) | **open** | A starting LiveStore tab misses a rebase if the leader's tab closes |
+| [K264](k264-livestore-starting-tab-misses-rebase.md) | fixed | A starting LiveStore tab misses a rebase if the leader's tab closes |
 | [K265](k265-parallel-uploads-below-minimum-rate.md) | fixed | A worker's parallel uploads fall below the node's minimum rate |
 | [K266](k266-parts-expire-during-upload.md) | fixed | A snapshot's first parts expire during a long upload |
 | [K267](k267-moved-group-refuses-assertion.md) | **open** | After a drain during an outage, the returned node cannot substitute for a voter |
+| [K268](k268-restarted-controller-forgets-silences.md) | fixed | A restarted controller starts the rebuild delay again |
 | [K269](k269-slow-reads-keep-leaderships.md) | **open** | A node whose disk is slow only for reads keeps its leaderships |
 | [K270](k270-other-keys-hide-the-wait-for-devices.md) | fixed | Turns on another key cancelled the fix of K255 |
+| [K276](k276-slow-atomic-commit-starves.md) | **open** | A Go atomic commit with keys and a slow reducer starves beside another writer |
+| [K278](k278-livestore-tab-repeats-batch.md) | **open** | A LiveStore tab commits a batch twice after the leader's tab shuts down |

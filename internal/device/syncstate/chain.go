@@ -206,10 +206,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
 	m.loopGuard.totalDuration = 0
 	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
-	if m.loopGuard.totalDuration >= maxTimingDuration {
-		// Further timing of this backlog would make each later answer late too.
-		m.loopGuard.lastUntimed = m.pending.events[len(m.pending.events)-1]
-	}
+	m.loopGuard.stopTimingIfLate(m.pending.events)
 	if isLogOffer && m.scratch.hasFailure {
 		// The replay lacks a kept version, so it proves nothing.
 		m.endChain()
@@ -304,6 +301,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	for len(selected) > 0 && m.loopGuard.totalDuration < maxPushTimingDuration && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
+		m.loopGuard.stopTimingIfLate(m.pending.events)
 		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) {
 			break
 		}

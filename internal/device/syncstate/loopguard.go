@@ -45,6 +45,13 @@ func (g *loopGuard) isExhausted() bool {
 	return g.totalDuration >= maxTimingDuration || (g.lastUntimed != nil && g.lastUntimed.outcome == nil)
 }
 
+// stopTimingIfLate exempts backlog once maxTimingDuration is spent, because each later answer would be late too.
+func (g *loopGuard) stopTimingIfLate(backlog []*pendingEvent) {
+	if g.totalDuration >= maxTimingDuration {
+		g.lastUntimed = backlog[len(backlog)-1]
+	}
+}
+
 // detectLoop reports whether reduce must not be called with distantSeq. seq is the predicted Seq.
 func (g *loopGuard) detectLoop(getTime func() time.Time, seq uint64, reduce func(seq uint64)) bool {
 	if getTime == nil {

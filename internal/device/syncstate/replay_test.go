@@ -289,3 +289,25 @@ func TestTimingIsLimitedInTheAnswerToAnOffer(t *testing.T) {
 	commitNote("after the backlog")
 	require.Nil(t, m.Flush(now).Messages[0].GetPush().GetVersions()[0].GetOriginalScope())
 }
+
+func TestTimingStopsAfterALatePush(t *testing.T) {
+	var elapsed time.Duration
+	m := New(Config{StoreID: "store", ClientID: "device", GetTime: func() time.Time { return now.Add(elapsed) }, Reduce: func(Transaction, *eventlog.Event) error {
+		elapsed += 50 * time.Millisecond
+		return nil
+	}}, State{})
+	var changes testQueue
+	changes.publish(t, m)
+	m.Commit(eventlog.Event{ID: "slow", Type: "note", Data: []byte("1"), ConflictKeys: eventlog.Scope{"job"}})
+	push := m.Flush(now).Messages[0].GetPush()
+	require.Greater(t, elapsed, maxTimingDuration)
+	changes.AddEnqueue(1, encode("conflicting", "note", "0"))
+	changes.AddEnqueue(2, push.GetVersions()[0].GetRecord())
+	changes.publish(t, m)
+	offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 1, MinRevision: changes.revision}
+	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
+
+	elapsed = 0
+	require.NotNil(t, m.Flush(now).Messages[0].GetReplay())
+	require.Less(t, elapsed, maxPushTimingDuration)
+}

@@ -83,9 +83,10 @@ test("the timing of a slow reducer is limited in a replay that cannot be split",
   expect(await readServerLog(storeId, node.url)).toHaveLength(eventCount + 1);
 });
 
-test("the timing of a backlog ends once the answer to an offer has reached its limit", () => {
-  let [elapsedMs, runDurationMs] = [0, 0.001];
-  const clock = vi.spyOn(performance, "now").mockImplementation(() => elapsedMs);
+/** Returns a chain whose reducer advances a fake clock by timing.runDurationMs. */
+function createTimedChain(runDurationMs: number) {
+  const timing = { elapsedMs: 0, runDurationMs };
+  const clock = vi.spyOn(performance, "now").mockImplementation(() => timing.elapsedMs);
   onTestFinished(() => clock.mockRestore());
   const [pending, queue] = [new PendingList("device", undefined), new TentativeQueue()];
   const scratch = new ScratchView(new Layer(new StoredView()));
@@ -93,7 +94,7 @@ test("the timing of a backlog ends once the answer to an offer has reached its l
   const chain = new Chain({
     app: {
       reduce(_, { seq }) {
-        if (seq > 0) elapsedMs += runDurationMs;
+        if (seq > 0) timing.elapsedMs += timing.runDurationMs;
       },
     },
     pending,
@@ -108,6 +109,24 @@ test("the timing of a backlog ends once the answer to an offer has reached its l
   });
   const commitNote = (id: string) =>
     pending.add(createRecord({ clientId: "device", id, type: "note", dataJson: "1", conflictKeys: [id] }), {});
+  return { chain, pending, scratch, timing, commitNote };
+}
+
+test("the timing of a backlog ends once a push has reached its limit", () => {
+  const { chain, scratch, timing, commitNote } = createTimedChain(50);
+  commitNote("slow");
+  chain.advance(0, 0);
+  expect(timing.elapsedMs).toBeGreaterThan(1000);
+
+  scratch.reset();
+  chain.receiveOffer({ chain: 1n, term: 1n, number: 1n, minSeq: 0n, minRevision: 0n, firstIndex: 0n });
+  timing.elapsedMs = 0;
+  chain.advance(0, 0);
+  expect(timing.elapsedMs).toBe(50);
+});
+
+test("the timing of a backlog ends once the answer to an offer has reached its limit", () => {
+  const { chain, pending, scratch, timing, commitNote } = createTimedChain(0.001);
   for (let index = 0; index < 100; index++) commitNote(String(index));
   chain.advance(0, 0);
 
@@ -115,9 +134,9 @@ test("the timing of a backlog ends once the answer to an offer has reached its l
   scratch.reset();
   chain.receiveOffer({ chain: 1n, term: 1n, number: 1n, minSeq: 0n, minRevision: 0n, firstIndex: 0n });
   commitNote("later");
-  runDurationMs = 5;
+  timing.runDurationMs = 5;
   chain.advance(0, 0);
-  expect(elapsedMs).toBeLessThan(3000);
+  expect(timing.elapsedMs).toBeLessThan(3000);
   expect(pending.events.at(-1)?.sent?.isWidened).toBe(true);
 
   for (const event of pending.events) {

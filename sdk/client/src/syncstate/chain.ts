@@ -214,8 +214,7 @@ export class Chain {
       Math.max(Number(offer.firstIndex), this.#acknowledgedIndex),
       hasUnsent,
     );
-    // Further timing of this backlog would make each later answer late too.
-    if (scratch.loopGuard.isOverLimit) scratch.loopGuard.lastUntimed = pending.events.at(-1);
+    scratch.loopGuard.stopTimingIfLate(pending.events);
     if (isLogOffer && scratch.hasFailure) {
       // The replay lacks a kept version, so it proves nothing.
       this.end();
@@ -297,6 +296,7 @@ export class Chain {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);
+      loopGuard.stopTimingIfLate(this.#context.pending.events);
       if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
       if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {

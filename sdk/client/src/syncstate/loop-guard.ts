@@ -29,15 +29,20 @@ export class LoopGuard {
   /** The number of further checks that repeat the last result. */
   #skipCount = 0;
   /** Nothing is timed until this event is resolved. */
-  lastUntimed: PendingEvent | undefined;
+  #lastUntimed: PendingEvent | undefined;
 
-  get isOverLimit(): boolean {
+  get #isOverLimit(): boolean {
     return this.totalDurationMs >= MAX_TIMING_DURATION_MS;
   }
 
   /** Whether versions must be widened without a probe. */
   get isExhausted(): boolean {
-    return this.isOverLimit || (this.lastUntimed !== undefined && !this.lastUntimed.resolution);
+    return this.#isOverLimit || (this.#lastUntimed !== undefined && !this.#lastUntimed.resolution);
+  }
+
+  /** Exempts backlog once MAX_TIMING_DURATION_MS is spent, because each later answer would be late too. */
+  stopTimingIfLate(backlog: readonly PendingEvent[]): void {
+    if (this.#isOverLimit) this.#lastUntimed = backlog.at(-1);
   }
 
   /** Reports whether reduce must not be called with the distant seq. seq is the predicted one. */

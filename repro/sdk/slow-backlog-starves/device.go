@@ -1,4 +1,4 @@
-// The device makes one atomic commit with keys, and has a slow reducer.
+// The device commits a backlog with keys, and has a slow reducer.
 package main
 
 import (
@@ -24,7 +24,7 @@ func main() {
 		StoreID: parameters.StoreID, Storage: client.InMemory(), Server: client.Server{URLs: []string{parameters.URL}},
 		Reduce: func(transaction client.Transaction, event *client.Event) error {
 			if event.Type == "edit" {
-				time.Sleep(5 * time.Millisecond)
+				time.Sleep(20 * time.Millisecond)
 				transaction.Set(event.ID, []byte("1"))
 			}
 			return nil
@@ -36,10 +36,10 @@ func main() {
 	}
 	store.GoOffline()
 	var events []client.Event
-	for index := range 200 {
+	for index := range 100 {
 		events = append(events, client.Event{Type: "edit", Data: []byte("1"), ConflictKeys: []string{fmt.Sprint("job-", index)}})
 	}
-	_, err = store.CommitAtomic(events)
+	_, err = store.CommitAll(events)
 	checkError(err)
 	fmt.Println(`{"kind":"ready"}`)
 	store.GoOnline()
