@@ -13,5 +13,9 @@ A worker's stores share four uploads, or `concurrency` if that is more, in FIFO 
 ## Test
 "the worker's stores share four uploads, and a failed store releases its slots" and `TestStoresShareUploadSlots` counted 15 and 16 uploads without the limit. With real processes and four views over 20 KB/s, no upload failed in 105 s.
 
+An independent tester published four views with each worker at 18 to 125 KB/s: directly, through nginx, with TLS, through a kernel rate limiter, and while nodes were killed or paused. All 20 runs completed.
+
 ## Cost and limits
 Several stores upload with up to four times less parallelism, and a stalled upload holds its slot until it times out. An uplink below 16 KiB/s still fails for a view of four or more parts.
+
+A small store waits for the parts of a large one. One that was due every second got 2 to 3 snapshots in 75 s instead of 49 to 59, beside a view of 12 MB at 32 KB/s. On a fast link where a proxy discarded the large store's uploads, it got 16 to 21 instead of 75.

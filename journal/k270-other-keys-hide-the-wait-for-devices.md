@@ -17,7 +17,7 @@ Status: fixed
 
 **Fix.** A turn updates its client's average and passes it to the clients that wait for it, so independent scopes do not mix.
 
-**Test.** The case "turns on another key" of `TestFastWritersCommitWithin30SecondsBesideDevicesOnSlowLinks` failed before the fix.
+**Test.** The case "turns on another key" of `TestFastWritersCommitWithin30SecondsBesideDevicesOnSlowLinks` failed before the fix. An independent tester repeated the load for 100 s: the longest waits were 28, 29, 33 and 34 s, and 20 to 21 s in four runs of 5cb4fc9.
 
 **Cost.** The five slow writers need 86 to 95 s for a first commit instead of 63 to 71 s, and 106 to 111 s before the fix of K22. Each grant scans the waiting turns once more.
 
