@@ -273,5 +273,11 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K268](k268-restarted-controller-forgets-silences.md) | fixed | A restarted controller starts the rebuild delay again |
 | [K269](k269-slow-reads-keep-leaderships.md) | **open** | A node whose disk is slow only for reads keeps its leaderships |
 | [K270](k270-other-keys-hide-the-wait-for-devices.md) | fixed | Turns on another key cancelled the fix of K255 |
-| [K276](k276-slow-atomic-commit-starves.md) | **open** | A Go atomic commit with keys and a slow reducer starves beside another writer |
-| [K278](k278-livestore-tab-repeats-batch.md) | **open** | A LiveStore tab commits a batch twice after the leader's tab shuts down |
+| [K271](k271-snapshot-stalls-on-large-block.md) | fixed | A snapshot never finishes on an unstable link after large pushes |
+| [K272](k272-raised-retained-size-skips-snapshot.md) | fixed | With a `RetainedSize` of 8 MiB, a device ignores a smaller snapshot |
+| [K273](k273-stream-confuses-chosen-event-ids.md) | fixed | A pending stream takes another client's event for its own |
+| [K276](k276-slow-atomic-commit-starves.md) | **partly fixed** | A Go atomic commit with keys and a slow reducer starves beside another writer |
+| [K277](k277-upgraded-node-misses-leader.md) | **open** | A node that is upgraded from 0.2.0 keeps a map without the unassigned leader |
+| [K278](k278-livestore-tab-repeats-batch.md) | fixed | A LiveStore tab commits a batch twice after the leader's tab shuts down |
+| [K279](k279-livestore-tab-starts-during-rebase.md) | **open** | A LiveStore tab that starts during the leader's rebase stops |
+| [K280](k280-livestore-next-leader-cannot-open-files.md) | **open** | The next LiveStore leader cannot open its files after a shutdown |

@@ -13,6 +13,6 @@ An independent tester of the fix of [K256](k256-timing-starves-contended-backlog
 
 **Fix.** In both SDKs, a late push ends it too. The atomic commit then took 4.6 s, in 2 of 2 runs. Its events are ordered like whole-store events.
 
-**Open.** The backlog with 20 ms still starves. Its pushes probably each stay below 1 s; that was not traced. Ending the timing after an answer of 250 ms did not help.
+**Open.** The backlog with 20 ms still starves. Its pushes probably each stay below 1 s; that was not traced. Ending the timing after an answer of 250 ms did not help. The timing may not be the cause at all: without keys, nothing is timed, and that backlog had no commit in 50 s either, also with 0.2.0 (one run each).
 
 **Tests.** `TestTimingStopsAfterALatePush` and its twin in `loop-guard.test.ts` failed without the fix. [`slow-backlog-starves`](../repro/sdk/slow-backlog-starves/README.md) is expected to fail.
