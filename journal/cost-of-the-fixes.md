@@ -17,3 +17,5 @@ bin/lineal-harness run workloads/small_stores.json --rate 30 --conflict-scope ke
 | 1,000 stores, 30,000 events/s; 6 | 113, 65, 78 | 88, 99, 82 | 5.16 to 5.28 | 5.22 to 5.30 |
 
 The whole runs, with their devices, took 5.6% more CPU time. In store scope, the p99 rose with two seeds of three, by 11 and 16%.
+
+The later fixes left the store scope's latency unchanged. In three alternating runs of 45 s with seed 8002, the p99 from commit to outcome was 2.16 to 2.26 s at commit 5cb4fc9, and 2.19 to 2.26 s at a94e5d5. The devices used 2.3 to 2.5 cores instead of 2.2 to 2.3.
