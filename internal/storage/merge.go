@@ -236,6 +236,11 @@ func (i *Installer) IsCurrent() bool {
 }
 
 func (i *Installer) writeStaged(staged *batch) error {
+	if i.CheckFreeSpace != nil {
+		if err := i.CheckFreeSpace(); err != nil {
+			return err
+		}
+	}
 	i.db.stateMutex.Lock()
 	defer i.db.stateMutex.Unlock()
 	if i.db.installers[i.space.group] != i {

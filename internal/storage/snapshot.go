@@ -186,6 +186,8 @@ type Installer struct {
 	// Applied and ConfState are set once the snapshot is complete.
 	Applied   EntryID
 	ConfState *raftpb.ConfState
+	// CheckFreeSpace, if not nil, runs before each write of a merge. Its error ends the merge.
+	CheckFreeSpace func() error
 
 	db    *DB
 	space space

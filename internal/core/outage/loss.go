@@ -89,6 +89,18 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 	return losses, orders
 }
 
+// FindPendingReset returns a node with a reset that is not durable yet. FindLosses omits the group of such a reset.
+func (s *Survey) FindPendingReset() (nodeID uint64, isFound bool) {
+	for _, nodeID := range s.nodeIDs {
+		for _, replica := range s.replicas[nodeID] {
+			if replica.IsResetPending {
+				return nodeID, true
+			}
+		}
+	}
+	return 0, false
+}
+
 // selectVoters returns candidates up to the replica count. If they are too few, it adds active nodes from other failure domains.
 func (s *Survey) selectVoters(g group, candidates []uint64) []uint64 {
 	voters := slices.Clone(candidates)

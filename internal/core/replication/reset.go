@@ -102,6 +102,9 @@ func (h *Host) IsResetDurable(reset Reset) bool {
 	return r != nil && r.hasData && r.applied.Index >= reset.Highest.Index+ResetGap
 }
 
+// isResetPending reports whether r is the source of a reset that a restart would undo.
+func (r *replica) isResetPending() bool { return r.reset != nil || (r.isResetSource && !r.hasData) }
+
 // FindHighestTerm returns the highest term that the node knows of any group.
 func (h *Host) FindHighestTerm() (term uint64) {
 	for _, r := range h.replicas.values {

@@ -72,6 +72,8 @@ type GroupStatus struct {
 	// CreationIndex is the index of the entry that added the replica. IsReset: it is the source of a reset that has yet to commit.
 	CreationIndex uint64 `json:"creation_index,omitempty"`
 	IsReset       bool   `json:"is_reset,omitempty"`
+	// IsResetPending: that reset is not durable yet.
+	IsResetPending bool `json:"is_reset_pending,omitempty"`
 	// JointVoters holds the old and the new voters while the replica is in a joint configuration.
 	JointVoters [][]uint64 `json:"joint_voters,omitempty"`
 	// HasLostData: the replica was empty or damaged, and has not caught up since.
@@ -176,7 +178,7 @@ func (r *replica) describe() GroupStatus {
 		Group: r.group, Leader: r.leaderID.nodeID(), Term: r.hardState.GetTerm(),
 		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index, LeaderSilence: r.host.now - r.leaderTime,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
-		CreationIndex: r.id.creationIndex(), IsReset: r.reset != nil || r.isAwaitingFirstCommit() || (r.isResetSource && !r.hasData),
+		CreationIndex: r.id.creationIndex(), IsReset: r.isResetPending() || r.isAwaitingFirstCommit(), IsResetPending: r.isResetPending(),
 		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
 	}
 	if r.isJoint() {

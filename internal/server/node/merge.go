@@ -21,6 +21,8 @@ const (
 	mergePollInterval = 100 * time.Millisecond
 	// donorViewTimeout closes the view of a merge that has ended or failed.
 	donorViewTimeout = 5 * time.Minute
+	// minMergeFreeSize leaves minFreeDiskSize after the flush of the memtables that a merge has filled.
+	minMergeFreeSize = minFreeDiskSize + 2*maxMemTableSize
 )
 
 // storeMerger stages the stores of a replication.Reset's donors on its source, and serves this node's stores as a donor.
@@ -178,6 +180,7 @@ func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, 
 	if err != nil {
 		return nil, err
 	}
+	staged.CheckFreeSpace = m.checkFreeSpace
 	for _, donor := range reset.Donors {
 		m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", reset.Group, "donor_node_id", donor.NodeID)
 		source := &remoteDonor{merger: m, nodeID: donor.NodeID, next: donorRequest{Group: reset.Group, ViewID: rand.Uint64()}}
@@ -189,7 +192,17 @@ func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, 
 	if err := staged.StageRemainingStores(); err != nil {
 		return nil, errors.Join(err, staged.Abort())
 	}
+	// An error in the reset's Raft write would stop the node.
+	staged.CheckFreeSpace = nil
 	return staged, nil
+}
+
+func (m *storeMerger) checkFreeSpace() error {
+	if usage, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory); err == nil && usage.AvailBytes < minMergeFreeSize {
+		return fmt.Errorf("node %d has %d MiB of free disk space, and must keep %d MiB beside a second copy of the partition; free space or enlarge its volume",
+			m.config.NodeID, usage.AvailBytes>>20, minMergeFreeSize>>20)
+	}
+	return nil
 }
 
 // startRead runs read in the background, once for each Ordinal of a view.

@@ -134,3 +134,37 @@ func TestAcceptedLossWaitsForASlowReadOfADonor(t *testing.T) {
 	slowDirectory.Store(new(c.DataDirectory(1)))
 	requireLossKeepsIntactStore(t, c)
 }
+
+// lowSpaceFS reports 100 MiB of free space while isLow is set.
+type lowSpaceFS struct {
+	vfs.FS
+	isLow *atomic.Bool
+}
+
+func (f lowSpaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if f.isLow.Load() {
+		return vfs.DiskUsage{AvailBytes: 100 << 20}, nil
+	}
+	return f.FS.GetDiskUsage(path)
+}
+
+func TestMergeFailsUntilItsSourceHasFreeSpace(t *testing.T) {
+	t.Parallel()
+	var isLow atomic.Bool
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+		if config.NodeID == 3 {
+			config.FileSystem = lowSpaceFS{vfs.Default, &isLow}
+		}
+	}})
+	loseMajority(t, c, func() { damageHead(t, c.DataDirectory(1), "damaged") })
+	isLow.Store(true)
+	c.WaitUntil(func(ctx context.Context) error {
+		_, err := c.Node(2).Recovery.AcceptDataLoss(ctx, node.LossRequest{IsConfirmed: true})
+		if require.Error(t, err); strings.Contains(err.Error(), "node 3 has 100 MiB of free disk space") {
+			return nil
+		}
+		return err
+	})
+	isLow.Store(false)
+	requireLossKeepsIntactStore(t, c)
+}

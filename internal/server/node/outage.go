@@ -209,9 +209,13 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 	}
 	losses, orders := survey.FindLosses(request.GoneNodes)
 	if !request.IsConfirmed {
-		orders = nil
+		return LossResult{losses, startIDs}, nil
 	}
-	return LossResult{losses, startIDs}, r.executeOrders(ctx, orders)
+	err := r.executeOrders(ctx, orders)
+	if nodeID, isPending := survey.FindPendingReset(); err == nil && isPending {
+		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", nodeID, backend.ErrUnavailable)
+	}
+	return LossResult{losses, startIDs}, err
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy and that the silent nodes
