@@ -10,4 +10,4 @@ One failure was traced. The snapshot ended at e243.1 of a rebase that went on to
 The export must wait for the end of the transaction, but LiveStore's `GetRecreateSnapshot` calls it synchronously. No fix has been tried.
 
 ## Test
-None.
+`repro/sdk/livestore-tab-starts-during-rebase` is expected to fail. It forces the timing with a slow materializer and a rebase of 2 pending events on 90 remote ones. A rebase of 1,000 pending events on one remote event did not show the bug.

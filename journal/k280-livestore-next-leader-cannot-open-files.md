@@ -8,4 +8,8 @@ Found by the author of [K278](k278-livestore-tab-repeats-batch.md)'s fix, with t
 Unknown. The error suggests that the tab releases the leader's lock before its worker has released the OPFS access handles.
 
 ## Test
-None.
+None. With two tabs, these attempts to force the timing in the old leader's worker left no commit pending:
+
+- blocking its thread for 5 s just before the shutdown;
+- blocking it for 8 s in `self.close`, or in the first `close` of an access handle;
+- postponing `self.close` by 5 s and also blocking that first `close` for 5 s.
