@@ -276,6 +276,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K271](k271-snapshot-stalls-on-large-block.md) | fixed | A snapshot never finishes on an unstable link after large pushes |
 | [K272](k272-raised-retained-size-skips-snapshot.md) | fixed | With a `RetainedSize` of 8 MiB, a device ignores a smaller snapshot |
 | [K273](k273-stream-confuses-chosen-event-ids.md) | fixed | A pending stream takes another client's event for its own |
+| [K274](k274-merge-fills-disk.md) | fixed | The merge of `accept-data-loss` filled the disk of the last intact replica |
+| [K275](k275-loss-accepted-before-reset-is-durable.md) | fixed | `accept-data-loss` exited 0 before its reset was durable |
 | [K276](k276-slow-atomic-commit-starves.md) | **partly fixed** | A Go atomic commit with keys and a slow reducer starves beside another writer |
 | [K277](k277-upgraded-node-misses-leader.md) | **open** | A node that is upgraded from 0.2.0 keeps a map without the unassigned leader |
 | [K278](k278-livestore-tab-repeats-batch.md) | fixed | A LiveStore tab commits a batch twice after the leader's tab shuts down |
