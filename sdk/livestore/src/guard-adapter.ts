@@ -3,6 +3,7 @@ import { type Adapter, type ClientSession, UnknownError } from "@livestore/commo
 import { Cause, Effect, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
 import { readAnnotatedSuffix } from "./changesets.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
+import { disableFastPath } from "./opfs.js";
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
@@ -24,7 +25,9 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const guard = new SessionGuard();
       const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown, yield* Effect.scope);
       yield* shutdown.waitForClosingSessions();
-      const session = yield* adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) });
+      const session = yield* disableFastPath(
+        adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) }),
+      );
       const { leaderThread } = session;
       const networkStatus = hasSharedWorkers()
         ? yield* cacheLatest(leaderThread.networkStatus)

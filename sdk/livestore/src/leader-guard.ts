@@ -7,7 +7,7 @@ import { findLeader, type Leader } from "./local-log.js";
 import { recoverDatabases } from "./recovery.js";
 import { emitBetween, SessionGuard } from "./session-guard.js";
 import { SessionTurns } from "./session-turns.js";
-import { Transactions } from "./transactions.js";
+import { disablePreemption, Transactions } from "./transactions.js";
 import { streamUpdates, type UpdateSource } from "./updates.js";
 
 type Processor = Leader["syncProcessor"];
@@ -98,7 +98,7 @@ export class LeaderGuard {
         if (Exit.isFailure(exit) && !Cause.isInterruptedOnly(exit.cause)) this.#reportError(Cause.squash(exit.cause));
         transactions.rollback();
       });
-    const startPage = Effect.zipRight(acquire, transactions.runWhenIdle(begin));
+    const startPage = Effect.all([acquire, disablePreemption, transactions.runWhenIdle(begin)]);
     const endSeries = Effect.zipRight(commit, release);
     return pages.pipe(
       Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),

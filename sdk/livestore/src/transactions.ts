@@ -4,23 +4,32 @@ import { Notifier } from "@lineal/client/protocol";
 import type { SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { Effect } from "@livestore/utils/effect";
+import { Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
 import type { Leader } from "./local-log.js";
 
 type Execute = (statement: string) => void;
 
-/** Takes over the transactions of the leader's two databases. They nest, and the event log commits first. */
+/** A fiber that writes the state must not yield, because LiveStore exports a session's snapshot without a lock. */
+export const disablePreemption = FiberRef.set(FiberRef.currentMaxOpsBeforeYield, Infinity);
+
+/**
+ * Takes over the transactions of the leader's two databases. They nest: the outermost one begins, the innermost one
+ * commits, and the leader is idle once all have ended. The event log commits first.
+ */
 export class Transactions {
   readonly #leader: Leader;
   readonly #executors: readonly Execute[];
   readonly #completions = new Notifier();
   #depth = 0;
+  #isOpen = false;
   #storedHead: EventSequenceNumber.Client.Composite;
 
   constructor(leader: Leader) {
     this.#leader = leader;
     this.#storedHead = Eventlog.getClientHeadFromDb(leader.dbEventlog);
+    const { materializeEvent } = leader;
+    leader.materializeEvent = (event, options) => Effect.zipRight(disablePreemption, materializeEvent(event, options));
     const handlers = new Map<unknown, () => void>([
       ["BEGIN TRANSACTION", () => this.begin()],
       ["COMMIT", () => this.commit()],
@@ -39,17 +48,22 @@ export class Transactions {
   }
 
   begin(): void {
-    if (this.#depth++ === 0) for (const execute of this.#executors) execute("BEGIN TRANSACTION");
+    this.#depth++;
+    if (this.#isOpen) return;
+    this.#isOpen = true;
+    for (const execute of this.#executors) execute("BEGIN TRANSACTION");
   }
 
   commit(): void {
-    if (this.#depth > 1) this.#depth--;
-    else this.#endTransaction("COMMIT");
+    this.#endTransaction("COMMIT");
+    if (--this.#depth === 0) this.#completions.notify();
   }
 
   /** Also ends the enclosing transactions. It does nothing if none is open. */
   rollback(): void {
     this.#endTransaction("ROLLBACK");
+    this.#depth = 0;
+    this.#completions.notify();
   }
 
   /** Waits until the events that the leader has published so far are stored. */
@@ -74,11 +88,10 @@ export class Transactions {
   }
 
   #endTransaction(statement: "COMMIT" | "ROLLBACK"): void {
-    if (this.#depth === 0) return;
+    if (!this.#isOpen) return;
     if (statement === "COMMIT") annotateChangesets(this.#leader);
-    this.#depth = 0;
+    this.#isOpen = false;
     for (const execute of this.#executors) execute(statement);
     this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);
-    this.#completions.notify();
   }
 }

@@ -60,16 +60,9 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     return async () => {
       const page = await browser.newPage();
       page.on("console", (message) => message.type() === "error" && console.error(message.text()));
-      for (;;) {
-        await page.goto(origin);
-        try {
-          await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
-          return page;
-        } catch (error) {
-          // LiveStore's fast path fails if the leader writes the state file while the tab reads it.
-          if (!String(error).includes("NotReadableError")) throw error;
-        }
-      }
+      await page.goto(origin);
+      await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
+      return page;
     };
   }
 
@@ -140,6 +133,35 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect.poll(() => page.evaluate(() => tab.listNotes())).toEqual([...expected, "last"]);
     await expect.poll(() => page.evaluate(() => tab.getPendingCount())).toBe(0);
   });
+
+  test.each([
+    { disableFastPath: true, largeNoteCount: 0 },
+    // The large notes exceed SQLite's page cache, so the state file gets uncommitted pages.
+    { disableFastPath: false, largeNoteCount: 12 },
+  ])(
+    "a tab that starts during a rebase has every note, disableFastPath=$disableFastPath",
+    async ({ disableFastPath, largeNoteCount }) => {
+      const storeId = createStoreId();
+      const options = { disableFastPath, rejectsPushes: true };
+      const leaderPage = await (await launchBrowser(storeId, options))();
+      await leaderPage.evaluate(() => tab.commitNotes(["a", "b"]));
+      await expect.poll(() => leaderPage.evaluate(() => tab.getPendingCount())).toBe(0);
+      const page = await leaderPage.context().newPage();
+      await page.goto(origin);
+
+      const texts = [...createTexts("large", largeNoteCount), ...createTexts("slow", 90)];
+      await Promise.all([
+        leaderPage.waitForEvent("console", (message) => message.text() === "blocked"),
+        node.seed(storeId, texts.length, (index) => JSON.stringify({ text: texts[index] }), "noteAdded"),
+      ]);
+      await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
+      await expect.poll(() => leaderPage.evaluate(() => tab.listNotes())).toEqual([...texts, "a", "b"]);
+      await page.evaluate(() => tab.commitNotes(["last"]));
+      for (const openPage of [page, leaderPage]) {
+        await expect.poll(() => openPage.evaluate(() => tab.listNotes())).toEqual([...texts, "a", "b", "last"]);
+      }
+    },
+  );
 
   test.each([
     { name: "an idle leader's tab closes", closedCount: 1, otherNoteCount: 0 },

@@ -10,4 +10,17 @@ function createBackend(store) {
   return makeLinealSync({ urls: [url], ...(rejectsPushes && { fetch: rejectPush }) })(store);
 }
 
+/** Blocks the worker within a transaction, like a busy CPU. The console message tells the test. */
+function blockThread(durationMs) {
+  console.log("blocked");
+  for (const deadline = Date.now() + durationMs; Date.now() < deadline;);
+}
+
+const materializeNote = schema.state.materializers.get("noteAdded");
+schema.state.materializers.set("noteAdded", (note, context) => {
+  if (note.text.startsWith("slow")) blockThread(80);
+  const statements = materializeNote(note, context);
+  return note.text.startsWith("large") ? [...statements, "INSERT INTO notes VALUES (hex(zeroblob(1e6)))"] : statements;
+});
+
 makeWorker({ schema, sync: { backend: createBackend } });
