@@ -1,0 +1,15 @@
+# K289: a guarded LiveStore session applies client-only events twice at each start
+
+Status: open
+
+Found by an independent tester of the clients. An app with `guardAdapter` and `makeWorkerAdapter` commits a client-only event and then a synced one, which is confirmed. It then starts twice. The control commits a second synced event.
+
+A client-only increment counts twice after each start. With a client-only insert, the session's pull fails with a `SqliteError` at each start; the store stays open, and `pendingCount` never returns to 0 after a commit. Both occurred in 2 of 2 runs. The control held, and so did the provider of the commit before cff38a0, so the fix of K264 caused it. No release has it.
+
+## Cause
+The first changeset of a snapshot is the last confirmed event N. `SessionLog` sets `confirmedSeq` to N - 1, and the leader answers with `readEventsAfter(N - 1)`. That list starts with the client-only events between N - 1 and N, whose changesets LiveStore has deleted. `deriveUpdates` finds a difference at index 0, rolls back from N, and applies those events again.
+
+By reading, they also shift the count of own events in `#findStoredPushes`, which can then confirm a new commit that equals an old one.
+
+## Test
+[`livestore-start-repeats-client-event`](../repro/sdk/livestore-start-repeats-client-event/README.md) is expected to fail.
