@@ -22,12 +22,16 @@ import {
   LocalLogVerifier,
   matchPendingArgs,
 } from "./local-log.js";
+import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 export { guardAdapter } from "./guard-adapter.js";
+
+// A leader opens its files before it calls the provider.
+installAccessHandleRetry();
 
 /** How long a pull must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;

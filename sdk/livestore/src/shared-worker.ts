@@ -1,7 +1,7 @@
 // Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
 
-const [REQUEST, CLOSE] = [0, 1] as const;
+export const [REQUEST, CLOSE] = [0, 1] as const;
 const [START, CANCEL] = [0, 1] as const;
 const DATA = 0;
 

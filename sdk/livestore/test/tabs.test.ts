@@ -87,6 +87,28 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await commitInEachTab();
   });
 
+  test("the next leader waits for the files that the previous one still has open", async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const [leaderPage, secondPage, thirdPage] = [await openTab(), await openTab(), await openTab()];
+    const [leaderWorker] = leaderPage.workers();
+    if (!leaderWorker) throw new Error("the first tab has no worker");
+    await leaderWorker.evaluate("deferAccessHandleClose()");
+    // The second leader shuts down while it waits, and must not keep the files from the third.
+    for (const [page, nextPage] of [
+      [leaderPage, secondPage],
+      [secondPage, thirdPage],
+    ] as const) {
+      await Promise.all([
+        nextPage.waitForEvent("console", (message) => message.text().includes("NoModificationAllowedError")),
+        page.evaluate(() => tab.shutDownAfter([])),
+      ]);
+    }
+    await thirdPage.evaluate(() => tab.commitNotes(["third"]));
+    await leaderWorker.evaluate("closeAccessHandles()");
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["third"]);
+  });
+
   test("a tab whose snapshot request waits for a closed leader blocks no other tab", async () => {
     const storeId = createStoreId();
     const openTab = await launchBrowser(storeId, { disableFastPath: true });

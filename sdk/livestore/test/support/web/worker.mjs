@@ -23,4 +23,16 @@ schema.state.materializers.set("noteAdded", (note, context) => {
   return note.text.startsWith("large") ? [...statements, "INSERT INTO notes VALUES (hex(zeroblob(1e6)))"] : statements;
 });
 
+/** Keeps the leader's files open after its shutdown, until the test calls closeAccessHandles. */
+globalThis.deferAccessHandleClose = () => {
+  const { promise, resolve } = Promise.withResolvers();
+  globalThis.closeAccessHandles = resolve;
+  for (const target of [FileSystemSyncAccessHandle.prototype, self]) {
+    const { close } = target;
+    target.close = function () {
+      void promise.then(() => close.call(this));
+    };
+  }
+};
+
 makeWorker({ schema, sync: { backend: createBackend } });
